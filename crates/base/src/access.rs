@@ -1,0 +1,130 @@
+//! What one run of a transaction may do.
+//!
+//! A transaction may be run several times, and only one run counts. The others may see data that no serial order
+//! would show, so a run must have no effect outside [`Access`], must not panic on odd data, and must call
+//! [`Access::spend`] in every loop.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fragment, Mode, OwnerId, Placement, Position, SiteId, Span, TableId};
+
+/// The reads and writes of one run. It sees its own writes.
+pub trait Access {
+    fn placement(&self) -> &Placement;
+
+    /// The site that this runs at.
+    fn site(&self) -> SiteId;
+
+    /// The owners whose rows of `table` this transaction may read, in key order.
+    fn owners(&self, table: TableId) -> Vec<OwnerId>;
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
+
+    /// The first `limit` rows of `span` in `direction`. Only the part of the span that was covered counts as read,
+    /// so ask for no more than is needed, and ask again for the rest.
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop>;
+
+    /// Inserts or replaces a row, and returns the `_version` that it will have. Every write also reads its key.
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
+
+    /// Lets every site reclaim the rows of a table that no later transaction can name. This is a write to the schema.
+    fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
+        let rest = Fragment { table, owner: OwnerId(0) }.prefix();
+        self.put(Fragment::DROPPED.key(&rest), Bytes::new()).map(drop)
+    }
+
+    /// Up to `limit` changes to `fragment` that follow number `after_seq`, in commit order.
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop>;
+
+    /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
+
+    /// Accounts for computation; a unit is about 100 ns. Reads and writes account for themselves.
+    fn spend(&mut self, units: u32) -> Result<(), Stop>;
+}
+
+/// Runs programs. To the protocol, programs and answers are only bytes.
+pub trait Executor: Send + Sync {
+    /// Given the same reads, this must do and answer the same: time and random seeds belong in the program.
+    fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop>;
+}
+
+/// How a run ended of its own accord.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// False if the program failed: its writes are dropped, and its answer tells why.
+    pub commit: bool,
+    pub answer: Bytes,
+}
+
+/// Why a run cannot go on. Pass it up unchanged: whoever started the run knows what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stop {
+    /// This site holds no copy that this transaction may use.
+    NotHeld(Fragment),
+    /// A write to rows that this site does not own.
+    NotOwned(Fragment),
+    /// A write in a read-only transaction.
+    ReadOnly,
+    /// More rows or bytes written than one transaction may.
+    TooLarge,
+    /// The run has had its share of the thread, or has been cancelled.
+    OutOfTime,
+    /// The copy is not complete at this run's position.
+    Incomplete,
+    /// The disk failed.
+    Disk(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub value: Bytes,
+    /// The hidden column `_version`.
+    pub version: u64,
+    /// Where it was written, or [`Position::MAX`] if by this very transaction.
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// One row of the change feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub seq: u64,
+    pub position: Position,
+    pub operation: Operation,
+    pub key: Bytes,
+    /// Empty for a delete.
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Changes {
+    Found(Vec<Change>),
+    /// Changes up to and including this number are no longer kept.
+    Gone {
+        through_seq: u64,
+    },
+}
+
+/// One row of `tidemark.copies`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyState {
+    pub mode: Mode,
+    pub complete_through: Position,
+    pub lag_ms: u64,
+}

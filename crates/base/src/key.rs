@@ -1,0 +1,105 @@
+//! Keys and ranges of keys.
+//!
+//! A key is its fragment's eight bytes, then whatever the layer above puts there. **No key may be a prefix of
+//! another**: the store relies on that to keep a row's versions together.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{LayoutId, OwnerId};
+
+/// A table. The layout is part of the id, so that the protocol can place a row without knowing the schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId {
+    pub layout: LayoutId,
+    /// Never reused, so a table that is dropped and made again starts empty.
+    pub serial: u32,
+}
+
+/// One table's rows for one owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fragment {
+    pub table: TableId,
+    pub owner: OwnerId,
+}
+
+impl Fragment {
+    pub const BYTES: usize = 8;
+
+    /// Where the SQL layer keeps its catalog. Every node has it in memory, so reading it is cheap.
+    pub const SCHEMA: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 0 }, owner: OwnerId(0) };
+
+    /// A key here is a dropped table's id, which tells every site that it may reclaim the rows.
+    pub const DROPPED: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 1 }, owner: OwnerId(0) };
+
+    /// Where a site, named as an owner, remembers request ids.
+    pub fn requests(owner: OwnerId) -> Self {
+        Self { table: TableId { layout: LayoutId::REQUESTS, serial: 0 }, owner }
+    }
+
+    pub fn is_schema(self) -> bool {
+        self.table.layout == LayoutId::SCHEMA
+    }
+
+    pub fn prefix(self) -> [u8; Self::BYTES] {
+        let packed = u64::from(self.table.layout.0) << 48 | u64::from(self.table.serial) << 16;
+        (packed | u64::from(self.owner.0)).to_be_bytes()
+    }
+
+    /// The fragment that `key` lies in.
+    ///
+    /// # Panics
+    /// If `key` is too short to be a key.
+    pub fn of(key: &[u8]) -> Self {
+        let packed = u64::from_be_bytes(*key.first_chunk().expect("a key starts with its fragment"));
+        let table = TableId { layout: LayoutId((packed >> 48) as u16), serial: (packed >> 16) as u32 };
+        Self { table, owner: OwnerId(packed as u16) }
+    }
+
+    pub fn key(self, rest: &[u8]) -> Bytes {
+        [&self.prefix(), rest].concat().into()
+    }
+
+    /// Every key in this fragment.
+    pub fn span(self) -> Span {
+        Span::prefix(&self.prefix())
+    }
+}
+
+/// The keys from `start` up to but not including `end`, all in the fragment of `start`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Bytes,
+    pub end: Bytes,
+}
+
+impl Span {
+    /// Every key that starts with `prefix`. For a whole key, that is the key alone.
+    pub fn prefix(prefix: &[u8]) -> Self {
+        Self { start: Bytes::copy_from_slice(prefix), end: Self::after(prefix) }
+    }
+
+    /// The least bound above every key that starts with `prefix`.
+    pub fn after(prefix: &[u8]) -> Bytes {
+        let last = prefix.iter().rposition(|&byte| byte != u8::MAX).expect("no fragment's prefix is all ones");
+        let mut bound = prefix[..=last].to_vec();
+        bound[last] += 1;
+        bound.into()
+    }
+
+    pub fn fragment(&self) -> Fragment {
+        Fragment::of(&self.start)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        &self.start[..] <= key && key < &self.end[..]
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+}

@@ -1,0 +1,20 @@
+//! The words that every layer shares: positions, keys, placement and what a transaction may do.
+//!
+//! SQL and the protocol meet here and nowhere else. SQL turns statements into calls on [`Access`]; the protocol
+//! decides when and at which [`Position`] those calls may run.
+
+mod access;
+mod key;
+mod names;
+mod placement;
+mod plan;
+mod position;
+mod time;
+
+pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Row, Stop, Verdict};
+pub use key::{Fragment, Span, TableId};
+pub use names::{LayoutId, NodeId, OwnerId, SiteId};
+pub use placement::{Holding, Mode, Placement, PlacementSpec};
+pub use plan::{FencePolicy, Plan, Settings};
+pub use position::Position;
+pub use time::{Moment, Tick};

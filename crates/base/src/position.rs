@@ -1,0 +1,94 @@
+//! A place in the one serial order.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SiteId, Tick};
+
+/// Where a transaction stands in the serial order. Writers count from 1 within a tick, so no two share one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub tick: Tick,
+    pub site: SiteId,
+    pub counter: u32,
+}
+
+impl Position {
+    pub const MIN: Self = Self::start_of(Tick(0), SiteId(0));
+    pub const MAX: Self = Self::end_of(Tick::MAX);
+    pub const BYTES: usize = 14;
+
+    /// Just before everything that `site` commits in `tick`.
+    pub const fn start_of(tick: Tick, site: SiteId) -> Self {
+        Self { tick, site, counter: 0 }
+    }
+
+    /// After everything that any site commits in `tick`.
+    pub const fn end_of(tick: Tick) -> Self {
+        Self { tick, site: SiteId(u16::MAX), counter: u32::MAX }
+    }
+
+    /// Bytes that sort as positions do.
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..8].copy_from_slice(&self.tick.0.to_be_bytes());
+        bytes[8..10].copy_from_slice(&self.site.0.to_be_bytes());
+        bytes[10..].copy_from_slice(&self.counter.to_be_bytes());
+        bytes
+    }
+
+    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        let [tick @ .., s0, s1, c0, c1, c2, c3] = bytes;
+        Self {
+            tick: Tick(u64::from_be_bytes(tick)),
+            site: SiteId(u16::from_be_bytes([s0, s1])),
+            counter: u32::from_be_bytes([c0, c1, c2, c3]),
+        }
+    }
+}
+
+/// Fixed-width hexadecimal, so that clients can compare positions as bytes.
+impl fmt::Display for Position {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}-{:04x}-{:08x}", self.tick.0, self.site.0, self.counter)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("not a position; use a value from SHOW tidemark.position")]
+pub struct NotAPosition;
+
+impl FromStr for Position {
+    type Err = NotAPosition;
+
+    fn from_str(text: &str) -> Result<Self, NotAPosition> {
+        let parse = || {
+            let mut parts = text.split('-');
+            let tick = Tick(u64::from_str_radix(parts.next()?, 16).ok()?);
+            let site = SiteId(u16::from_str_radix(parts.next()?, 16).ok()?);
+            Some(Self { tick, site, counter: u32::from_str_radix(parts.next()?, 16).ok()? })
+        };
+        parse().filter(|position| position.to_string() == text).ok_or(NotAPosition)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_and_bytes_sort_as_positions_do() {
+        let at = |tick, site, counter| Position { tick: Tick(tick), site: SiteId(site), counter };
+        let rising = [Position::MIN, at(9, 300, 7), at(16, 0, 256), at(16, 1, 0), Position::end_of(Tick(16))];
+        for pair in rising.windows(2) {
+            assert!(pair[0] < pair[1]);
+            assert!(pair[0].to_string() < pair[1].to_string());
+            assert!(pair[0].to_bytes() < pair[1].to_bytes());
+            assert_eq!(pair[1].to_string().parse::<Position>().unwrap(), pair[1]);
+            assert_eq!(Position::from_bytes(pair[1].to_bytes()), pair[1]);
+        }
+        assert!("1-2-3".parse::<Position>().is_err());
+    }
+}

@@ -1,0 +1,133 @@
+//! A node's two disks, as the core sees them: a store of rows and records, and the Raft log.
+//!
+//! The core only reads. What it wants written it hands to its driver as a [`Batch`] or a [`LogWrite`].
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Direction, Position, Span};
+
+use crate::Retention;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// What is on the disk is not what was written. The node must start again from an empty disk.
+    #[error("the data is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the disk is full: {0}")]
+    Full(String),
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
+
+/// A row as one transaction left it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub position: Position,
+    /// The hidden column `_version`.
+    pub number: u64,
+    /// `None` marks a deletion.
+    pub value: Option<Bytes>,
+}
+
+/// Is shown keys in order, with what is stored under each, until it breaks.
+pub type Visit<'a, T> = &'a mut dyn FnMut(&[u8], T) -> ControlFlow<()>;
+
+/// Rows, kept as versions by position, and beside them plain records for the protocol's own state.
+pub trait Store: Send + Sync {
+    /// The newest version of `key` at or before `at`, which may be a deletion.
+    fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError>;
+
+    /// Visits what [`Store::get`] would give for each key in `span`, deletions included. The span's bounds need not
+    /// be keys.
+    fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError>;
+
+    /// Visits every version in `span` that is still kept: keys rising, and each key's newest first. Unlike elsewhere,
+    /// this span may cross fragments.
+    fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError>;
+
+    fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// Visits the records from `start` up to but not including `end`.
+    fn records(&self, start: &[u8], end: &[u8], direction: Direction, visit: Visit<Bytes>) -> Result<(), DiskError>;
+}
+
+/// Writes to the store, made all at once or not at all, in the order of their fields.
+///
+/// They need not be durable: the log can make them again. But after a crash the store must hold a prefix of the batches.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// The last log entry whose effects are in this batch.
+    pub applied: LogIndex,
+    pub versions: Vec<(Bytes, Version)>,
+    /// Spans, which may cross fragments, whose every version goes.
+    pub dropped: Vec<Span>,
+    pub records: Vec<RecordWrite>,
+    /// Which versions are still needed, if that has changed. The driver adds the positions of its open snapshots.
+    pub retention: Option<Retention>,
+}
+
+#[derive(Debug)]
+pub enum RecordWrite {
+    Put { key: Bytes, value: Bytes },
+    DeleteRange { start: Bytes, end: Bytes },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+/// Names a log entry. Of two logs, the one whose last entry's id is greater is the more advanced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub id: EntryId,
+    pub data: Bytes,
+}
+
+/// What Raft must remember of elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: Term,
+    pub vote: u64,
+}
+
+/// The outline of a log. An empty disk gives the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogState {
+    pub hard_state: HardState,
+    /// The entry just before the first that is kept.
+    pub trimmed: EntryId,
+    /// The last entry, or `trimmed` if none is kept.
+    pub last: EntryId,
+}
+
+pub trait Log: Send + Sync {
+    fn state(&self) -> Result<LogState, DiskError>;
+
+    /// Entries from `from` up to but not including `to`: at least one, and no more once `bytes_max` is reached.
+    /// A missing entry is corruption. The core asks only for entries that it knows to be synced and not trimmed.
+    fn entries(&self, from: LogIndex, to: LogIndex, bytes_max: usize) -> Result<Vec<LogEntry>, DiskError>;
+}
+
+/// Writes to the log, made all at once or not at all, in the order of their fields, and then synced.
+#[derive(Debug, Default)]
+pub struct LogWrite {
+    /// Report this in [`crate::Input::LogSynced`]. One sync may cover several writes.
+    pub number: u64,
+    /// Discard every entry, and go on after this one.
+    pub reset: Option<EntryId>,
+    /// Discard the entries up to and including this one.
+    pub trim: Option<EntryId>,
+    /// Consecutive entries. They replace every entry from the first one's index on.
+    pub entries: Vec<LogEntry>,
+    pub hard_state: Option<HardState>,
+}

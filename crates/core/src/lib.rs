@@ -1,0 +1,32 @@
+//! The replication protocol, as a deterministic state machine with no I/O.
+//!
+//! A driver, the server or the simulator, feeds a [`Node`] with [`Input`]s and carries out its [`Output`]s. Time and
+//! randomness come in as arguments. The node reads its disks through [`Store`] and [`Log`], but never writes them.
+//! Read-only transactions do not pass through the node at all: they run on a published [`View`].
+
+mod aside;
+mod client;
+mod disk;
+mod driver;
+mod memory;
+mod message;
+mod node;
+mod read;
+mod retention;
+mod status;
+mod tuning;
+
+pub use aside::{AsideJob, AsideResult};
+pub use client::{Finished, Freshness, Outcome, Refusal, Request, Ticket};
+pub use disk::{
+    Batch, DiskError, EntryId, HardState, Log, LogEntry, LogIndex, LogState, LogWrite, RecordWrite, Store, Term,
+    Version, Visit,
+};
+pub use driver::{Apply, Input, Output, Setup};
+pub use memory::{MemoryLog, MemoryStore};
+pub use message::Message;
+pub use node::Node;
+pub use read::{Answer, Attempt, Budget, ReadRequest, Snapshot, Step, View};
+pub use retention::Retention;
+pub use status::{CopyStatus, FenceStatus, Role, Status, StreamStatus};
+pub use tuning::Tuning;

@@ -1,0 +1,78 @@
+//! Every timer and bound in the core. None bears on safety, so the simulator shrinks them to reach rare paths.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often members of a site, and leaders of neighbouring sites, show that they are there.
+    pub heartbeat: Duration,
+    /// A follower stands for election after one to two times this without a leader.
+    pub election: Duration,
+    /// A peer that has answered nothing for this long is unreachable. Must be under the 500 ms that users are promised.
+    pub silence: Duration,
+    /// How long a transaction without a timeout of its own may wait for other nodes.
+    pub wait_max: Duration,
+    /// An idle site's clock moves in steps of this.
+    pub mark_interval: Duration,
+    /// The least time between two log entries.
+    pub entry_interval: Duration,
+    /// An upstream site is left behind if its mark stops for this long...
+    pub stall: Duration,
+    /// ...or trails the plan by this much.
+    pub trail_max: Duration,
+    /// Every version this recent is kept.
+    pub window: Duration,
+    /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
+    pub serial_units_max: u64,
+    /// How long a long transaction without a timeout of its own may compute.
+    pub aside_time_max: Duration,
+    /// How long a long transaction that keeps meeting conflicts may have the site to itself.
+    pub exclusive_time_max: Duration,
+    pub transaction_rows_max: usize,
+    pub transaction_bytes_max: usize,
+    /// Beyond this many open requests, a node sheds new ones.
+    pub requests_max: usize,
+    /// How much of the log is kept for a member that is behind.
+    pub log_bytes_max: u64,
+    /// How much log may pile up before the store is flushed and the log trimmed.
+    pub flush_bytes: u64,
+    /// How much of the stream is kept for a holder that is behind, before it must be reseeded instead.
+    pub stream_bytes_max: u64,
+    /// The size at which a packet is full.
+    pub packet_bytes: usize,
+    /// How much may be on its way to one holder, unconfirmed.
+    pub in_flight_bytes_max: usize,
+    pub feed_age_max: Duration,
+    pub feed_bytes_max: u64,
+    pub request_age_max: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(50),
+            election: Duration::from_millis(400),
+            silence: Duration::from_millis(450),
+            wait_max: Duration::from_secs(2),
+            mark_interval: Duration::from_millis(10),
+            entry_interval: Duration::from_millis(1),
+            stall: Duration::from_millis(500),
+            trail_max: Duration::from_secs(2),
+            window: Duration::from_secs(5),
+            serial_units_max: 30_000,
+            aside_time_max: Duration::from_secs(30),
+            exclusive_time_max: Duration::from_secs(1),
+            transaction_rows_max: 1_000_000,
+            transaction_bytes_max: 64 << 20,
+            requests_max: 20_000,
+            log_bytes_max: 512 << 20,
+            flush_bytes: 64 << 20,
+            stream_bytes_max: 1 << 30,
+            packet_bytes: 256 << 10,
+            in_flight_bytes_max: 8 << 20,
+            feed_age_max: Duration::from_secs(3600),
+            feed_bytes_max: 1 << 30,
+            request_age_max: Duration::from_secs(25 * 3600),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The front door: the PostgreSQL protocol and client sessions.

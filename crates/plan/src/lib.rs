@@ -1,0 +1,1 @@
+//! The cluster file, and the planner that orders its sites.

@@ -1,0 +1,1 @@
+//! One node: drives the core with real sockets, disks and time.

@@ -1,0 +1,1 @@
+//! Drives the core through seeded faults, and checks every answer.

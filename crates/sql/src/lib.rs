@@ -1,0 +1,1 @@
+//! SQL and PL/pgSQL, compiled to reads and writes of keys.

@@ -1,0 +1,1 @@
+//! A node's rows and Raft log, on RocksDB.

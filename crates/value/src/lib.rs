@@ -1,0 +1,1 @@
+//! SQL values: their types, operators, functions and encodings.

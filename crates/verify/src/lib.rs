@@ -1,0 +1,1 @@
+//! Records what clients see while faults strike, and judges the record.
