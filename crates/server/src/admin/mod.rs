@@ -1,0 +1,14 @@
+//! The admin HTTP interface, and a client for it.
+//!
+//! | request | needs the token | answer |
+//! | --- | --- | --- |
+//! | `GET /health` | no | 200 while the process runs |
+//! | `GET /ready` | no | 200 once the node answers clients, else 503 |
+//! | `GET /status` | yes | [`NodeStatus`] |
+//! | `GET /faults`, `PUT /faults` | yes | [`crate::Faults`]; a `PUT` returns once they are in force |
+
+mod client;
+mod status;
+
+pub use client::AdminClient;
+pub use status::{DiskStatus, NodeStatus, PeerStatus};

@@ -1,0 +1,35 @@
+//! What `/status` answers: the core's status, and what only its driver knows.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::Status;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub core: Status,
+    pub pid: u32,
+    pub uptime_seconds: u64,
+    pub client_connections: usize,
+    /// The nodes that this one has sent to or heard from.
+    pub peers: Vec<PeerStatus>,
+    pub disk: DiskStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub node: String,
+    /// Whether the connection that carries this node's messages to the peer is up. An injected cut does not show.
+    pub connected: bool,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub bytes_queued: u64,
+    /// For lack of a connection or of room in its queue.
+    pub messages_dropped: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub free_bytes: u64,
+    /// Whether writes are being refused for lack of space.
+    pub full: bool,
+}

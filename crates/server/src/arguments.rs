@@ -1,0 +1,63 @@
+//! The command line of `tidemark node`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeArguments {
+    /// The cluster file. It must list every node's addresses
+    #[arg(value_name = "CLUSTER")]
+    pub cluster: PathBuf,
+
+    /// Which node of the cluster this is, such as SGSIN-1
+    #[arg(long, value_name = "NODE")]
+    pub name: String,
+
+    /// The folder that holds all of this node's state. It is made if it is missing
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// The file with the cluster's passwords, the same at every node
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
+    pub secrets: PathBuf,
+
+    /// The memory for caches and write buffers
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(16..1 << 30))]
+    pub memory_mib: u64,
+
+    /// Refuse writes once the disk has less than this free
+    #[arg(long, value_name = "MIB", default_value_t = 256, value_parser = clap::value_parser!(u64).range(..1 << 40))]
+    pub disk_reserve_mib: u64,
+
+    /// The threads that serve clients [default: the cores, shared among the nodes on this host, and at most 8]
+    #[arg(long, value_name = "N")]
+    pub client_threads: Option<NonZeroUsize>,
+
+    /// The threads that run long transactions
+    #[arg(long, value_name = "N", default_value = "2")]
+    pub aside_threads: NonZeroUsize,
+
+    /// For tests: delay messages as the cluster file's round trips say, start with the faults in FILE (if it exists),
+    /// and accept others from `tidemark fault`
+    #[arg(long, value_name = "FILE")]
+    pub inject_faults: Option<PathBuf>,
+
+    /// A node of this site that is gone for good, so that a restart of the site need not wait for it. Writes that
+    /// only it and the other lost nodes had saved are lost
+    #[arg(long = "lost-member", value_name = "NODE")]
+    pub lost_members: Vec<String>,
+
+    /// Listen beyond loopback, although traffic is not encrypted
+    #[arg(long)]
+    pub allow_unencrypted_network: bool,
+
+    /// The form of the log, which goes to stderr. RUST_LOG sets its level
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}

@@ -1,0 +1,69 @@
+//! The network faults that an operator has asked for, by name. Every node of a cluster is given the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+/// Kept as JSON. The default is a healthy network, with the cluster file's delays.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Raise this with every change. A node ignores faults older than those that it has, such as a request that
+    /// waited while it was paused. On SIGCONT it looks in its faults file for newer ones.
+    pub revision: u64,
+    /// Leaves out the one-way delay of half the cluster file's round trip.
+    pub no_link_delays: bool,
+    /// A random extra of up to this much on each message between sites. Order is kept.
+    pub jitter_ms: f64,
+    /// By site: an extra delay on all that it sends to other sites.
+    pub slow_ms: BTreeMap<String, u64>,
+    pub cuts: Vec<Cut>,
+}
+
+/// Silently drops what any of `from` sends to any of `to`. A name is a node's, or a site's for all its nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    pub from: BTreeSet<String>,
+    pub to: BTreeSet<String>,
+}
+
+impl Faults {
+    /// Replaces the cuts with those between `sides`. With `one_way`, only what a side sends to later sides is lost.
+    pub fn partition(&mut self, sides: &[BTreeSet<String>], one_way: bool) {
+        self.cuts.clear();
+        for (index, earlier) in sides.iter().enumerate() {
+            for later in &sides[index + 1..] {
+                self.cuts.push(Cut { from: earlier.clone(), to: later.clone() });
+                if !one_way {
+                    self.cuts.push(Cut { from: later.clone(), to: earlier.clone() });
+                }
+            }
+        }
+    }
+
+    /// A missing file means no faults.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read = || match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(Self::default()),
+            text => Ok(serde_json::from_slice(&text?)?),
+        };
+        read().with_context(|| format!("cannot read the faults file {}", path.display()))
+    }
+
+    /// Replaces the file at once, so that a node that starts meanwhile reads the old faults or the new.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let write = || {
+            let folder = path.parent().filter(|folder| folder != &Path::new("")).unwrap_or(Path::new("."));
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            file.write_all(&serde_json::to_vec_pretty(self)?)?;
+            file.as_file().sync_data()?;
+            file.persist(path)?;
+            anyhow::Ok(())
+        };
+        write().with_context(|| format!("cannot write the faults file {}", path.display()))
+    }
+}
