@@ -1,0 +1,88 @@
+//! A cluster file that has been read and checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{PlacementSpec, Settings};
+
+use crate::NodeAddresses;
+
+/// Table, then owner, to the sites that hold a copy.
+pub type Copies = BTreeMap<String, BTreeMap<String, BTreeSet<String>>>;
+
+/// Every name in here is that of a listed site or group.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Cluster {
+    /// In the order of the file, which has no bearing on the plan.
+    pub sites: Vec<Site>,
+    /// By two indexes into `sites`. Symmetric, and zero from a site to itself.
+    pub round_trips: Vec<Vec<Duration>>,
+    pub groups: BTreeMap<String, BTreeSet<String>>,
+    pub copies: Copies,
+    pub report_copies: Copies,
+    pub goal: Goal,
+    /// An order that the file fixes, in place of the one that the planner would look for.
+    pub order: Option<Vec<String>>,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Site {
+    pub name: String,
+    pub nodes: Nodes,
+    /// Its part of the traffic, relative to the other sites.
+    pub load: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Nodes {
+    /// Enough for `plan`, and for `up`, which finds addresses.
+    Count(u8),
+    Listed(Vec<NodeAddresses>),
+}
+
+/// What the planner aims for: `plan` under `[settings]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Goal {
+    /// The fewest backedges, and every lazy stream on one tree.
+    #[default]
+    Paper,
+    /// The shortest waits, and streams leave the tree where it would delay them.
+    ShortWaits,
+}
+
+impl Cluster {
+    pub fn site(&self, name: &str) -> Option<&Site> {
+        self.sites.iter().find(|site| site.name == name)
+    }
+
+    /// Where a site's node listens, counting from 0, if the file says.
+    pub fn addresses(&self, site: &str, member: u8) -> Option<&NodeAddresses> {
+        match &self.site(site)?.nodes {
+            Nodes::Count(_) => None,
+            Nodes::Listed(nodes) => nodes.get(usize::from(member)),
+        }
+    }
+
+    /// The placement with the sites in this order, given as indexes into `sites`.
+    pub(crate) fn placement_spec(&self, order: &[usize]) -> PlacementSpec {
+        let sites = order.iter().map(|&index| &self.sites[index]);
+        PlacementSpec {
+            sites: sites.map(|site| (site.name.clone(), site.nodes.count())).collect(),
+            groups: self.groups.clone(),
+            copies: self.copies.clone(),
+            report_copies: self.report_copies.clone(),
+        }
+    }
+}
+
+impl Nodes {
+    pub fn count(&self) -> u8 {
+        match self {
+            Self::Count(count) => *count,
+            Self::Listed(nodes) => nodes.len() as u8,
+        }
+    }
+}

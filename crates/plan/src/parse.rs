@@ -1,0 +1,311 @@
+//! Reads a cluster file. Every error says what to do, and where.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use crate::{Address, Cluster, Copies, NodeAddresses, Nodes, Site};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct FileError {
+    /// Counted from 1.
+    pub line: usize,
+    pub message: String,
+}
+
+impl fmt::Display for FileError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "line {}: {}", self.line, self.message)
+    }
+}
+
+impl Cluster {
+    pub fn parse(text: &str) -> Result<Self, FileError> {
+        read(text).map_err(|Mistake { at, message }| {
+            let line = 1 + text.bytes().take(at).filter(|&byte| byte == b'\n').count();
+            FileError { line, message }
+        })
+    }
+}
+
+const SITES_MAX: usize = 1000;
+const GROUPS_MAX: usize = 10_000;
+const TABLES_MAX: usize = 1000;
+const NODES_MAX: usize = 9;
+const NAME_BYTES_MAX: usize = 63;
+const ROUND_TRIP_MS_MAX: f64 = 10_000.0;
+
+type Name = Spanned<String>;
+type Section<T> = BTreeMap<Name, T>;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct File {
+    sites: Section<Value>,
+    load: Section<f64>,
+    links: Section<Section<f64>>,
+    groups: Section<Vec<Name>>,
+    copies: Section<Section<Vec<Name>>>,
+    report_copies: Section<Section<Vec<Name>>>,
+    settings: Section<Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LongForm {
+    client: String,
+    peer: String,
+    admin: String,
+}
+
+/// An error at a byte offset.
+struct Mistake {
+    at: usize,
+    message: String,
+}
+
+fn mistake<T>(span: Range<usize>, message: impl Into<String>) -> Result<T, Mistake> {
+    Err(Mistake { at: span.start, message: message.into() })
+}
+
+fn read(text: &str) -> Result<Cluster, Mistake> {
+    let file: File = toml::from_str(text).or_else(|error| mistake(error.span().unwrap_or(0..0), error.message()))?;
+    let mut cluster = Cluster { sites: read_sites(&file)?, ..Cluster::default() };
+    let sites = SiteNames(cluster.sites.iter().zip(0..).map(|(site, index)| (site.name.clone(), index)).collect());
+    read_load(&file, &sites, &mut cluster)?;
+    cluster.round_trips = read_links(&file, &sites)?;
+    cluster.groups = read_groups(&file, &sites)?;
+    cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
+    cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
+    for (key, value) in in_file_order(&file.settings) {
+        read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
+    }
+    Ok(cluster)
+}
+
+/// Each site's index in the file.
+struct SiteNames(BTreeMap<String, usize>);
+
+impl SiteNames {
+    fn index(&self, name: &Name) -> Result<usize, Mistake> {
+        match self.0.get(name.get_ref()) {
+            Some(&index) => Ok(index),
+            None => mistake(name.span(), format!("`{name}` is not a site; correct it, or add it under [sites]")),
+        }
+    }
+
+    fn distinct(&self, names: &[Name]) -> Result<BTreeSet<String>, Mistake> {
+        let mut seen = BTreeSet::new();
+        for name in names {
+            self.index(name)?;
+            if !seen.insert(name.get_ref().clone()) {
+                return mistake(name.span(), format!("`{name}` is in this list twice; remove one"));
+            }
+        }
+        Ok(seen)
+    }
+}
+
+fn read_sites(file: &File) -> Result<Vec<Site>, Mistake> {
+    if file.sites.is_empty() {
+        return mistake(0..0, "there are no sites; add a [sites] section with a line such as `SGSIN = 3`");
+    }
+    check_count(&file.sites, SITES_MAX, "sites")?;
+    let mut sites = Vec::new();
+    let mut taken = BTreeSet::new();
+    for (name, value) in in_file_order(&file.sites) {
+        check_name(name)?;
+        let nodes = read_nodes(value).or_else(|message| mistake(name.span(), format!("site {name}: {message}")))?;
+        if let Nodes::Listed(listed) = &nodes
+            && let Some(twice) = listed.iter().flat_map(NodeAddresses::all).find(|&one| !taken.insert(one.clone()))
+        {
+            return mistake(name.span(), format!("{twice} is used twice; give each node three ports of its own"));
+        }
+        sites.push(Site { name: name.get_ref().clone(), nodes, load: 1.0 });
+    }
+    for (name, _) in in_file_order(&file.sites) {
+        if let Some((site, number)) = name.get_ref().rsplit_once('-')
+            && let Some(site) = sites.iter().find(|other| other.name == site)
+            && number.parse().is_ok_and(|number| (1..=site.nodes.count()).contains(&number))
+        {
+            return mistake(name.span(), format!("`{name}` is the name of a node of {}; rename the site", site.name));
+        }
+    }
+    Ok(sites)
+}
+
+fn read_nodes(value: &Value) -> Result<Nodes, String> {
+    let check = |count: i64| match (1..=NODES_MAX as i64).contains(&count) {
+        true => Ok(count as u8),
+        false => Err(format!("a site has 1 to {NODES_MAX} nodes, not {count}; 3 survive the loss of one, 5 of two")),
+    };
+    match value {
+        Value::Integer(count) => check(*count).map(Nodes::Count),
+        Value::Array(nodes) => {
+            check(nodes.len() as i64)?;
+            nodes.iter().map(read_addresses).collect::<Result<_, _>>().map(Nodes::Listed)
+        }
+        _ => Err("give a whole number of nodes, or a list of their addresses".into()),
+    }
+}
+
+fn read_addresses(value: &Value) -> Result<NodeAddresses, String> {
+    if let Value::String(client) = value {
+        return NodeAddresses::derived_from(client.parse::<Address>()?)
+            .ok_or_else(|| format!("{client} leaves no room for the peer and admin ports; choose a lower port"));
+    }
+    let long: LongForm = value.clone().try_into().map_err(|error| {
+        format!("{}; a node is \"host:port\" or {{ client = ..., peer = ..., admin = ... }}", error.message())
+    })?;
+    Ok(NodeAddresses { client: long.client.parse()?, peer: long.peer.parse()?, admin: long.admin.parse()? })
+}
+
+/// A site that `[load]` leaves out counts as an average one.
+fn read_load(file: &File, sites: &SiteNames, cluster: &mut Cluster) -> Result<(), Mistake> {
+    let mut loads = vec![None; cluster.sites.len()];
+    for (name, &load) in in_file_order(&file.load) {
+        if !(0.0..=1e12).contains(&load) {
+            return mistake(
+                name.span(),
+                format!("{name} has a load of {load}; give its part of the traffic, 0 or more"),
+            );
+        }
+        loads[sites.index(name)?] = Some(load);
+    }
+    let average = if file.load.is_empty() { 1.0 } else { file.load.values().sum::<f64>() / file.load.len() as f64 };
+    for (site, load) in cluster.sites.iter_mut().zip(loads) {
+        site.load = load.unwrap_or(average);
+    }
+    Ok(())
+}
+
+fn read_links(file: &File, sites: &SiteNames) -> Result<Vec<Vec<Duration>>, Mistake> {
+    let names = in_file_order(&file.sites);
+    let mut trips = vec![vec![None; names.len()]; names.len()];
+    for (from, links) in in_file_order(&file.links) {
+        let one = sites.index(from)?;
+        for (to, &ms) in in_file_order(links) {
+            let other = sites.index(to)?;
+            if one == other {
+                return mistake(to.span(), format!("{from} has a link to itself; remove it"));
+            }
+            if !(0.0..=ROUND_TRIP_MS_MAX).contains(&ms) {
+                let message = format!("{from} to {to} is {ms}; give a round trip of 0 to {ROUND_TRIP_MS_MAX} ms");
+                return mistake(to.span(), message);
+            }
+            let trip = Duration::from_micros((ms * 1000.0).round() as u64);
+            if trips[one][other].is_some_and(|earlier| earlier != trip) {
+                return mistake(to.span(), format!("{from} to {to} already has another round trip; keep one of them"));
+            }
+            (trips[one][other], trips[other][one]) = (Some(trip), Some(trip));
+        }
+    }
+    for (one, (from, _)) in names.iter().enumerate() {
+        if let Some(other) = (one + 1..names.len()).find(|&other| trips[one][other].is_none()) {
+            let to = names[other].0;
+            let span = file.links.get_key_value(*from).map_or(from.span(), |(row, _)| row.span());
+            let advice = format!("add its round trip in ms under [links], as in `{from} = {{ {to} = 50 }}`");
+            return mistake(span, format!("there is no link between {from} and {to}; {advice}"));
+        }
+    }
+    Ok(trips.into_iter().map(|row| row.into_iter().map(Option::unwrap_or_default).collect()).collect())
+}
+
+fn read_groups(file: &File, sites: &SiteNames) -> Result<BTreeMap<String, BTreeSet<String>>, Mistake> {
+    check_count(&file.groups, GROUPS_MAX, "groups")?;
+    let mut groups = BTreeMap::new();
+    for (name, members) in in_file_order(&file.groups) {
+        check_name(name)?;
+        if sites.0.contains_key(name.get_ref()) {
+            return mistake(name.span(), format!("`{name}` is both a site and a group; rename the group"));
+        }
+        if members.is_empty() {
+            return mistake(name.span(), format!("group {name} has no members; list its sites, or remove it"));
+        }
+        groups.insert(name.get_ref().clone(), sites.distinct(members)?);
+    }
+    Ok(groups)
+}
+
+/// `cluster` has its groups by now, and its `copies` too if these are the report copies.
+fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster: &Cluster) -> Result<Copies, Mistake> {
+    check_count(tables, TABLES_MAX, "tables")?;
+    let mut copies = Copies::new();
+    for (table, owners) in in_file_order(tables) {
+        let of_table = copies.entry(table.get_ref().clone()).or_default();
+        for (owner, holders) in in_file_order(owners) {
+            let members = cluster.groups.get(owner.get_ref());
+            if members.is_none() && sites.index(owner).is_err() {
+                let message =
+                    format!("`{owner}` is not a site or a group; correct it, or add it to [sites] or [groups]");
+                return mistake(owner.span(), message);
+            }
+            let copied = cluster.copies.get(table.get_ref()).and_then(|owners| owners.get(owner.get_ref()));
+            for holder in holders {
+                let is_in = |set: Option<&BTreeSet<String>>| set.is_some_and(|set| set.contains(holder.get_ref()));
+                if holder == owner || is_in(members) || is_in(copied) {
+                    let message = format!("{holder} already holds {owner}'s rows of {table}; remove it from this list");
+                    return mistake(holder.span(), message);
+                }
+            }
+            of_table.insert(owner.get_ref().clone(), sites.distinct(holders)?);
+        }
+    }
+    Ok(copies)
+}
+
+fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), String> {
+    let wrong = |error: toml::de::Error| format!("setting `{key}`: {}", error.message());
+    let mut protocol = toml::Table::try_from(&cluster.settings).expect("settings are a table");
+    match key {
+        "plan" => cluster.goal = value.clone().try_into().map_err(wrong)?,
+        "order" => cluster.order = Some(read_order(value.clone().try_into().map_err(wrong)?, cluster)?),
+        _ if protocol.contains_key(key) => {
+            protocol.insert(key.into(), value.clone());
+            cluster.settings = protocol.try_into().map_err(wrong)?;
+        }
+        _ => {
+            let known = protocol.keys().map(String::as_str).chain(["order", "plan"]).collect::<Vec<_>>().join(", ");
+            return Err(format!("there is no setting `{key}`; the settings are {known}"));
+        }
+    }
+    Ok(())
+}
+
+fn read_order(order: Vec<String>, cluster: &Cluster) -> Result<Vec<String>, String> {
+    if order.len() != cluster.sites.len() || !cluster.sites.iter().all(|site| order.contains(&site.name)) {
+        return Err("`order` must list every site once; remove it to let the planner choose".into());
+    }
+    Ok(order)
+}
+
+/// Names become folders, and words on the command line.
+fn check_name(name: &Name) -> Result<(), Mistake> {
+    let text = name.get_ref();
+    let is_plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+    if !is_plain || text.is_empty() || text.len() > NAME_BYTES_MAX || text.starts_with('-') {
+        let advice = format!("use up to {NAME_BYTES_MAX} letters, digits, `_` and `-`, and do not start with `-`");
+        return mistake(name.span(), format!("`{name}` cannot be a name; {advice}"));
+    }
+    if text == "rest" {
+        return mistake(name.span(), "`rest` means all other nodes in `tidemark fault partition`; choose another name");
+    }
+    Ok(())
+}
+
+fn check_count<T>(section: &Section<T>, count_max: usize, things: &str) -> Result<(), Mistake> {
+    match in_file_order(section).get(count_max) {
+        Some((name, _)) => mistake(name.span(), format!("there are too many {things}; the limit is {count_max}")),
+        None => Ok(()),
+    }
+}
+
+fn in_file_order<T>(section: &Section<T>) -> Vec<(&Name, &T)> {
+    let mut entries: Vec<_> = section.iter().collect();
+    entries.sort_by_key(|(name, _)| name.span().start);
+    entries
+}

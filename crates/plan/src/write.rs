@@ -1,0 +1,85 @@
+//! Writes a cluster back as a file. Parsing that file gives the same cluster.
+
+use std::collections::BTreeSet;
+use std::fmt::{self, Formatter};
+
+use toml::Value;
+
+use crate::{Cluster, Copies, NodeAddresses, Nodes};
+
+impl Cluster {
+    /// Spells out every setting, so that the file keeps its meaning if a default changes.
+    pub fn to_toml(&self) -> String {
+        AsToml(self).to_string()
+    }
+}
+
+struct AsToml<'a>(&'a Cluster);
+
+impl fmt::Display for AsToml<'_> {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let cluster = self.0;
+        write_sites(out, cluster)?;
+        write_links(out, cluster)?;
+        writeln!(out, "\n[groups]")?;
+        for (name, members) in &cluster.groups {
+            writeln!(out, "{name} = {}", list(members))?;
+        }
+        write_copies(out, "copies", &cluster.copies)?;
+        write_copies(out, "report_copies", &cluster.report_copies)?;
+        writeln!(out, "\n[settings]\nplan = {}", Value::try_from(cluster.goal).expect("a goal is a string"))?;
+        if let Some(order) = &cluster.order {
+            writeln!(out, "order = {}", Value::from(order.clone()))?;
+        }
+        let settings = toml::Table::try_from(&cluster.settings).expect("settings are a table");
+        settings.iter().try_for_each(|(key, value)| writeln!(out, "{key} = {value}"))
+    }
+}
+
+fn write_sites(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
+    writeln!(out, "[sites]")?;
+    for site in &cluster.sites {
+        match &site.nodes {
+            Nodes::Count(count) => writeln!(out, "{} = {count}", site.name)?,
+            Nodes::Listed(nodes) => {
+                writeln!(out, "{} = [", site.name)?;
+                for NodeAddresses { client, peer, admin } in nodes {
+                    writeln!(out, r#"    {{ client = "{client}", peer = "{peer}", admin = "{admin}" }},"#)?;
+                }
+                writeln!(out, "]")?;
+            }
+        }
+    }
+    writeln!(out, "\n[load]")?;
+    cluster.sites.iter().try_for_each(|site| writeln!(out, "{} = {}", site.name, site.load))
+}
+
+fn write_links(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
+    writeln!(out, "\n[links]")?;
+    for (index, site) in cluster.sites.iter().enumerate() {
+        let later = cluster.sites.iter().zip(&cluster.round_trips[index]).skip(index + 1);
+        let links: Vec<_> =
+            later.map(|(other, trip)| format!("{} = {}", other.name, trip.as_micros() as f64 / 1000.0)).collect();
+        if !links.is_empty() {
+            writeln!(out, "{} = {{ {} }}", site.name, links.join(", "))?;
+        }
+    }
+    Ok(())
+}
+
+fn write_copies(out: &mut Formatter<'_>, section: &str, copies: &Copies) -> fmt::Result {
+    for (table, owners) in copies {
+        let is_bare = !table.is_empty() && table.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        // A JSON string is a TOML key too, and unlike a TOML string it never takes more than one line.
+        let key = if is_bare { table.clone() } else { serde_json::Value::from(table.as_str()).to_string() };
+        writeln!(out, "\n[{section}.{key}]")?;
+        for (owner, holders) in owners {
+            writeln!(out, "{owner} = {}", list(holders))?;
+        }
+    }
+    Ok(())
+}
+
+fn list(names: &BTreeSet<String>) -> Value {
+    names.iter().cloned().collect::<Vec<_>>().into()
+}
