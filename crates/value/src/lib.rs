@@ -1,1 +1,40 @@
 //! SQL values: their types, operators, functions and encodings.
+//!
+//! Whatever is accepted here means what it means in PostgreSQL 15 with collation "C" and time zone UTC, down to the
+//! messages and SQLSTATEs. Whatever PostgreSQL has and this crate lacks is refused, never approximated.
+//!
+//! Names and types are resolved once, when a statement is compiled: [`resolve_operator`], [`resolve_function`],
+//! [`resolve_aggregate`] and [`Cast::resolve`] return plain function pointers. Those trust that each argument is NULL
+//! or of the type that resolution asked for. Nothing here reads a clock or a random source, and no single call can take
+//! more than a bounded amount of time or memory.
+
+#![allow(dead_code)]
+
+mod aggregate;
+pub mod array;
+mod cast;
+mod context;
+mod error;
+pub mod json;
+pub mod key;
+mod modifier;
+mod numeric;
+mod resolve;
+pub mod row;
+pub mod sqlstate;
+mod time;
+mod types;
+mod value;
+pub mod wire;
+
+pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
+pub use cast::{Cast, CastContext, common_type};
+pub use context::Context;
+pub use error::{ErrorFields, Result, SqlError};
+pub use modifier::Modifier;
+pub use numeric::Numeric;
+pub use resolve::{Body, Function, Volatility, is_function, resolve_function, resolve_operator};
+pub use sqlstate::SqlState;
+pub use time::{Interval, Timestamp};
+pub use types::{Element, Type};
+pub use value::{Text, VALUE_BYTES_MAX, Value};

@@ -1,0 +1,131 @@
+//! The error that a client is sent.
+
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{SqlState, Type, sqlstate};
+
+pub type Result<T, E = SqlError> = std::result::Result<T, E>;
+
+/// An error for a client. It is one pointer wide, so that a `Result` stays small; it derefs to its [`ErrorFields`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlError(Box<ErrorFields>);
+
+/// The fields of PostgreSQL's ErrorResponse.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ErrorFields {
+    pub code: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    /// Where in the query text, in characters from 1.
+    pub position: Option<u32>,
+    /// The calls that led here, innermost first, one a line.
+    pub context: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+impl SqlError {
+    #[cold]
+    pub fn new(code: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(ErrorFields {
+            code,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            position: None,
+            context: None,
+            table: None,
+            column: None,
+            constraint: None,
+        }))
+    }
+
+    /// `0A000`: "`what` is not supported", with a hint that says what to do instead.
+    #[cold]
+    pub fn unsupported(what: impl fmt::Display, hint: impl Into<String>) -> Self {
+        Self::new(sqlstate::FEATURE_NOT_SUPPORTED, format!("{what} is not supported")).with_hint(hint)
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_position(mut self, position: u32) -> Self {
+        self.position = Some(position);
+        self
+    }
+
+    /// Adds an outer line to the context.
+    pub fn with_context(mut self, line: impl fmt::Display) -> Self {
+        self.context = Some(self.context.take().map_or_else(|| line.to_string(), |inner| format!("{inner}\n{line}")));
+        self
+    }
+
+    pub fn with_table(mut self, table: impl Into<String>) -> Self {
+        self.table = Some(table.into());
+        self
+    }
+
+    pub fn with_column(mut self, column: impl Into<String>) -> Self {
+        self.column = Some(column.into());
+        self
+    }
+
+    pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
+        self.constraint = Some(constraint.into());
+        self
+    }
+
+    #[cold]
+    pub fn invalid_input(of: Type, input: &str) -> Self {
+        Self::new(sqlstate::INVALID_TEXT_REPRESENTATION, format!("invalid input syntax for type {of}: \"{input}\""))
+    }
+
+    #[cold]
+    pub fn out_of_range(of: Type) -> Self {
+        Self::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, format!("{of} out of range"))
+    }
+
+    #[cold]
+    pub fn division_by_zero() -> Self {
+        Self::new(sqlstate::DIVISION_BY_ZERO, "division by zero")
+    }
+
+    #[cold]
+    pub fn invalid_parameter(message: impl Into<String>) -> Self {
+        Self::new(sqlstate::INVALID_PARAMETER_VALUE, message)
+    }
+}
+
+impl Deref for SqlError {
+    type Target = ErrorFields;
+
+    fn deref(&self) -> &ErrorFields {
+        &self.0
+    }
+}
+
+impl DerefMut for SqlError {
+    fn deref_mut(&mut self) -> &mut ErrorFields {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for SqlError {}

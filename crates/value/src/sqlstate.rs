@@ -1,0 +1,155 @@
+//! SQLSTATE codes: PostgreSQL's, under its own condition names, and Tidemark's.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Five digits or capital letters.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+impl SqlState {
+    /// The code spelled `code`, if it is well formed.
+    pub fn parse(code: &str) -> Option<Self> {
+        let bytes: [u8; 5] = code.as_bytes().try_into().ok()?;
+        bytes.iter().all(|byte| byte.is_ascii_digit() || byte.is_ascii_uppercase()).then_some(Self(bytes))
+    }
+
+    /// The code of a PL/pgSQL condition name, such as `unique_violation`.
+    pub fn from_condition(name: &str) -> Option<Self> {
+        CONDITIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|&(_, code)| code)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl fmt::Display for SqlState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+impl PartialEq<&str> for SqlState {
+    fn eq(&self, other: &&str) -> bool {
+        self.as_str() == *other
+    }
+}
+
+macro_rules! conditions {
+    ($($(#[$comment:meta])* $name:ident = $code:literal,)*) => {
+        $($(#[$comment])* pub const $name: SqlState = SqlState(*$code);)*
+        const CONDITIONS: &[(&str, SqlState)] = &[$((stringify!($name), $name)),*];
+    };
+}
+
+conditions! {
+    /// Shed before it ran.
+    OVERLOADED = b"53T01",
+    /// A write's site majority or eager peer is unreachable.
+    SITE_UNREACHABLE = b"55T01",
+    /// A copy is too far behind.
+    COPY_TOO_STALE = b"55T02",
+    /// This site holds no copy that the transaction may use.
+    NO_COPY_HELD = b"55T03",
+    /// The change feed no longer has what was asked for.
+    CHANGES_TRIMMED = b"55T04",
+    /// A transaction with this request id has already committed.
+    ALREADY_COMMITTED = b"55T05",
+
+    SUCCESSFUL_COMPLETION = b"00000",
+    WARNING = b"01000",
+    CONNECTION_FAILURE = b"08006",
+    PROTOCOL_VIOLATION = b"08P01",
+    FEATURE_NOT_SUPPORTED = b"0A000",
+    CASE_NOT_FOUND = b"20000",
+    CARDINALITY_VIOLATION = b"21000",
+    DATA_EXCEPTION = b"22000",
+    STRING_DATA_RIGHT_TRUNCATION = b"22001",
+    NUMERIC_VALUE_OUT_OF_RANGE = b"22003",
+    NULL_VALUE_NOT_ALLOWED = b"22004",
+    INVALID_DATETIME_FORMAT = b"22007",
+    DATETIME_FIELD_OVERFLOW = b"22008",
+    INVALID_TIME_ZONE_DISPLACEMENT_VALUE = b"22009",
+    SUBSTRING_ERROR = b"22011",
+    DIVISION_BY_ZERO = b"22012",
+    INTERVAL_FIELD_OVERFLOW = b"22015",
+    INVALID_ARGUMENT_FOR_LOGARITHM = b"2201E",
+    INVALID_ARGUMENT_FOR_POWER_FUNCTION = b"2201F",
+    INVALID_ROW_COUNT_IN_LIMIT_CLAUSE = b"2201W",
+    INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE = b"2201X",
+    CHARACTER_NOT_IN_REPERTOIRE = b"22021",
+    INVALID_PARAMETER_VALUE = b"22023",
+    INVALID_ESCAPE_SEQUENCE = b"22025",
+    ARRAY_SUBSCRIPT_ERROR = b"2202E",
+    INVALID_TEXT_REPRESENTATION = b"22P02",
+    INVALID_BINARY_REPRESENTATION = b"22P03",
+    BAD_COPY_FILE_FORMAT = b"22P04",
+    NOT_NULL_VIOLATION = b"23502",
+    UNIQUE_VIOLATION = b"23505",
+    CHECK_VIOLATION = b"23514",
+    ACTIVE_SQL_TRANSACTION = b"25001",
+    READ_ONLY_SQL_TRANSACTION = b"25006",
+    NO_ACTIVE_SQL_TRANSACTION = b"25P01",
+    IN_FAILED_SQL_TRANSACTION = b"25P02",
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT = b"25P03",
+    INVALID_SQL_STATEMENT_NAME = b"26000",
+    INVALID_AUTHORIZATION_SPECIFICATION = b"28000",
+    INVALID_PASSWORD = b"28P01",
+    DEPENDENT_OBJECTS_STILL_EXIST = b"2BP01",
+    FUNCTION_EXECUTED_NO_RETURN_STATEMENT = b"2F005",
+    INVALID_CURSOR_NAME = b"34000",
+    INVALID_CATALOG_NAME = b"3D000",
+    INVALID_SCHEMA_NAME = b"3F000",
+    SERIALIZATION_FAILURE = b"40001",
+    STATEMENT_COMPLETION_UNKNOWN = b"40003",
+    INSUFFICIENT_PRIVILEGE = b"42501",
+    SYNTAX_ERROR = b"42601",
+    DUPLICATE_COLUMN = b"42701",
+    AMBIGUOUS_COLUMN = b"42702",
+    UNDEFINED_COLUMN = b"42703",
+    UNDEFINED_OBJECT = b"42704",
+    DUPLICATE_OBJECT = b"42710",
+    DUPLICATE_FUNCTION = b"42723",
+    AMBIGUOUS_FUNCTION = b"42725",
+    GROUPING_ERROR = b"42803",
+    DATATYPE_MISMATCH = b"42804",
+    WRONG_OBJECT_TYPE = b"42809",
+    CANNOT_COERCE = b"42846",
+    UNDEFINED_FUNCTION = b"42883",
+    GENERATED_ALWAYS = b"428C9",
+    UNDEFINED_TABLE = b"42P01",
+    UNDEFINED_PARAMETER = b"42P02",
+    DUPLICATE_CURSOR = b"42P03",
+    DUPLICATE_PREPARED_STATEMENT = b"42P05",
+    DUPLICATE_TABLE = b"42P07",
+    AMBIGUOUS_PARAMETER = b"42P08",
+    INVALID_COLUMN_REFERENCE = b"42P10",
+    INVALID_FUNCTION_DEFINITION = b"42P13",
+    INVALID_TABLE_DEFINITION = b"42P16",
+    INDETERMINATE_DATATYPE = b"42P18",
+    OUT_OF_MEMORY = b"53200",
+    TOO_MANY_CONNECTIONS = b"53300",
+    PROGRAM_LIMIT_EXCEEDED = b"54000",
+    STATEMENT_TOO_COMPLEX = b"54001",
+    TOO_MANY_COLUMNS = b"54011",
+    OBJECT_NOT_IN_PREREQUISITE_STATE = b"55000",
+    CANT_CHANGE_RUNTIME_PARAM = b"55P02",
+    LOCK_NOT_AVAILABLE = b"55P03",
+    QUERY_CANCELED = b"57014",
+    ADMIN_SHUTDOWN = b"57P01",
+    CANNOT_CONNECT_NOW = b"57P03",
+    RAISE_EXCEPTION = b"P0001",
+    NO_DATA_FOUND = b"P0002",
+    TOO_MANY_ROWS = b"P0003",
+    ASSERT_FAILURE = b"P0004",
+    INTERNAL_ERROR = b"XX000",
+    DATA_CORRUPTED = b"XX001",
+}

@@ -1,0 +1,237 @@
+//! The SQL types, with PostgreSQL's names and OIDs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Modifier, Result, SqlError, sqlstate};
+
+/// The catalog stores these, so add variants only at the end. `Display` gives the name that messages use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Type {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Numeric,
+    Float8,
+    Text,
+    Uuid,
+    Timestamptz,
+    Interval,
+    Bytea,
+    Json,
+    Jsonb,
+    /// A quoted literal, NULL or parameter that its context has not yet given a type. Held as text.
+    Unknown,
+    /// Held as empty text.
+    Void,
+    /// One dimension, numbered from 1.
+    Array(Element),
+}
+
+/// The types that an array can hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Element {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Numeric,
+    Float8,
+    Text,
+    Uuid,
+    Timestamptz,
+    Interval,
+    Bytea,
+    Json,
+    Jsonb,
+}
+
+impl Type {
+    /// The type named `name` (lower case, single spaces, no `[]`), with the numbers that followed it in parentheses.
+    pub fn from_name(name: &str, modifiers: &[i64]) -> Result<(Self, Modifier)> {
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
+        let plain = match name {
+            "numeric" | "decimal" | "dec" => return Ok((Self::Numeric, Modifier::numeric(modifiers)?)),
+            "varchar" | "character varying" | "char varying" => return Ok((Self::Text, Modifier::length(modifiers)?)),
+            "timestamptz" | "timestamp with time zone" => {
+                return Ok((Self::Timestamptz, Modifier::fraction(modifiers)?));
+            }
+            "bool" | "boolean" => Self::Bool,
+            "int2" | "smallint" => Self::Int2,
+            "int4" | "int" | "integer" => Self::Int4,
+            "int8" | "bigint" => Self::Int8,
+            "float8" | "float" | "double precision" => Self::Float8,
+            "text" | "name" => Self::Text,
+            "uuid" => Self::Uuid,
+            "interval" => Self::Interval,
+            "bytea" => Self::Bytea,
+            "json" => Self::Json,
+            "jsonb" => Self::Jsonb,
+            "void" => Self::Void,
+            _ => return Err(missing_type(name)),
+        };
+        match (plain, modifiers) {
+            (_, []) | (Self::Float8, [25..=53]) => Ok((plain, Modifier::None)),
+            (Self::Float8 | Self::Interval, _) => {
+                Err(SqlError::unsupported(format_args!("a precision for type {name}"), "Leave the precision out."))
+            }
+            _ => {
+                Err(SqlError::new(sqlstate::SYNTAX_ERROR, format!("type modifier is not allowed for type \"{name}\"")))
+            }
+        }
+    }
+
+    /// The type that serves for a parameter declared as `oid`. Zero is `Unknown`. Types that drivers send but that we
+    /// lack (varchar, name, oid, real, timestamp, date) map to a wider one; `wire::read_parameter` reads their values.
+    pub fn from_oid(oid: u32) -> Option<Self> {
+        match oid {
+            0 | 705 => Some(Self::Unknown),
+            2278 => Some(Self::Void),
+            18 | 19 | 1042 | 1043 => Some(Self::Text),
+            1002 | 1003 | 1014 | 1015 => Some(Self::Array(Element::Text)),
+            26 => Some(Self::Int8),
+            1028 => Some(Self::Array(Element::Int8)),
+            700 => Some(Self::Float8),
+            1021 => Some(Self::Array(Element::Float8)),
+            1082 | 1114 => Some(Self::Timestamptz),
+            1115 | 1182 => Some(Self::Array(Element::Timestamptz)),
+            _ => FACTS.iter().find_map(|facts| {
+                (facts.oid == oid)
+                    .then_some(facts.of)
+                    .or((facts.array_oid == oid).then_some(Self::Array(facts.element)))
+            }),
+        }
+    }
+
+    pub fn oid(self) -> u32 {
+        match (self, self.facts()) {
+            (Self::Array(_), Some(facts)) => facts.array_oid,
+            (_, Some(facts)) => facts.oid,
+            (Self::Void, None) => 2278,
+            (_, None) => 705,
+        }
+    }
+
+    /// The size in a RowDescription: negative if it varies.
+    pub fn size(self) -> i16 {
+        match self {
+            Self::Bool => 1,
+            Self::Int2 => 2,
+            Self::Int4 | Self::Void => 4,
+            Self::Int8 | Self::Float8 | Self::Timestamptz => 8,
+            Self::Uuid | Self::Interval => 16,
+            Self::Unknown => -2,
+            _ => -1,
+        }
+    }
+
+    /// The name in `pg_type`, such as `int4`, which also names a cast's output column. An array has its element's.
+    pub fn short_name(self) -> &'static str {
+        self.facts().map_or(if self == Self::Void { "void" } else { "unknown" }, |facts| facts.short_name)
+    }
+
+    /// The array of this type. An array of `Unknown` is one of text.
+    pub fn array(self) -> Result<Self> {
+        match (self, self.facts()) {
+            (Self::Array(_), _) => Err(crate::array::too_many_dimensions()),
+            (Self::Unknown, _) => Ok(Self::Array(Element::Text)),
+            (_, Some(facts)) => Ok(Self::Array(facts.element)),
+            (_, None) => Err(SqlError::new(
+                sqlstate::UNDEFINED_OBJECT,
+                format!("could not find array type for data type {self}"),
+            )),
+        }
+    }
+
+    /// What this array holds, or `None` if it is not an array.
+    pub fn element(self) -> Option<Self> {
+        match self {
+            Self::Array(element) => Some(FACTS[element as usize].of),
+            _ => None,
+        }
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self, Self::Int2 | Self::Int4 | Self::Int8)
+    }
+
+    /// Whether `Value`'s order is SQL's for this type, so that it can be sorted, grouped or used in a key.
+    pub fn is_ordered(self) -> bool {
+        !matches!(self.element().unwrap_or(self), Self::Json | Self::Jsonb | Self::Void)
+    }
+
+    fn facts(self) -> Option<&'static Facts> {
+        let scalar = self.element().unwrap_or(self);
+        FACTS.iter().find(|facts| facts.of == scalar)
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.facts().map_or(self.short_name(), |facts| facts.name))?;
+        formatter.write_str(if self.element().is_some() { "[]" } else { "" })
+    }
+}
+
+struct Facts {
+    of: Type,
+    element: Element,
+    oid: u32,
+    array_oid: u32,
+    short_name: &'static str,
+    name: &'static str,
+}
+
+macro_rules! facts {
+    ($($variant:ident $oid:literal $array_oid:literal $short_name:literal $name:literal,)*) => {
+        [$(Facts {
+            of: Type::$variant,
+            element: Element::$variant,
+            oid: $oid,
+            array_oid: $array_oid,
+            short_name: $short_name,
+            name: $name,
+        }),*]
+    };
+}
+
+/// In the order of `Element`.
+static FACTS: [Facts; 13] = facts! {
+    Bool 16 1000 "bool" "boolean",
+    Int2 21 1005 "int2" "smallint",
+    Int4 23 1007 "int4" "integer",
+    Int8 20 1016 "int8" "bigint",
+    Numeric 1700 1231 "numeric" "numeric",
+    Float8 701 1022 "float8" "double precision",
+    Text 25 1009 "text" "text",
+    Uuid 2950 2951 "uuid" "uuid",
+    Timestamptz 1184 1185 "timestamptz" "timestamp with time zone",
+    Interval 1186 1187 "interval" "interval",
+    Bytea 17 1001 "bytea" "bytea",
+    Json 114 199 "json" "json",
+    Jsonb 3802 3807 "jsonb" "jsonb",
+};
+
+fn missing_type(name: &str) -> SqlError {
+    let hint = match name {
+        "timestamp"
+        | "timestamp without time zone"
+        | "date"
+        | "time"
+        | "timetz"
+        | "time with time zone"
+        | "time without time zone" => "Use timestamptz.",
+        "char" | "character" | "bpchar" | "inet" | "cidr" | "macaddr" | "xml" | "tsvector" => "Use text.",
+        "real" | "float4" | "money" => "Use numeric or double precision.",
+        "smallserial" | "serial" | "bigserial" | "serial2" | "serial4" | "serial8" => {
+            "Use uuid with DEFAULT gen_random_uuid(), or a number that the client chooses."
+        }
+        "bit" | "varbit" | "bit varying" => "Use bytea.",
+        "oid" | "regclass" | "regtype" | "regproc" | "record" | "point" | "int4range" | "int8range" | "numrange"
+        | "tstzrange" | "daterange" => "Use boolean, integer, bigint, numeric, text, uuid, timestamptz or bytea.",
+        _ => return SqlError::new(sqlstate::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")),
+    };
+    SqlError::unsupported(format_args!("type {name}"), hint)
+}

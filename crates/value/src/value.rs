@@ -1,0 +1,222 @@
+//! One SQL value.
+//!
+//! A value is three words, and cloning one never allocates. Its `Eq`, `Ord` and `Hash` agree with SQL's comparison of
+//! two values of one type (so `1.0 = 1.00`), with NULL equal to itself and after all else, as in GROUP BY and ORDER BY.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, sqlstate};
+
+/// A string that is held inline up to 23 bytes, and shared beyond that.
+pub type Text = smol_str::SmolStr;
+
+/// No operator or function makes a larger value: it fails with `54000` instead.
+pub const VALUE_BYTES_MAX: usize = 32 << 20;
+
+/// `Display` gives PostgreSQL's text output, and `null` for NULL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Value {
+    #[default]
+    Null,
+    Bool(bool),
+    /// Any of smallint, integer and bigint, so widening an integer costs nothing.
+    Int(i64),
+    Numeric(Numeric),
+    Float(f64),
+    /// Any of text, json, jsonb, unknown and void. Never contains a zero byte.
+    Text(Text),
+    Uuid([u8; 16]),
+    Timestamp(Timestamp),
+    Interval(Interval),
+    Bytea(Arc<[u8]>),
+    Array(Arc<[Value]>),
+}
+
+impl Value {
+    pub const VOID: Self = Self::Text(Text::new_inline(""));
+
+    pub fn text(text: impl AsRef<str>) -> Self {
+        Self::Text(Text::new(text))
+    }
+
+    #[inline]
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    /// Whether a WHERE clause with this value passes.
+    #[inline]
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::Bool(true))
+    }
+
+    #[inline]
+    pub fn as_bool(&self) -> Option<bool> {
+        if let Self::Bool(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_str(&self) -> Option<&str> {
+        if let Self::Text(value) = self { Some(value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_array(&self) -> Option<&[Value]> {
+        if let Self::Array(value) = self { Some(value) } else { None }
+    }
+
+    /// Whether a client could not tell the two apart. Stricter than `==`: `1.0` is not identical to `1.00`.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Numeric(left), Self::Numeric(right)) => left == right && left.scale() == right.scale(),
+            (Self::Float(left), Self::Float(right)) => left.to_bits() == right.to_bits(),
+            (Self::Interval(left), Self::Interval(right)) => {
+                (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
+            }
+            (Self::Array(left), Self::Array(right)) => {
+                left.len() == right.len() && left.iter().zip(right.iter()).all(|(left, right)| left.is_identical(right))
+            }
+            _ => self == other,
+        }
+    }
+
+    /// Roughly the memory that this value takes if it shares none, for enforcing limits.
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) => text.len(),
+                Self::Bytea(bytes) => bytes.len(),
+                Self::Numeric(number) => number.heap_bytes(),
+                Self::Array(elements) => elements.iter().map(Self::footprint).sum(),
+                _ => 0,
+            }
+    }
+
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Numeric(_) => 2,
+            Self::Float(_) => 3,
+            Self::Text(_) => 4,
+            Self::Uuid(_) => 5,
+            Self::Timestamp(_) => 6,
+            Self::Interval(_) => 7,
+            Self::Bytea(_) => 8,
+            Self::Array(_) => 9,
+            Self::Null => 10,
+        }
+    }
+}
+
+impl Ord for Value {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(left), Self::Int(right)) => left.cmp(right),
+            (Self::Text(left), Self::Text(right)) => left.cmp(right),
+            (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
+            (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
+            (Self::Float(left), Self::Float(right)) => ordered_bits(*left).cmp(&ordered_bits(*right)),
+            (Self::Uuid(left), Self::Uuid(right)) => left.cmp(right),
+            (Self::Timestamp(left), Self::Timestamp(right)) => left.cmp(right),
+            (Self::Interval(left), Self::Interval(right)) => left.cmp(right),
+            (Self::Bytea(left), Self::Bytea(right)) => left.cmp(right),
+            (Self::Array(left), Self::Array(right)) => left.cmp(right),
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+}
+
+impl PartialOrd for Value {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.rank().hash(state);
+        match self {
+            Self::Null => {}
+            Self::Bool(value) => value.hash(state),
+            Self::Int(value) => value.hash(state),
+            Self::Numeric(value) => value.hash(state),
+            Self::Float(value) => ordered_bits(*value).hash(state),
+            Self::Text(value) => value.hash(state),
+            Self::Uuid(value) => value.hash(state),
+            Self::Timestamp(value) => value.hash(state),
+            Self::Interval(value) => value.hash(state),
+            Self::Bytea(value) => value.hash(state),
+            Self::Array(value) => value.hash(state),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($from:ty => $variant:ident,)*) => {$(
+        impl From<$from> for Value {
+            #[inline]
+            fn from(value: $from) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )*};
+}
+
+conversions! {
+    bool => Bool,
+    i32 => Int,
+    i64 => Int,
+    Numeric => Numeric,
+    f64 => Float,
+    &str => Text,
+    String => Text,
+    Text => Text,
+    Timestamp => Timestamp,
+    Interval => Interval,
+    &[u8] => Bytea,
+    Vec<u8> => Bytea,
+    Vec<Value> => Array,
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
+    }
+}
+
+/// Bits that sort as PostgreSQL sorts floats: the two zeros are equal, and so are all NaNs, which come last.
+pub(crate) fn ordered_bits(value: f64) -> u64 {
+    let bits = if value.is_nan() { 0x7ff8 << 48 } else { (value + 0.0).to_bits() };
+    if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
+}
+
+/// Refuses to make a value of `bytes` bytes if that is too many.
+#[inline]
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= VALUE_BYTES_MAX {
+        return Ok(());
+    }
+    Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "requested length too large")
+        .with_detail(format!("A value may take at most {VALUE_BYTES_MAX} bytes.")))
+}
