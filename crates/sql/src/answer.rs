@@ -1,0 +1,94 @@
+//! What the engine tells its caller about a statement, before and after running it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_value::{Modifier, SqlError, Type, Value};
+
+/// What is known of a statement without running it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// None is `Unknown`.
+    pub parameters: Vec<Type>,
+    /// None if it is not a statement that returns rows.
+    pub columns: Option<Vec<Column>>,
+    /// Whether it, or any function that it may call, contains a write, DDL or `FOR UPDATE`.
+    pub can_write: bool,
+    /// Whether it, or any function that it may call, contains `FOR UPDATE`.
+    pub locks_rows: bool,
+    /// Whether it is DDL.
+    pub changes_schema: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub of: Type,
+    pub modifier: Modifier,
+}
+
+/// The result of a statement.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// Of the plan that ran, which DDL may have changed since the statement was described.
+    pub description: Arc<Description>,
+    pub rows: Vec<Vec<Value>>,
+    pub tag: Tag,
+    pub notices: Vec<Notice>,
+}
+
+/// `Display` gives PostgreSQL's command tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Tag {
+    Select(u64),
+    Insert(u64),
+    Update(u64),
+    Delete(u64),
+    Copy(u64),
+    CreateTable,
+    DropTable,
+    CreateFunction,
+    DropFunction,
+    Do,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notice {
+    pub severity: Severity,
+    pub fields: SqlError,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Severity {
+    Info,
+    Notice,
+    Warning,
+}
+
+impl Severity {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Info => "INFO",
+            Self::Notice => "NOTICE",
+            Self::Warning => "WARNING",
+        }
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Select(rows) => write!(formatter, "SELECT {rows}"),
+            Self::Insert(rows) => write!(formatter, "INSERT 0 {rows}"),
+            Self::Update(rows) => write!(formatter, "UPDATE {rows}"),
+            Self::Delete(rows) => write!(formatter, "DELETE {rows}"),
+            Self::Copy(rows) => write!(formatter, "COPY {rows}"),
+            Self::CreateTable => formatter.write_str("CREATE TABLE"),
+            Self::DropTable => formatter.write_str("DROP TABLE"),
+            Self::CreateFunction => formatter.write_str("CREATE FUNCTION"),
+            Self::DropFunction => formatter.write_str("DROP FUNCTION"),
+            Self::Do => formatter.write_str("DO"),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What a query string holds: statements for the [`crate::Engine`], and commands that a session runs by itself.
+
+/// One statement of a query string.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement<'query> {
+    /// Its own source text, without the semicolon or the blanks and comments around it.
+    pub text: &'query str,
+    pub command: Command,
+}
+
+/// Who runs a statement. Names are folded to lower case unless they were quoted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// For the engine, which also refuses whatever nobody supports.
+    Engine,
+    /// `BEGIN`, or `START TRANSACTION` if `start`, which differs only in its command tag.
+    Begin {
+        modes: Modes,
+        start: bool,
+    },
+    /// `COMMIT` or `END`.
+    Commit,
+    /// `ROLLBACK` or `ABORT`.
+    Rollback,
+    /// The name is always in lower case. No value means `DEFAULT`; a list is joined with `", "`.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    SetTransaction(Modes),
+    SetSessionCharacteristics(Modes),
+    /// No name means `ALL`.
+    Reset(Option<String>),
+    /// No name means `ALL`.
+    Show(Option<String>),
+    Discard(Discard),
+    /// No name means `ALL`.
+    Deallocate(Option<String>),
+    /// `COPY ... FROM STDIN`. `insert` is a statement for the engine that inserts one row: its parameters' types are
+    /// the columns' types, and [`crate::Engine::execute_many`] runs it for all the rows.
+    CopyIn {
+        table: String,
+        insert: String,
+        options: CopyOptions,
+    },
+    /// `COPY ... TO STDOUT`. `query` is a statement for the engine that returns the rows.
+    CopyOut {
+        query: String,
+        options: CopyOptions,
+    },
+}
+
+/// The modes of a transaction. Isolation levels and `DEFERRABLE` are checked and dropped: all is serializable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Modes {
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    All,
+    Plans,
+    Sequences,
+    Temp,
+}
+
+/// The options of `COPY`, checked against each other and with the format's defaults filled in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyOptions {
+    pub format: CopyFormat,
+    pub delimiter: u8,
+    pub null: String,
+    pub header: bool,
+    pub quote: u8,
+    pub escape: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    Text,
+    Csv,
+    Binary,
+}

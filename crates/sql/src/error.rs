@@ -1,0 +1,48 @@
+//! The two ways in which a statement can fail.
+
+use std::fmt::Display;
+
+use tidemark_base::Stop;
+use tidemark_value::SqlState;
+pub use tidemark_value::{SqlError, sqlstate};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Error {
+    /// For the client. The statement may have written some rows, so the transaction must not commit.
+    Sql(SqlError),
+    /// From [`tidemark_base::Access`], unchanged.
+    Stop(Stop),
+}
+
+impl From<SqlError> for Error {
+    fn from(error: SqlError) -> Self {
+        Self::Sql(error)
+    }
+}
+
+impl From<Stop> for Error {
+    fn from(stop: Stop) -> Self {
+        Self::Stop(stop)
+    }
+}
+
+/// The result of work that does not touch the store.
+pub type Checked<T> = Result<T, SqlError>;
+
+#[cold]
+pub fn fail(code: SqlState, message: impl Into<String>) -> SqlError {
+    SqlError::new(code, message)
+}
+
+pub fn syntax_error(message: impl Into<String>) -> SqlError {
+    fail(sqlstate::SYNTAX_ERROR, message)
+}
+
+pub fn unsupported(what: impl Display, hint: &str) -> SqlError {
+    SqlError::unsupported(what, hint)
+}
+
+pub fn too_complex() -> SqlError {
+    fail(sqlstate::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .with_hint("Nest less deeply, or split it into several.")
+}

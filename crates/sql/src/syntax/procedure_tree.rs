@@ -1,0 +1,99 @@
+//! The PL/pgSQL that we support.
+
+use super::tree::{Data, Expr, Name, Select, TypeName};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Block {
+    pub label: Option<String>,
+    pub declarations: Vec<Declaration>,
+    pub body: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Declaration {
+    pub name: String,
+    pub kind: Declared,
+    pub constant: bool,
+    pub not_null: bool,
+    pub initial: Option<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Declared {
+    Type(TypeName),
+    /// `variable%TYPE` or `table.column%TYPE`.
+    TypeOf(Name),
+    /// `table%ROWTYPE`.
+    RowOf(Name),
+    Record,
+    /// `ALIAS FOR` a parameter or a variable.
+    Alias(Expr),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Block(Block),
+    Assign {
+        target: Name,
+        index: Option<Expr>,
+        value: Expr,
+    },
+    Run {
+        statement: Data,
+        into: Option<Into>,
+    },
+    Perform(Box<Select>),
+    /// `IF`, and `CASE`, which fails without an `ELSE`.
+    If {
+        operand: Option<Expr>,
+        arms: Vec<(Vec<Expr>, Vec<Step>)>,
+        otherwise: Option<Vec<Step>>,
+    },
+    Loop {
+        label: Option<String>,
+        head: LoopHead,
+        body: Vec<Step>,
+    },
+    /// `EXIT`, or `CONTINUE` if `again`.
+    Leave {
+        again: bool,
+        label: Option<String>,
+        condition: Option<Expr>,
+    },
+    Return(Option<Expr>),
+    ReturnNext(Option<Expr>),
+    ReturnQuery(Data),
+    Raise(Raise),
+    Assert {
+        condition: Expr,
+        message: Option<Expr>,
+    },
+    RowCount(Name),
+    Nothing,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Into {
+    pub targets: Vec<Name>,
+    pub strict: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LoopHead {
+    While(Expr),
+    Integers { variable: String, reverse: bool, from: Expr, to: Expr, by: Option<Expr> },
+    Rows { targets: Vec<Name>, statement: Data },
+    Elements { target: Name, array: Expr },
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Raise {
+    pub level: String,
+    /// The parts of the format between its `%` signs: one more than there are arguments, or none without a format.
+    pub format: Vec<String>,
+    pub arguments: Vec<Expr>,
+    pub code: Option<Expr>,
+    pub message: Option<Expr>,
+    pub detail: Option<Expr>,
+    pub hint: Option<Expr>,
+}

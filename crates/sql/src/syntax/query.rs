@@ -1,0 +1,178 @@
+//! Lowers queries. The patterns name every field, so a clause that a new `sqlparser` adds cannot be missed.
+
+use sqlparser::ast;
+
+use super::cursor::identifier;
+use super::expression::{Lowering, name, refuse_foreign};
+use super::tree::{Expr, From, Item, Name, Order, Select, Source};
+use crate::error::{Checked, syntax_error, unsupported};
+
+impl Lowering {
+    pub fn query(self, query: ast::Query) -> Checked<Box<Select>> {
+        let lowering = self.deeper(4)?;
+        #[rustfmt::skip]
+        let ast::Query {
+            with, body, order_by, limit_clause, fetch, locks, pipe_operators,
+            for_clause: None, settings: None, format_clause: None,
+        } = query else { return Err(refuse_foreign("a query")) };
+        if with.is_some() || !pipe_operators.is_empty() {
+            return Err(unsupported("WITH", "Use a subquery, or a function."));
+        }
+        let bare = order_by.is_none() && limit_clause.is_none() && fetch.is_none() && locks.is_empty();
+        let mut select = match *body {
+            ast::SetExpr::Select(select) => lowering.select(*select)?,
+            ast::SetExpr::Query(inner) if bare => return lowering.query(*inner),
+            ast::SetExpr::Query(inner) => Box::new(Select::all_of(Source::Select(lowering.query(*inner)?))),
+            ast::SetExpr::Values(values) => Box::new(Select::all_of(lowering.values(values)?)),
+            ast::SetExpr::SetOperation { op, .. } => return Err(unsupported(op, "Run the queries one by one.")),
+            _ => return Err(refuse_foreign("a query")),
+        };
+        select.order_by = match order_by {
+            None => vec![],
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => {
+                lowering.order(keys)?
+            }
+            Some(_) => return Err(refuse_foreign("ORDER BY")),
+        };
+        (select.limit, select.offset) = lowering.limits(limit_clause, fetch)?;
+        if locks.iter().any(|lock| lock.nonblock.is_some() || lock.of.is_some()) {
+            return Err(unsupported("OF, NOWAIT or SKIP LOCKED", "Use plain FOR UPDATE."));
+        }
+        select.locks_rows = !locks.is_empty();
+        Ok(select)
+    }
+
+    pub fn items(self, items: Vec<ast::SelectItem>) -> Checked<Vec<Item>> {
+        let lower = |item| match item {
+            ast::SelectItem::UnnamedExpr(expr) => Ok(Item::One { expr: self.expr(expr)?, alias: None }),
+            ast::SelectItem::ExprWithAlias { expr, alias } => {
+                Ok(Item::One { expr: self.expr(expr)?, alias: Some(identifier(alias)?) })
+            }
+            ast::SelectItem::Wildcard(options) if is_plain(&options) => Ok(Item::All(None)),
+            ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(table), options)
+                if is_plain(&options) =>
+            {
+                Ok(Item::All(Some(name(table)?.name)))
+            }
+            _ => Err(refuse_foreign("a select list")),
+        };
+        items.into_iter().map(lower).collect()
+    }
+
+    pub fn order(self, keys: Vec<ast::OrderByExpr>) -> Checked<Vec<Order>> {
+        let lower = |ast::OrderByExpr { expr, options: ast::OrderByOptions { sort, nulls_first }, with_fill }| {
+            let descending = match (sort, with_fill) {
+                (None | Some(ast::OrderBySort::Asc), None) => false,
+                (Some(ast::OrderBySort::Desc), None) => true,
+                _ => return Err(refuse_foreign("ORDER BY")),
+            };
+            Ok(Order { expr: self.expr(expr)?, descending, nulls_first: nulls_first.unwrap_or(descending) })
+        };
+        keys.into_iter().map(lower).collect()
+    }
+
+    pub fn from(self, mut from: Vec<ast::TableWithJoins>) -> Checked<Option<From>> {
+        let Some(ast::TableWithJoins { relation, joins }) = from.pop() else { return Ok(None) };
+        if !from.is_empty() || !joins.is_empty() {
+            return Err(unsupported("a join", "Use a subquery, or a loop in a function."));
+        }
+        #[rustfmt::skip]
+        let (source, alias) = match relation {
+            ast::TableFactor::Table {
+                name: table, alias, args, with_ordinality: ordinality, with_hints, partitions, index_directives,
+                version: None, json_path: None, sample: None, inheritance: _,
+            } if with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty() => match args {
+                None if !ordinality => (Source::Table(name(table)?), alias),
+                Some(ast::TableFunctionArgs { args, settings: None }) => {
+                    (Source::Function { name: name(table)?, arguments: self.arguments(args)?, ordinality }, alias)
+                }
+                _ => return Err(refuse_foreign("FROM")),
+            },
+            ast::TableFactor::UNNEST {
+                alias, array_exprs, with_ordinality: ordinality, with_offset: false, with_offset_alias: None,
+            } => (Source::Function { name: Name::bare("unnest"), arguments: self.list(array_exprs)?, ordinality }, alias),
+            ast::TableFactor::Derived { subquery, alias: alias @ Some(_), lateral: _, sample: None } => {
+                (Source::Select(self.query(*subquery)?), alias)
+            }
+            ast::TableFactor::Derived { alias: None, .. } => {
+                return Err(syntax_error("subquery in FROM must have an alias"));
+            }
+            _ => return Err(refuse_foreign("FROM")),
+        };
+        let mut from = From { source, alias: None, column_aliases: vec![] };
+        if let Some(ast::TableAlias { name, columns, at, explicit: _ }) = alias {
+            if at.is_some() || columns.iter().any(|column| column.data_type.is_some()) {
+                return Err(refuse_foreign("an alias"));
+            }
+            from.alias = Some(identifier(name)?);
+            from.column_aliases = columns.into_iter().map(|column| identifier(column.name)).collect::<Checked<_>>()?;
+        }
+        Ok(Some(from))
+    }
+
+    fn select(self, select: ast::Select) -> Checked<Box<Select>> {
+        #[rustfmt::skip]
+        let ast::Select {
+            distinct, projection, into, from, selection, group_by: ast::GroupByExpr::Expressions(group_by, modifiers),
+            having, named_window, lateral_views, connect_by, cluster_by, distribute_by, sort_by,
+            select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _,
+            select_modifiers: None, top: None, exclude: None, prewhere: None, qualify: None, value_table_mode: None,
+            flavor: ast::SelectFlavor::Standard,
+        } = select else { return Err(refuse_foreign("SELECT")) };
+        let extras = modifiers.len() + named_window.len() + lateral_views.len() + connect_by.len();
+        if extras + cluster_by.len() + distribute_by.len() + sort_by.len() > 0 {
+            return Err(refuse_foreign("SELECT"));
+        }
+        if into.is_some() {
+            return Err(unsupported("SELECT INTO a table", "Use CREATE TABLE, then INSERT ... SELECT."));
+        }
+        if matches!(distinct, Some(ast::Distinct::On(_))) {
+            return Err(unsupported("DISTINCT ON", "Use GROUP BY."));
+        }
+        Ok(Box::new(Select {
+            distinct: matches!(distinct, Some(ast::Distinct::Distinct)),
+            items: self.items(projection)?,
+            from: self.from(from)?,
+            filter: self.optional(selection)?,
+            group_by: self.list(group_by)?,
+            having: self.optional(having)?,
+            ..Select::default()
+        }))
+    }
+
+    fn values(self, values: ast::Values) -> Checked<Source> {
+        let ast::Values { rows, explicit_row: false, value_keyword: false } = values else {
+            return Err(refuse_foreign("VALUES"));
+        };
+        let rows = rows.into_iter().map(|row| self.list(row.content)).collect::<Checked<Vec<_>>>()?;
+        if rows.iter().any(|row| row.len() != rows[0].len() || row.is_empty()) {
+            return Err(syntax_error("VALUES lists must all be the same length, and not empty"));
+        }
+        Ok(Source::Values(rows))
+    }
+
+    fn limits(
+        self,
+        clause: Option<ast::LimitClause>,
+        fetch: Option<ast::Fetch>,
+    ) -> Checked<(Option<Expr>, Option<Expr>)> {
+        let (limit, offset) = match clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (self.optional(limit)?, self.optional(offset.map(|offset| offset.value))?)
+            }
+            Some(_) => return Err(refuse_foreign("LIMIT")),
+        };
+        match fetch {
+            None => Ok((limit, offset)),
+            Some(ast::Fetch { quantity, with_ties: false, percent: false }) if limit.is_none() => {
+                Ok((self.optional(quantity)?.or(Some(Expr::Number("1".to_owned()))), offset))
+            }
+            Some(_) => Err(refuse_foreign("FETCH")),
+        }
+    }
+}
+
+fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {
+    options == &ast::WildcardAdditionalOptions::default()
+}

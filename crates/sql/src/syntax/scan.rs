@@ -1,0 +1,107 @@
+//! A pass over the bytes that knows only where quotes and comments end.
+//!
+//! It finds the statements of a query string without building a token, so a session can route a statement that is
+//! already compiled at almost no cost, and it sizes a text before the tokenizer spends 88 bytes on each token.
+
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Piece {
+    /// One white-space character, or a comment.
+    Blank,
+    /// A word, digits, or anything in quotes.
+    Atom,
+    Symbol(u8),
+}
+
+/// The pieces of `text`. A quote or comment that never ends is one atom, which the tokenizer will refuse.
+pub fn pieces(text: &str) -> impl Iterator<Item = (Piece, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let rest = text.get(start..).filter(|rest| !rest.is_empty())?;
+        let (piece, length) = first_piece(rest).unwrap_or((Piece::Atom, rest.len()));
+        start += length;
+        Some((piece, start - length..start))
+    })
+}
+
+/// The statements between semicolons, trimmed. Empty ones are left out.
+pub fn statements(text: &str) -> Vec<&str> {
+    let mut found = Vec::new();
+    let mut current: Option<Range<usize>> = None;
+    for (piece, range) in pieces(text) {
+        match piece {
+            Piece::Blank => {}
+            Piece::Symbol(b';') => found.extend(current.take().map(|range| &text[range])),
+            _ => current.get_or_insert(range.clone()).end = range.end,
+        }
+    }
+    found.extend(current.map(|range| &text[range]));
+    found
+}
+
+fn first_piece(text: &str) -> Option<(Piece, usize)> {
+    let bytes = text.as_bytes();
+    let run = |from: usize, keep: fn(u8) -> bool| from + bytes[from..].iter().take_while(|&&byte| keep(byte)).count();
+    Some(match *bytes {
+        [b'-', b'-', ..] => (Piece::Blank, run(2, |byte| byte != b'\n' && byte != b'\r')),
+        [b'/', b'*', ..] => (Piece::Blank, comment_length(bytes)?),
+        [b'e' | b'E', b'\'', ..] => (Piece::Atom, 1 + quoted_length(&bytes[1..], true)?),
+        [b'\'' | b'"', ..] => (Piece::Atom, quoted_length(bytes, false)?),
+        [b'$', next, ..] if !next.is_ascii_digit() => {
+            let tag_end = run(1, is_letter_or_digit);
+            if bytes.get(tag_end) != Some(&b'$') {
+                return Some((Piece::Symbol(b'$'), 1));
+            }
+            let (tag, body) = text.split_at(tag_end + 1);
+            (Piece::Atom, body.find(tag)? + 2 * tag.len())
+        }
+        [b'0'..=b'9', ..] => (Piece::Atom, run(1, |byte| byte.is_ascii_digit())),
+        [first, ..] if is_letter_or_digit(first) => {
+            (Piece::Atom, run(1, |byte| is_letter_or_digit(byte) || byte == b'$'))
+        }
+        [first, ..] if first.is_ascii_whitespace() => (Piece::Blank, 1),
+        _ => (Piece::Symbol(*bytes.first()?), 1),
+    })
+}
+
+fn is_letter_or_digit(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+}
+
+fn quoted_length(bytes: &[u8], backslash_escapes: bool) -> Option<usize> {
+    let quote = bytes[0];
+    let mut index = 1;
+    loop {
+        index += match *bytes.get(index)? {
+            b'\\' if backslash_escapes => 2,
+            byte if byte != quote => 1,
+            _ if bytes.get(index + 1) == Some(&quote) => 2,
+            _ => return Some(index + 1),
+        };
+    }
+}
+
+fn comment_length(bytes: &[u8]) -> Option<usize> {
+    let (mut index, mut depth) = (2, 1);
+    while depth > 0 {
+        match bytes.get(index..index + 2)? {
+            b"/*" => (index, depth) = (index + 2, depth + 1),
+            b"*/" => (index, depth) = (index + 2, depth - 1),
+            _ => index += 1,
+        }
+    }
+    Some(index)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn semicolons_inside_quotes_and_comments_do_not_split() {
+        let text = r#" a ';''' ";" ; /* ; /* ; */ ; */ b E'\';' -- ;
+            ;; $x$ $$ ; $x$ $1 a$b$ ; 'é;"#;
+        assert_eq!(statements(text), [r#"a ';''' ";""#, r"b E'\';'", "$x$ $$ ; $x$ $1 a$b$", "'é;"]);
+    }
+}

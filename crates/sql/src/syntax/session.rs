@@ -1,0 +1,158 @@
+//! Splits a query string, and reads the commands that a session runs by itself.
+
+use sqlparser::tokenizer::Token;
+
+use super::cursor::Cursor;
+use super::{copy, parse_statement, scan};
+use crate::command::{Command, Discard, Modes, Statement};
+use crate::error::{Checked, SqlError, sqlstate, unsupported};
+
+const SESSION_WORDS: [&str; 14] = [
+    "begin",
+    "start",
+    "commit",
+    "end",
+    "rollback",
+    "abort",
+    "set",
+    "reset",
+    "show",
+    "discard",
+    "deallocate",
+    "copy",
+    "savepoint",
+    "release",
+];
+
+/// The statements of a query string; none if it is empty. As in PostgreSQL, a syntax error in one of several
+/// statements fails them all. A lone engine statement is not parsed here, since it is probably compiled already.
+pub fn split(query: &str) -> Result<Vec<Statement<'_>>, SqlError> {
+    let texts = scan::statements(query);
+    let several = texts.len() > 1;
+    let classify = |text| {
+        let first = scan::pieces(text).next().map_or("", |(_, range)| &text[range]);
+        if SESSION_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first)) {
+            return Ok(Statement { text, command: Cursor::read(text, command)? });
+        }
+        match several.then(|| parse_statement(text)) {
+            Some(Err(error)) if error.code == sqlstate::SYNTAX_ERROR => Err(error),
+            _ => Ok(Statement { text, command: Command::Engine }),
+        }
+    };
+    texts.into_iter().map(classify).collect()
+}
+
+fn command(cursor: &mut Cursor) -> Checked<Command> {
+    let no_savepoints = "Roll the whole transaction back, and run it again.";
+    cursor.refuse_any(&["savepoint", "release"], no_savepoints)?;
+    cursor.refuse_any(&["commit prepared", "rollback prepared"], "Use COMMIT or ROLLBACK.")?;
+    match cursor.identifier()?.as_str() {
+        "begin" => {
+            cursor.eat_any(&["work", "transaction"]);
+            Ok(Command::Begin { modes: modes(cursor)?, start: false })
+        }
+        "start" => {
+            cursor.expect("transaction")?;
+            Ok(Command::Begin { modes: modes(cursor)?, start: true })
+        }
+        word @ ("commit" | "end" | "rollback" | "abort") => {
+            cursor.eat_any(&["work", "transaction"]);
+            if cursor.at("to") {
+                return Err(unsupported("ROLLBACK TO SAVEPOINT", no_savepoints));
+            }
+            cursor.refuse_any(&["and chain"], "Start the next transaction with BEGIN.")?;
+            cursor.eat("and no chain");
+            Ok(if matches!(word, "commit" | "end") { Command::Commit } else { Command::Rollback })
+        }
+        "set" => set(cursor),
+        "reset" => Ok(Command::Reset(setting_or_all(cursor)?)),
+        "show" => Ok(Command::Show(setting_or_all(cursor)?)),
+        "discard" => match cursor.eat_any(&["all", "plans", "sequences", "temp", "temporary"]) {
+            Some("all") => Ok(Command::Discard(Discard::All)),
+            Some("plans") => Ok(Command::Discard(Discard::Plans)),
+            Some("sequences") => Ok(Command::Discard(Discard::Sequences)),
+            Some(_) => Ok(Command::Discard(Discard::Temp)),
+            None => Err(cursor.unexpected()),
+        },
+        "deallocate" => {
+            cursor.eat("prepare");
+            Ok(Command::Deallocate(if cursor.eat("all") { None } else { Some(cursor.identifier()?) }))
+        }
+        _ => copy::command(cursor),
+    }
+}
+
+fn modes(cursor: &mut Cursor) -> Checked<Modes> {
+    let mut modes = Modes::default();
+    while !cursor.at_end() {
+        if cursor.eat("isolation level") {
+            let levels = ["serializable", "repeatable read", "read committed", "read uncommitted"];
+            cursor.eat_any(&levels).ok_or_else(|| cursor.unexpected())?;
+        } else if let Some(access) = cursor.eat_any(&["read only", "read write"]) {
+            modes.read_only = Some(access == "read only");
+        } else {
+            cursor.eat_any(&["deferrable", "not deferrable"]).ok_or_else(|| cursor.unexpected())?;
+        }
+        cursor.eat_token(Token::Comma);
+    }
+    Ok(modes)
+}
+
+fn set(cursor: &mut Cursor) -> Checked<Command> {
+    if cursor.eat("session characteristics as transaction") {
+        return Ok(Command::SetSessionCharacteristics(modes(cursor)?));
+    }
+    let local = cursor.eat_any(&["local", "session"]) == Some("local");
+    cursor.refuse_any(&["role", "authorization"], "Connect as that user.")?;
+    cursor.refuse_any(&["constraints"], "Constraints are always checked at once.")?;
+    cursor.refuse_any(&["transaction snapshot"], "Use SET tidemark.after.")?;
+    if cursor.eat("transaction") {
+        return Ok(Command::SetTransaction(modes(cursor)?));
+    }
+    let name = match cursor.eat_any(&["time zone", "names", "schema"]) {
+        Some("time zone") => "timezone".to_owned(),
+        Some("names") => "client_encoding".to_owned(),
+        Some(_) => "search_path".to_owned(),
+        None => {
+            let name = setting(cursor)?;
+            if !cursor.eat("to") {
+                cursor.expect_token(Token::Eq)?;
+            }
+            name
+        }
+    };
+    let default = cursor.eat("default") || name == "timezone" && cursor.eat("local");
+    let value = if default { None } else { Some(cursor.list(plain_value)?.join(", ")) };
+    Ok(Command::Set { name, value, local })
+}
+
+/// A string, a word or a signed number.
+pub fn plain_value(cursor: &mut Cursor) -> Checked<String> {
+    if let Some(text) = cursor.string() {
+        return Ok(text);
+    }
+    let negative = cursor.eat_token(Token::Minus);
+    let signed = negative || cursor.eat_token(Token::Plus);
+    match cursor.peek(0).clone() {
+        Token::Number(digits, _) => {
+            cursor.take();
+            Ok(if negative { format!("-{digits}") } else { digits })
+        }
+        _ if signed => Err(cursor.unexpected()),
+        _ => cursor.identifier(),
+    }
+}
+
+fn setting_or_all(cursor: &mut Cursor) -> Checked<Option<String>> {
+    Ok(match cursor.eat_any(&["all", "time zone", "transaction isolation level", "session authorization"]) {
+        Some("all") => None,
+        Some("time zone") => Some("timezone".to_owned()),
+        Some("session authorization") => Some("session_authorization".to_owned()),
+        Some(_) => Some("transaction_isolation".to_owned()),
+        None => Some(setting(cursor)?),
+    })
+}
+
+fn setting(cursor: &mut Cursor) -> Checked<String> {
+    Ok(cursor.name()?.to_string().to_ascii_lowercase())
+}

@@ -1,0 +1,303 @@
+//! The SQL that we support, and nothing else. Names are already folded to lower case.
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statement {
+    Data(Data),
+    Schema(Schema),
+    /// A `DO` block's source.
+    Do(String),
+}
+
+/// A statement on rows.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Data {
+    Select(Box<Select>),
+    Insert(Box<Insert>),
+    Update(Box<Update>),
+    Delete(Box<Delete>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Select {
+    pub distinct: bool,
+    pub items: Vec<Item>,
+    pub from: Option<From>,
+    pub filter: Option<Expr>,
+    pub group_by: Vec<Expr>,
+    pub having: Option<Expr>,
+    pub order_by: Vec<Order>,
+    pub limit: Option<Expr>,
+    pub offset: Option<Expr>,
+    pub locks_rows: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Item {
+    /// `*` or `name.*`.
+    All(Option<String>),
+    One {
+        expr: Expr,
+        alias: Option<String>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct From {
+    pub source: Source,
+    pub alias: Option<String>,
+    pub column_aliases: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Source {
+    Table(Name),
+    Function { name: Name, arguments: Vec<Expr>, ordinality: bool },
+    Select(Box<Select>),
+    Values(Vec<Vec<Expr>>),
+}
+
+/// The name of a table, function or column, with its schema or table if that was given.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Name {
+    pub qualifier: Option<String>,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Order {
+    pub expr: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The table that a statement writes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Target {
+    pub table: Name,
+    pub alias: Option<String>,
+    pub returning: Vec<Item>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Insert {
+    pub target: Target,
+    pub columns: Vec<String>,
+    pub rows: InsertRows,
+    pub on_conflict: Option<OnConflict>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum InsertRows {
+    Values(Vec<Vec<Expr>>),
+    Select(Box<Select>),
+    /// One row of parameters, one for each column. `COPY FROM` runs this for each of its rows.
+    Parameters,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct OnConflict {
+    pub arbiter: Option<Arbiter>,
+    /// None for `DO NOTHING`.
+    pub update: Option<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Arbiter {
+    Columns(Vec<String>),
+    Constraint(String),
+}
+
+/// `SET ... WHERE ...`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    pub assignments: Vec<(String, Expr)>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Update {
+    pub target: Target,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Delete {
+    pub target: Target,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Expr {
+    Null,
+    Boolean(bool),
+    Number(String),
+    String(String),
+    /// `$1` is 0.
+    Parameter(usize),
+    Name(Name),
+    Default,
+    Not(Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Prefix {
+        operator: String,
+        operand: Box<Expr>,
+    },
+    Binary {
+        operator: String,
+        left: Box<Expr>,
+        right: Box<Expr>,
+    },
+    /// `left operator ANY (set)`, or `ALL`. `IN` is `= ANY`.
+    Quantified {
+        operator: String,
+        all: bool,
+        left: Box<Expr>,
+        set: Set,
+    },
+    Between {
+        operand: Box<Expr>,
+        low: Box<Expr>,
+        high: Box<Expr>,
+    },
+    IsNull(Box<Expr>),
+    /// `IS TRUE`, `IS FALSE` or `IS UNKNOWN`.
+    Is(Box<Expr>, Option<bool>),
+    IsDistinct(Box<Expr>, Box<Expr>),
+    Cast(Box<Expr>, TypeName),
+    Case {
+        operand: Option<Box<Expr>>,
+        arms: Vec<(Expr, Expr)>,
+        otherwise: Option<Box<Expr>>,
+    },
+    Call(Box<Call>),
+    Row(Vec<Expr>),
+    Array(Vec<Expr>),
+    Element {
+        array: Box<Expr>,
+        index: Box<Expr>,
+    },
+    Slice {
+        array: Box<Expr>,
+        low: Option<Box<Expr>>,
+        high: Option<Box<Expr>>,
+    },
+    Exists(Box<Select>),
+    Scalar(Box<Select>),
+    ArrayOf(Box<Select>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Set {
+    Array(Box<Expr>),
+    List(Vec<Expr>),
+    Select(Box<Select>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Call {
+    pub name: Name,
+    pub arguments: Vec<Expr>,
+    /// As in `count(*)`.
+    pub star: bool,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order_by: Vec<Order>,
+}
+
+/// A type as written, such as `numeric(10, 2)[]`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TypeName {
+    pub name: String,
+    pub modifiers: Vec<i64>,
+    pub array: bool,
+}
+
+/// A statement on the catalog.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Schema {
+    CreateTable(CreateTable),
+    DropTables {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
+    CreateFunction(CreateFunction),
+    /// Each function may come with its argument types.
+    DropFunctions {
+        functions: Vec<(Name, Option<Vec<TypeName>>)>,
+        if_exists: bool,
+    },
+}
+
+/// Expressions are kept as source text, which is how the catalog stores them.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateTable {
+    pub name: Name,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Each with its constraint's name, if it was given one. More than one is an error.
+    pub primary_keys: Vec<(Option<String>, Vec<String>)>,
+    pub checks: Vec<(Option<String>, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ColumnDefinition {
+    pub name: String,
+    pub type_name: TypeName,
+    pub not_null: bool,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateFunction {
+    pub name: Name,
+    pub or_replace: bool,
+    pub arguments: Vec<Argument>,
+    /// None if the output arguments say what it returns.
+    pub returns: Option<TypeName>,
+    pub returns_set: bool,
+    pub language: String,
+    pub strict: bool,
+    pub volatile: bool,
+    pub body: String,
+}
+
+/// The columns of `RETURNS TABLE` are output arguments too.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Argument {
+    pub name: Option<String>,
+    pub type_name: TypeName,
+    pub input: bool,
+    pub output: bool,
+    pub default: Option<String>,
+}
+
+impl Name {
+    pub fn bare(name: impl Into<String>) -> Self {
+        Self { qualifier: None, name: name.into() }
+    }
+}
+
+impl std::fmt::Display for Name {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.qualifier {
+            Some(qualifier) => write!(formatter, "{qualifier}.{}", self.name),
+            None => formatter.write_str(&self.name),
+        }
+    }
+}
+
+impl Expr {
+    pub fn call(name: &str, arguments: Vec<Expr>) -> Self {
+        let name = Name::bare(name);
+        Self::Call(Box::new(Call { name, arguments, star: false, distinct: false, filter: None, order_by: vec![] }))
+    }
+}
+
+impl Select {
+    /// `SELECT * FROM source`.
+    pub fn all_of(source: Source) -> Self {
+        let from = From { source, alias: None, column_aliases: vec![] };
+        Self { items: vec![Item::All(None)], from: Some(from), ..Self::default() }
+    }
+}
