@@ -1,0 +1,168 @@
+//! The five transactions: their text as `pgbench -M prepared` sends it, and their random arguments.
+
+use clap::ValueEnum;
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+
+use super::{Freight, POOL_KINDS, VOYAGES};
+
+/// Zipf exponents. The busiest voyage gets about an eighth of its port's traffic.
+const VOYAGE_SKEW: f64 = 1.01;
+const POOL_SKEW: f64 = 1.5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Quote,
+    Book,
+    Cancel,
+    Replan,
+    Lease,
+}
+
+/// What the user may change about the traffic.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Empty for the standard mix.
+    pub mix: Vec<(Kind, f64)>,
+    pub skew: Option<f64>,
+}
+
+/// Makes up one site's transactions.
+pub struct Generator {
+    /// The kinds that the site runs, with their text. Empty if the mix leaves it none.
+    pub statements: Vec<(Kind, String)>,
+    mix: Weighted,
+    voyages: Weighted,
+    pool_kinds: Weighted,
+    partners: i64,
+    groups: i64,
+    top_capacity: i64,
+}
+
+pub struct Transaction {
+    /// An index into [`Generator::statements`].
+    pub statement: usize,
+    pub parameters: Vec<i64>,
+}
+
+impl Kind {
+    pub const ALL: [Self; 5] = [Self::Quote, Self::Book, Self::Cancel, Self::Replan, Self::Lease];
+
+    pub fn name(self) -> &'static str {
+        ["quote", "book", "cancel", "replan", "lease"][self as usize]
+    }
+}
+
+impl Traffic {
+    fn weight(&self, kind: Kind) -> f64 {
+        if self.mix.is_empty() {
+            return [45.0, 28.0, 20.0, 4.0, 3.0][kind as usize];
+        }
+        self.mix.iter().filter(|(named, _)| *named == kind).map(|(_, weight)| weight).sum()
+    }
+}
+
+impl Generator {
+    pub fn new(freight: &Freight, site: &str, traffic: &Traffic) -> Self {
+        let (partners, groups) = (freight.partners(site), freight.topology.groups_of(site));
+        let runs = |kind: &Kind| traffic.weight(*kind) > 0.0 && (*kind != Kind::Lease || !groups.is_empty());
+        let kinds = || Kind::ALL.into_iter().filter(runs);
+        Self {
+            statements: kinds().map(|kind| (kind, text(kind, site, &partners, &groups))).collect(),
+            mix: Weighted::new(kinds().map(|kind| traffic.weight(kind))),
+            voyages: Weighted::zipf(VOYAGES, traffic.skew.unwrap_or(VOYAGE_SKEW)),
+            pool_kinds: Weighted::zipf(POOL_KINDS, traffic.skew.unwrap_or(POOL_SKEW)),
+            partners: partners.len() as i64,
+            groups: groups.len() as i64,
+            top_capacity: freight.top_capacity,
+        }
+    }
+
+    pub fn draw(&self, random: &mut impl Rng) -> Transaction {
+        let statement = self.mix.draw(random);
+        let voyage = self.voyages.draw(random) as i64 + 1;
+        let slot = random.random_range(1..=self.top_capacity / voyage + 1);
+        let first = random.random_range(1..=self.partners);
+        let second = first % self.partners + 1;
+        let third = second % self.partners + 1;
+        let parameters = match self.statements[statement].0 {
+            Kind::Quote => vec![voyage, first, second, third],
+            Kind::Book => vec![voyage, slot, random.random_range(1..=1_000_000), first, second, third],
+            Kind::Cancel => vec![voyage, slot],
+            Kind::Replan => vec![voyage, first, random.random_range(1..=100)],
+            Kind::Lease => {
+                let kind = self.pool_kinds.draw(random) as i64 + 1;
+                vec![random.random_range(1..=self.groups), kind, random.random_range(0..=1) * 2 - 1]
+            }
+        };
+        Transaction { statement, parameters }
+    }
+}
+
+fn text(kind: Kind, site: &str, partners: &[String], groups: &[String]) -> String {
+    let pick = |names: &[String], parameter: u8| format!("('{{{}}}'::text[])[${parameter}]", names.join(","));
+    let calls = |at| format!("ARRAY[{}, {}, {}]", pick(partners, at), pick(partners, at + 1), pick(partners, at + 2));
+    match kind {
+        Kind::Quote => format!("SELECT quote('{site}', $1, {});", calls(2)),
+        Kind::Book => format!("SELECT book('{site}', $1, $2, $3, {});", calls(4)),
+        Kind::Cancel => format!("SELECT cancel('{site}', $1, $2);"),
+        Kind::Replan => format!("SELECT replan('{site}', $1, {}, $3 > 1);", pick(partners, 2)),
+        Kind::Lease => format!("SELECT lease('{site}', {}, $2, $3);", pick(groups, 1)),
+    }
+}
+
+/// Draws indexes in proportion to their weights.
+struct Weighted {
+    running_totals: Vec<f64>,
+}
+
+impl Weighted {
+    fn new(weights: impl Iterator<Item = f64>) -> Self {
+        let add = |total: &mut f64, weight| {
+            *total += weight;
+            Some(*total)
+        };
+        Self { running_totals: weights.scan(0.0, add).collect() }
+    }
+
+    fn zipf(count: i64, exponent: f64) -> Self {
+        Self::new((1..=count).map(|rank| (rank as f64).powf(-exponent)))
+    }
+
+    fn draw(&self, random: &mut impl Rng) -> usize {
+        let (total, others) = self.running_totals.split_last().expect("there is something to draw");
+        let point = random.random::<f64>() * total;
+        others.partition_point(|&running| running <= point)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    fn share(traffic: &Traffic, matches: impl Fn(Kind, &[i64]) -> bool) -> f64 {
+        let generator = Generator::new(&crate::freight::standard(6_000_000), "CNSHA", traffic);
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let drawn = (0..100_000).map(|_| generator.draw(&mut random));
+        drawn.filter(|drawn| matches(generator.statements[drawn.statement].0, &drawn.parameters)).count() as f64 / 1e5
+    }
+
+    #[test]
+    fn the_mix_and_the_skew_are_as_documented_unless_overridden() {
+        let busiest = |kind, parameters: &[i64]| kind != Kind::Lease && parameters[0] == 1;
+        assert!((share(&Traffic::default(), |kind, _| kind == Kind::Book) - 0.28).abs() < 0.01);
+        assert!((share(&Traffic::default(), busiest) - 0.123).abs() < 0.01);
+        assert!(share(&Traffic { skew: Some(0.0), ..Traffic::default() }, busiest) < 0.001);
+        assert_eq!(share(&Traffic { mix: vec![(Kind::Lease, 1.0)], skew: None }, |kind, _| kind == Kind::Lease), 1.0);
+    }
+
+    #[test]
+    fn a_port_names_its_partners_in_file_order_and_leases_only_in_a_group() {
+        let generator = Generator::new(&crate::freight::standard(1), "ZADUR", &Traffic::default());
+        let (_, last) = generator.statements.last().unwrap();
+        assert_eq!(last, "SELECT replan('ZADUR', $1, ('{NLRTM,ESVLC,BRSSZ}'::text[])[$2], $3 > 1);");
+    }
+}

@@ -1,0 +1,236 @@
+//! The figures of one run, as JSON and as text. Times are in milliseconds; `None`, null and "never" are endless.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::fleet::Measured;
+use crate::freight::transactions::Kind;
+use crate::options::TimedFault;
+use crate::tally::{BEAT, Durations, Second, SiteTally, Tally};
+use crate::worker::messages::Schedule;
+
+/// A booking this quick waited for no other port.
+const LOCAL: Duration = Duration::from_millis(10);
+
+#[derive(Serialize)]
+pub struct Report {
+    pub rate: f64,
+    pub overall: Summary,
+    pub kinds: BTreeMap<Kind, Summary>,
+    pub ports: BTreeMap<String, Port>,
+    /// The port with the highest booking p99.
+    pub worst_port: Option<String>,
+    /// Absent on PostgreSQL.
+    pub copy_age: Option<Quantiles>,
+    /// How late transactions were sent. If it is large, there are too few terminals or the driver lacks CPU.
+    pub start_lag: Quantiles,
+    /// Absent if the servers are on other machines.
+    pub server_cpu_us_per_transaction: Option<f64>,
+    pub driver_cpu_us_per_transaction: Option<f64>,
+    pub refusal_examples: BTreeMap<String, String>,
+    pub faults: Vec<TimedFault>,
+    pub timeline: Vec<Moment>,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub scheduled: u64,
+    pub goodput: f64,
+    /// Of those that finished.
+    pub mean: Option<f64>,
+    #[serde(flatten)]
+    pub latency: Quantiles,
+    pub share_under_10_ms: f64,
+    pub refused: BTreeMap<String, u64>,
+    pub unfinished: u64,
+    pub retried: u64,
+    pub retries: u64,
+}
+
+#[derive(Serialize)]
+pub struct Quantiles {
+    pub p50: Option<f64>,
+    pub p90: Option<f64>,
+    pub p99: Option<f64>,
+    #[serde(rename = "p99.9")]
+    pub p99_9: Option<f64>,
+}
+
+#[derive(Serialize)]
+pub struct Port {
+    pub bookings: Summary,
+    pub copy_age: Option<Quantiles>,
+    /// The longest time in which none of its write transactions was answered without an error.
+    pub write_gap_max: u128,
+}
+
+/// What ended in one second.
+#[derive(Serialize)]
+pub struct Moment {
+    /// When it ended, counted from the start of the window.
+    pub second: i64,
+    pub completed: u64,
+    pub refused: u64,
+    pub waiting: u64,
+    pub booking_p50: Option<f64>,
+    pub booking_p99: Option<f64>,
+    pub server_cores: f64,
+}
+
+impl Report {
+    pub fn new(schedule: &Schedule, measured: Measured, faults: Vec<TimedFault>) -> Self {
+        let (mut all, mut overall) = (SiteTally::default(), Tally::default());
+        measured.sites.values().for_each(|site| all.add(site));
+        all.kinds.values().for_each(|tally| overall.add(tally));
+        let ports: BTreeMap<_, _> =
+            measured.sites.iter().map(|(site, tally)| (site.clone(), Port::new(tally, schedule.seconds))).collect();
+        let p99 = |port: &Port| port.bookings.latency.p99.unwrap_or(f64::INFINITY);
+        let booking = ports.iter().filter(|(_, port)| port.bookings.scheduled > 0);
+        let cost = |seconds: f64| {
+            (seconds > 0.0 && overall.completed > 0).then(|| (seconds * 1e6 / overall.completed as f64).round())
+        };
+        Self {
+            rate: schedule.rate,
+            overall: Summary::new(&overall, schedule.seconds),
+            kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
+            worst_port: booking.max_by(|a, b| p99(a.1).total_cmp(&p99(b.1))).map(|(site, _)| site.clone()),
+            ports,
+            copy_age: Quantiles::of_samples(&all.copy_ages),
+            start_lag: Quantiles::new(&all.start_lags, all.start_lags.count()),
+            server_cpu_us_per_transaction: cost(measured.server_cpu_seconds),
+            driver_cpu_us_per_transaction: cost(measured.driver_cpu_seconds),
+            refusal_examples: all.examples,
+            faults,
+            timeline: measured.timeline,
+        }
+    }
+
+    /// The one figure that matters, such as `booking p99 123.4 ms`.
+    pub fn headline(&self) -> String {
+        let bookings = self.kinds.get(&Kind::Book).map(|summary| ("booking", summary));
+        let (name, summary) = bookings.unwrap_or(("overall", &self.overall));
+        summary.latency.p99.map_or(format!("{name} p99 never"), |p99| format!("{name} p99 {p99:.1} ms"))
+    }
+}
+
+impl Summary {
+    fn new(tally: &Tally, seconds: u64) -> Self {
+        Self {
+            scheduled: tally.scheduled,
+            goodput: tally.completed as f64 / seconds as f64,
+            mean: tally.latencies.mean_ms(),
+            latency: Quantiles::new(&tally.latencies, tally.scheduled),
+            share_under_10_ms: tally.latencies.count_under(LOCAL) as f64 / tally.scheduled.max(1) as f64,
+            refused: tally.refusals.clone(),
+            unfinished: tally.scheduled - tally.latencies.count() - tally.refusals.values().sum::<u64>(),
+            retried: tally.retried,
+            retries: tally.retries,
+        }
+    }
+}
+
+impl Quantiles {
+    fn new(durations: &Durations, total: u64) -> Self {
+        let [p50, p90, p99, p99_9] = [0.5, 0.9, 0.99, 0.999].map(|quantile| durations.quantile_ms(quantile, total));
+        Self { p50, p90, p99, p99_9 }
+    }
+
+    fn of_samples(durations: &Durations) -> Option<Self> {
+        (durations.count() > 0).then(|| Self::new(durations, durations.count()))
+    }
+}
+
+impl Port {
+    fn new(tally: &SiteTally, seconds: u64) -> Self {
+        let end = Duration::from_secs(seconds).div_duration_f64(BEAT) as u32;
+        let beats: Vec<_> = [0].into_iter().chain(tally.write_beats.iter().copied()).chain([end]).collect();
+        let gap = beats.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap_or(end);
+        Self {
+            bookings: Summary::new(tally.kinds.get(&Kind::Book).unwrap_or(&Tally::default()), seconds),
+            copy_age: Quantiles::of_samples(&tally.copy_ages),
+            write_gap_max: (BEAT * gap).as_millis(),
+        }
+    }
+}
+
+impl Moment {
+    pub fn new(end: i64, second: &Second, server_cores: f64) -> Self {
+        let booking = |quantile| second.bookings.quantile_ms(quantile, second.bookings.count());
+        Self {
+            second: end,
+            completed: second.completed,
+            refused: second.refused,
+            waiting: second.waiting,
+            booking_p50: booking(0.5),
+            booking_p99: booking(0.99),
+            server_cores,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let titles = ["goodput", "mean", "p50", "p90", "p99", "p99.9", "<10 ms", "refused", "no end", "retries"];
+        let titles = titles.map(|title| format!("{title:>9}")).concat();
+        writeln!(out, "\n{} transactions a second offered; times in ms\n{:10}{titles}", self.rate, "")?;
+        for (kind, summary) in &self.kinds {
+            writeln!(out, "{:10}{summary}", kind.name())?;
+        }
+        writeln!(out, "{:10}{}\n", "all", self.overall)?;
+        if let Some(worst) = &self.worst_port {
+            writeln!(out, "{:10}{titles}  write gap", "bookings")?;
+            for (site, port) in &self.ports {
+                writeln!(out, "{site:10}{}{:>11}", port.bookings, port.write_gap_max)?;
+            }
+            writeln!(out, "\nworst port       {worst}: {}", self.ports[worst].bookings.latency)?;
+        }
+        if let Some(age) = &self.copy_age {
+            writeln!(out, "age of copies    {age}")?;
+        }
+        writeln!(out, "start lag        {}", self.start_lag)?;
+        let costs = [("servers", self.server_cpu_us_per_transaction), ("driver", self.driver_cpu_us_per_transaction)];
+        for (name, cost) in costs.into_iter().filter_map(|(name, cost)| Some((name, cost?))) {
+            writeln!(out, "CPU of {name:10}{cost} us a transaction")?;
+        }
+        for (code, count) in &self.overall.refused {
+            writeln!(out, "refused {code:9}{count}, such as {}", self.refusal_examples[code])?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Quantiles { p50, p90, p99, p99_9 } = self.latency;
+        let times = [self.mean, p50, p90, p99, p99_9].map(|time| format!("{:>9}", milliseconds(time))).concat();
+        let (local, refused) = (self.share_under_10_ms * 100.0, self.refused.values().sum::<u64>());
+        write!(out, "{:9.0}{times}{local:8.1}%{refused:9}{:9}{:9}", self.goodput, self.unfinished, self.retries)
+    }
+}
+
+impl fmt::Display for Quantiles {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p90, p99, p99_9] = [self.p50, self.p90, self.p99, self.p99_9].map(milliseconds);
+        write!(out, "p50 {p50}, p90 {p90}, p99 {p99}, p99.9 {p99_9}")
+    }
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { second, completed, refused, waiting, server_cores, .. } = self;
+        let [p50, p99] = [self.booking_p50, self.booking_p99].map(|time| time.map_or("-".into(), |ms| format!("{ms:.1}")));
+        write!(out, "{second:5} s {completed:7} done {refused:6} refused {waiting:6} waiting")?;
+        write!(out, "   bookings: p50 {p50:>6}  p99 {p99:>6} ms   servers: {server_cores:4.1} cores")
+    }
+}
+
+fn milliseconds(time: Option<f64>) -> String {
+    match time {
+        None => "never".to_owned(),
+        Some(ms) if ms < 10.0 => format!("{ms:.2}"),
+        Some(ms) => format!("{ms:.1}"),
+    }
+}

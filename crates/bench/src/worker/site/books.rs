@@ -1,0 +1,85 @@
+//! The bookkeeping of one site in one run: which transaction counts toward which figure.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use tidemark_harness::{Answer, Failure};
+
+use crate::freight::transactions::Kind;
+use crate::tally::{BEAT, Second, SiteTally};
+
+pub struct Books {
+    window: Range<Instant>,
+    pub tally: SiteTally,
+    completed: u64,
+    refused: u64,
+    booking_latencies: Vec<Duration>,
+}
+
+impl Books {
+    pub fn new(window: Range<Instant>) -> Self {
+        Self { window, tally: SiteTally::default(), completed: 0, refused: 0, booking_latencies: Vec::new() }
+    }
+
+    pub fn scheduled(&mut self, kind: Kind, scheduled: Instant) {
+        self.tally.kinds.entry(kind).or_default().scheduled += u64::from(self.window.contains(&scheduled));
+    }
+
+    /// From now until it has ended, nobody knows whether it took effect.
+    pub fn started(&mut self, kind: Kind, scheduled: Instant) {
+        self.tally.ledger.add_unknown(kind, 1);
+        if self.window.contains(&scheduled) {
+            self.tally.start_lags.record(scheduled.elapsed());
+        }
+    }
+
+    pub fn ended(&mut self, kind: Kind, scheduled: Instant, retries: u64, result: &Result<Answer, Failure>) {
+        let (now, measured) = (Instant::now(), self.window.contains(&scheduled));
+        let tally = self.tally.kinds.entry(kind).or_default();
+        if measured {
+            tally.retried += retries.min(1);
+            tally.retries += retries;
+            match result {
+                Ok(_) => tally.latencies.record(now - scheduled),
+                Err(failure) => *tally.refusals.entry(failure.code().to_owned()).or_default() += 1,
+            }
+        }
+        if !result.as_ref().is_err_and(Failure::outcome_unknown) {
+            self.tally.ledger.add_unknown(kind, -1);
+        }
+        let answer = match result {
+            Ok(answer) => answer,
+            Err(failure) => {
+                self.refused += 1;
+                self.tally.examples.entry(failure.code().to_owned()).or_insert_with(|| failure.to_string());
+                return;
+            }
+        };
+
+        self.completed += 1;
+        self.tally.ledger.booked += i64::from(answer.value() == Some("booked"));
+        self.tally.ledger.cancelled += i64::from(answer.value() == Some("cancelled"));
+        if kind == Kind::Book {
+            self.booking_latencies.push(now - scheduled);
+        }
+        if self.window.contains(&now) {
+            tally.completed += 1;
+            if kind != Kind::Quote {
+                self.tally.write_beats.insert((now - self.window.start).div_duration_f64(BEAT) as u32);
+            }
+        }
+    }
+
+    pub fn copy_age(&mut self, scheduled: Instant, age: Duration) {
+        if self.window.contains(&scheduled) {
+            self.tally.copy_ages.record(age);
+        }
+    }
+
+    /// Adds what has ended since the last call.
+    pub fn report(&mut self, second: &mut Second) {
+        second.completed += std::mem::take(&mut self.completed);
+        second.refused += std::mem::take(&mut self.refused);
+        self.booking_latencies.drain(..).for_each(|latency| second.bookings.record(latency));
+    }
+}

@@ -1,0 +1,243 @@
+//! One site's terminals in one worker.
+//!
+//! An idle terminal is only a socket in a list. A task exists while a terminal runs a transaction or reconnects, and
+//! whoever holds a terminal ends by handing it to [`Site::release`] or [`Site::reconnect`].
+
+mod books;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_harness::{Answer, Connection, Failure, Protocol, Target};
+use tokio::task::JoinSet;
+
+use self::books::Books;
+use super::messages::{Part, Schedule, Setup};
+use crate::freight::transactions::{Generator, Kind, Transaction};
+use crate::tally::{Second, SiteTally};
+
+/// Arrivals beyond this many in the queue are dropped, and count as never finished.
+const BACKLOG_MAX: usize = 200_000;
+const RETRIES_MAX: u64 = 999;
+/// One quote in this many is followed by a question about the age of its view.
+const AGE_SAMPLE_EVERY: u32 = 32;
+/// Few enough logins at once to fit a server's listen queue.
+const CONNECTING_MAX: usize = 8;
+const CONNECT_FOR: Duration = Duration::from_secs(20);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Site {
+    pub name: String,
+    pub share: f64,
+    target: Target,
+    protocol: Protocol,
+    terminals: Vec<usize>,
+    generator: Generator,
+    /// Cleared once the server turns out not to be Tidemark.
+    reports_age: Cell<bool>,
+    state: RefCell<State>,
+}
+
+struct State {
+    idle: Vec<Terminal>,
+    /// Not empty only while no terminal is idle.
+    backlog: VecDeque<Job>,
+    running: u64,
+    tasks: JoinSet<()>,
+    /// For choices that depend on timing, so that the transactions depend on the seed alone.
+    random: ChaCha8Rng,
+    books: Books,
+}
+
+struct Terminal {
+    number: usize,
+    connection: Connection,
+}
+
+struct Job {
+    scheduled: Instant,
+    transaction: Transaction,
+}
+
+impl Site {
+    pub fn new(setup: &Setup, part: &Part, random: &mut ChaCha8Rng) -> Rc<Self> {
+        Rc::new(Self {
+            name: part.site.clone(),
+            share: part.share,
+            target: part.target.clone(),
+            protocol: setup.protocol,
+            terminals: part.terminals.clone(),
+            generator: Generator::new(&setup.freight, &part.site, &setup.traffic),
+            reports_age: Cell::new(true),
+            state: RefCell::new(State {
+                idle: Vec::new(),
+                backlog: VecDeque::new(),
+                running: 0,
+                tasks: JoinSet::new(),
+                random: ChaCha8Rng::from_rng(random),
+                books: Books::new(Instant::now()..Instant::now()),
+            }),
+        })
+    }
+
+    /// Between runs: connects every terminal that is not connected.
+    pub async fn connect_all(self: Rc<Self>) -> Result<()> {
+        self.state.borrow_mut().idle.retain(|terminal| !terminal.connection.is_closed());
+        let connected: BTreeSet<_> = self.state.borrow().idle.iter().map(|terminal| terminal.number).collect();
+        let mut missing = self.terminals.iter().copied().filter(|number| !connected.contains(number));
+        let mut connecting = JoinSet::new();
+        loop {
+            for number in missing.by_ref().take(CONNECTING_MAX - connecting.len()) {
+                connecting.spawn_local(self.clone().connect(number, Instant::now() + CONNECT_FOR));
+            }
+            let Some(connected) = connecting.join_next().await else { return Ok(()) };
+            let terminal = connected?.with_context(|| format!("a terminal cannot connect to {}", self.name))?;
+            self.state.borrow_mut().idle.push(terminal);
+        }
+    }
+
+    pub fn begin(&self, start: Instant, schedule: &Schedule) {
+        let opens = start + Duration::from_secs(schedule.warmup);
+        self.state.borrow_mut().books = Books::new(opens..opens + Duration::from_secs(schedule.seconds));
+    }
+
+    /// Makes up a transaction and gives it to a random idle terminal, or else queues it.
+    pub fn arrive(self: &Rc<Self>, scheduled: Instant, random: &mut ChaCha8Rng) {
+        let job = Job { scheduled, transaction: self.generator.draw(random) };
+        let state = &mut *self.state.borrow_mut();
+        state.books.scheduled(self.kind(&job), scheduled);
+        while state.tasks.try_join_next().map(|ended| ended.expect("no terminal panics")).is_some() {}
+        while !state.idle.is_empty() {
+            let terminal = state.idle.swap_remove(state.random.random_range(0..state.idle.len()));
+            if !terminal.connection.is_closed() {
+                return self.start(state, terminal, job);
+            }
+            self.reconnect(state, terminal);
+        }
+        if state.backlog.len() < BACKLOG_MAX {
+            state.backlog.push_back(job);
+        }
+    }
+
+    pub fn waiting(&self) -> u64 {
+        let state = self.state.borrow();
+        state.running + state.backlog.len() as u64
+    }
+
+    pub fn report(&self, second: &mut Second) {
+        second.waiting += self.waiting();
+        self.state.borrow_mut().books.report(second);
+    }
+
+    /// Gives up on all that has not finished, and closes those terminals.
+    pub fn end(&self) -> SiteTally {
+        let mut state = self.state.borrow_mut();
+        state.tasks = JoinSet::new();
+        state.backlog.clear();
+        state.running = 0;
+        std::mem::take(&mut state.books.tally)
+    }
+
+    fn start(self: &Rc<Self>, state: &mut State, terminal: Terminal, job: Job) {
+        state.running += 1;
+        state.tasks.spawn_local(self.clone().run(terminal, job));
+    }
+
+    async fn run(self: Rc<Self>, mut terminal: Terminal, job: Job) {
+        let (kind, mut retries) = (self.kind(&job), 0);
+        self.state.borrow_mut().books.started(kind, job.scheduled);
+        let mut result = self.attempt(&mut terminal.connection, &job.transaction).await;
+        while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01")) {
+            retries += 1;
+            result = self.attempt(&mut terminal.connection, &job.transaction).await;
+        }
+        self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
+
+        let sampled = || self.reports_age.get() && self.state.borrow_mut().random.random_ratio(1, AGE_SAMPLE_EVERY);
+        if kind == Kind::Quote && result.is_ok() && sampled() {
+            result = terminal.connection.query("SHOW tidemark.lag_ms").await;
+            self.note_age(&job, &result);
+        }
+        let state = &mut *self.state.borrow_mut();
+        state.running -= 1;
+        match result {
+            Err(Failure::Lost(_)) => self.reconnect(state, terminal),
+            _ => self.release(state, terminal),
+        }
+    }
+
+    async fn attempt(&self, connection: &mut Connection, transaction: &Transaction) -> Result<Answer, Failure> {
+        let (kind, text) = &self.generator.statements[transaction.statement];
+        match self.protocol {
+            Protocol::Prepared => connection.execute(kind.name(), &transaction.parameters)?,
+            Protocol::Extended => {
+                connection.prepare("", text)?;
+                connection.execute("", &transaction.parameters)?;
+            }
+        }
+        connection.sync().await
+    }
+
+    fn note_age(&self, job: &Job, shown: &Result<Answer, Failure>) {
+        const UNKNOWN_SETTING: &str = "42704";
+        if shown.as_ref().is_err_and(|failure| failure.code() == UNKNOWN_SETTING) {
+            self.reports_age.set(false);
+        }
+        let age_ms = shown.as_ref().ok().and_then(|answer| answer.value()?.parse::<f64>().ok());
+        if let Some(age) = age_ms.and_then(|age_ms| Duration::try_from_secs_f64(age_ms / 1e3).ok()) {
+            self.state.borrow_mut().books.copy_age(job.scheduled, age);
+        }
+    }
+
+    fn release(self: &Rc<Self>, state: &mut State, terminal: Terminal) {
+        match state.backlog.pop_front() {
+            Some(job) => self.start(state, terminal, job),
+            None => state.idle.push(terminal),
+        }
+    }
+
+    fn reconnect(self: &Rc<Self>, state: &mut State, Terminal { number, .. }: Terminal) {
+        let site = self.clone();
+        state.tasks.spawn_local(async move {
+            loop {
+                if let Ok(terminal) = site.clone().connect(number, Instant::now() + CONNECT_FOR).await {
+                    return site.release(&mut site.state.borrow_mut(), terminal);
+                }
+            }
+        });
+    }
+
+    /// Tries the terminal's own node, and then others at random.
+    async fn connect(self: Rc<Self>, number: usize, deadline: Instant) -> Result<Terminal, Failure> {
+        let mut node = number;
+        loop {
+            match self.log_in(node).await {
+                Ok(connection) => return Ok(Terminal { number, connection }),
+                Err(failure) if Instant::now() > deadline => return Err(failure),
+                Err(_) => node = self.state.borrow_mut().random.random_range(0..self.target.addresses.len()),
+            }
+            let pause = RECONNECT_PAUSE.mul_f64(self.state.borrow_mut().random.random());
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    async fn log_in(&self, node: usize) -> Result<Connection, Failure> {
+        let mut connection = self.target.connect_to(node).await?;
+        if self.protocol == Protocol::Prepared {
+            for (kind, text) in &self.generator.statements {
+                connection.prepare(kind.name(), text)?;
+            }
+            tokio::time::timeout(CONNECT_FOR, connection.sync()).await.map_err(std::io::Error::from)??;
+        }
+        Ok(connection)
+    }
+
+    fn kind(&self, job: &Job) -> Kind {
+        self.generator.statements[job.transaction.statement].0
+    }
+}

@@ -1,0 +1,31 @@
+//! A timer that is accurate to microseconds.
+//!
+//! Tokio's rounds up to whole milliseconds. Latency counts from the scheduled start, so that would be charged to
+//! the store, and it is more than a local read takes.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::Instant;
+
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::unix::AsyncFd;
+
+pub struct Timer(AsyncFd<OwnedFd>);
+
+impl Timer {
+    pub fn new() -> io::Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        Ok(Self(AsyncFd::new(rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?)?))
+    }
+
+    pub async fn sleep_until(&self, deadline: Instant) -> io::Result<()> {
+        while let Some(wait) = deadline.checked_duration_since(Instant::now()).filter(|wait| !wait.is_zero()) {
+            let it_value = Timespec::try_from(wait).map_err(io::Error::other)?;
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            // Setting the timer also resets its count, so there is no need to read it.
+            rustix::time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
+            self.0.readable().await?.clear_ready();
+        }
+        Ok(())
+    }
+}

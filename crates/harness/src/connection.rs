@@ -1,0 +1,212 @@
+//! A small PostgreSQL client: one socket, two buffers, no task of its own.
+//!
+//! A stock driver spends a task, a channel and a key derivation on each connection, which 30,000 terminals cannot
+//! afford. This one sends what libpq sends, in text format, with one write for each exchange. A call that is
+//! cancelled, or that fails with [`Failure::Lost`], leaves the connection unusable: drop it.
+
+use std::io;
+
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::{ErrorFields, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::scram::Scram;
+use crate::{Address, Login};
+
+pub struct Connection {
+    socket: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+pub type Row = Vec<Option<String>>;
+
+/// What one statement returned.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    pub rows: Vec<Row>,
+    pub tag: String,
+}
+
+/// All that the server said in one exchange without an error.
+#[derive(Debug, Default)]
+pub struct Answer {
+    pub outcomes: Vec<Outcome>,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// `message` includes the detail and the hint.
+    #[error("{code}: {message}")]
+    Error { code: String, message: String },
+    #[error("connection lost: {0}")]
+    Lost(#[from] io::Error),
+}
+
+impl Answer {
+    /// The first value that the first statement returned.
+    pub fn value(&self) -> Option<&str> {
+        self.outcomes.first()?.value()
+    }
+}
+
+impl Outcome {
+    pub fn value(&self) -> Option<&str> {
+        self.rows.first()?.first()?.as_deref()
+    }
+}
+
+impl Failure {
+    /// The SQLSTATE, or `lost`.
+    pub fn code(&self) -> &str {
+        match self {
+            Self::Error { code, .. } => code,
+            Self::Lost(_) => "lost",
+        }
+    }
+
+    /// Whether the transaction may have committed all the same.
+    pub fn outcome_unknown(&self) -> bool {
+        matches!(self.code(), "lost" | "40003")
+    }
+}
+
+impl Connection {
+    pub async fn open(address: &Address, login: &Login) -> Result<Self, Failure> {
+        let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        socket.set_nodelay(true)?;
+        let mut connection = Self { socket, input: BytesMut::new(), output: BytesMut::new() };
+        let parameters = [("user", login.user.as_str()), ("database", login.database.as_str())];
+        frontend::startup_message(parameters, &mut connection.output)?;
+        connection.authenticate(login).await?;
+        connection.answer(None).await?;
+        Ok(connection)
+    }
+
+    /// Runs one query string.
+    pub async fn query(&mut self, sql: &str) -> Result<Answer, Failure> {
+        frontend::query(sql, &mut self.output)?;
+        self.answer(None).await
+    }
+
+    /// Runs a `COPY ... FROM STDIN` with these rows.
+    pub async fn copy_in(&mut self, sql: &str, rows: &[u8]) -> Result<Answer, Failure> {
+        frontend::query(sql, &mut self.output)?;
+        self.answer(Some(rows)).await
+    }
+
+    /// Adds a Parse to the pipeline. The server infers the parameters' types.
+    pub fn prepare(&mut self, name: &str, sql: &str) -> Result<(), Failure> {
+        Ok(frontend::parse(name, sql, [], &mut self.output)?)
+    }
+
+    /// Adds Bind, Describe and Execute to the pipeline.
+    pub fn execute(&mut self, name: &str, parameters: &[i64]) -> Result<(), Failure> {
+        let as_text = |number: &i64, buffer: &mut BytesMut| {
+            std::fmt::Write::write_fmt(buffer, format_args!("{number}"))?;
+            Ok(IsNull::No)
+        };
+        frontend::bind("", name, [], parameters, as_text, [0], &mut self.output)
+            .map_err(|_| io::Error::other("the parameters do not fit in a message"))?;
+        frontend::describe(b'P', "", &mut self.output)?;
+        Ok(frontend::execute("", 0, &mut self.output)?)
+    }
+
+    /// Ends the pipeline, sends it and waits for all its answers.
+    pub async fn sync(&mut self) -> Result<Answer, Failure> {
+        frontend::sync(&mut self.output);
+        self.answer(None).await
+    }
+
+    /// Whether the server hung up, or began to, while this connection was idle. No system call if it is quiet.
+    pub fn is_closed(&self) -> bool {
+        !matches!(self.socket.try_read(&mut [0]), Err(error) if error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    async fn authenticate(&mut self, login: &Login) -> Result<(), Failure> {
+        let scram = Scram::new()?;
+        let mut expected = None;
+        loop {
+            match self.exchange().await? {
+                Message::AuthenticationOk if expected.is_none() => return Ok(()),
+                Message::AuthenticationSasl(_) => {
+                    frontend::sasl_initial_response("SCRAM-SHA-256", scram.first().as_bytes(), &mut self.output)?;
+                }
+                Message::AuthenticationSaslContinue(body) => {
+                    let proof = scram.prove(&login.password, body.data())?;
+                    frontend::sasl_response(proof.message.as_bytes(), &mut self.output)?;
+                    expected = Some(proof.expected_reply);
+                }
+                Message::AuthenticationSaslFinal(body) => {
+                    if expected.take().is_none_or(|expected| expected.as_bytes() != body.data()) {
+                        return Err(io::Error::other("the server does not know the password").into());
+                    }
+                }
+                Message::ErrorResponse(body) => return Err(read_error(body.fields())?),
+                _ => return Err(io::Error::other("the server offers neither SCRAM nor trust").into()),
+            }
+        }
+    }
+
+    /// Reads up to ReadyForQuery, so that the connection stays in step even after an error.
+    async fn answer(&mut self, copy: Option<&[u8]>) -> Result<Answer, Failure> {
+        let (mut answer, mut rows, mut failure) = (Answer::default(), Vec::new(), None);
+        loop {
+            match self.exchange().await? {
+                Message::DataRow(body) => {
+                    let text = |range| String::from_utf8_lossy(&body.buffer()[range]).into_owned();
+                    rows.push(body.ranges().map(|range| Ok(range.map(text))).collect()?);
+                }
+                Message::CommandComplete(body) => {
+                    answer.outcomes.push(Outcome { rows: std::mem::take(&mut rows), tag: body.tag()?.to_owned() });
+                }
+                Message::CopyInResponse(_) => {
+                    for piece in copy.unwrap_or_default().chunks(64 << 10) {
+                        frontend::CopyData::new(piece)?.write(&mut self.output);
+                    }
+                    frontend::copy_done(&mut self.output);
+                }
+                Message::NoticeResponse(body) => {
+                    if body.fields().any(|field| Ok(field.type_() == b'S' && field.value_bytes() == b"WARNING"))? {
+                        answer.warnings.push(read_error(body.fields())?.to_string());
+                    }
+                }
+                Message::ErrorResponse(body) => failure = failure.or(Some(read_error(body.fields())?)),
+                Message::ReadyForQuery(_) => return failure.map_or(Ok(answer), Err),
+                _ => {}
+            }
+        }
+    }
+
+    /// Sends whatever is queued, and returns the next message.
+    async fn exchange(&mut self) -> io::Result<Message> {
+        self.socket.write_all_buf(&mut self.output).await?;
+        loop {
+            if let Some(message) = Message::parse(&mut self.input)? {
+                return Ok(message);
+            }
+            self.input.reserve(512);
+            if self.socket.read_buf(&mut self.input).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}
+
+fn read_error(mut fields: ErrorFields<'_>) -> io::Result<Failure> {
+    let (mut code, mut parts) = (String::new(), Vec::new());
+    while let Some(field) = fields.next()? {
+        let text = String::from_utf8_lossy(field.value_bytes()).into_owned();
+        match field.type_() {
+            b'C' => code = text,
+            b'M' | b'D' | b'H' => parts.push(text),
+            _ => {}
+        }
+    }
+    Ok(Failure::Error { code, message: parts.join("; ") })
+}

@@ -1,0 +1,15 @@
+//! What `bench` and `verify` share: a cluster as an outsider sees it.
+//!
+//! This crate must never depend on the store's own crates. It knows the PostgreSQL protocol, the cluster file,
+//! `endpoints.json` and the command line, so that a mistake inside the store cannot hide in its own checker.
+
+mod connection;
+mod control;
+mod endpoints;
+mod scram;
+mod topology;
+
+pub use connection::{Answer, Connection, Failure, Outcome, Row};
+pub use control::{Control, TemporaryCluster, interrupted};
+pub use endpoints::{Address, Endpoints, Login, Protocol, Target};
+pub use topology::{Copies, Topology};

@@ -1,0 +1,107 @@
+//! The client's side of SCRAM-SHA-256 (RFC 5802, RFC 7677), remembering the salted password.
+//!
+//! Deriving it costs about a millisecond, and the libraries do so for every connection. Passwords are not
+//! normalised with SASLprep, which changes no ASCII password.
+
+use std::io;
+use std::num::NonZeroU32;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use parking_lot::Mutex;
+use ring::rand::{SecureRandom, SystemRandom};
+use ring::{digest, hmac, pbkdf2};
+
+const ITERATIONS_MAX: u32 = 100_000;
+const REMEMBERED_MAX: usize = 1024;
+
+pub struct Scram {
+    /// The first message without its channel-binding header.
+    first_bare: String,
+}
+
+pub struct Proof {
+    pub message: String,
+    pub expected_reply: String,
+}
+
+impl Scram {
+    pub fn new() -> io::Result<Self> {
+        let mut nonce = [0; 18];
+        SystemRandom::new().fill(&mut nonce).map_err(|_| io::Error::other("no randomness"))?;
+        Ok(Self { first_bare: format!("n=,r={}", STANDARD.encode(nonce)) })
+    }
+
+    pub fn first(&self) -> String {
+        format!("n,,{}", self.first_bare)
+    }
+
+    pub fn prove(&self, password: &str, challenge: &[u8]) -> io::Result<Proof> {
+        self.try_prove(password, challenge).ok_or_else(|| io::Error::other("a malformed SCRAM challenge"))
+    }
+
+    fn try_prove(&self, password: &str, challenge: &[u8]) -> Option<Proof> {
+        let challenge = str::from_utf8(challenge).ok()?;
+        let field = |message: &str, name| message.split(',').find_map(|part| part.strip_prefix(name)).map(String::from);
+        let own_nonce = field(&self.first_bare, "r=")?;
+        let nonce = field(challenge, "r=").filter(|nonce| nonce.starts_with(&own_nonce))?;
+        let salted = salted_password(Derivation {
+            password: password.to_owned(),
+            salt: STANDARD.decode(field(challenge, "s=")?).ok()?,
+            iterations: NonZeroU32::new(field(challenge, "i=")?.parse().ok().filter(|count| *count <= ITERATIONS_MAX)?)?,
+        });
+
+        let without_proof = format!("c=biws,r={nonce}");
+        let transcript = format!("{},{challenge},{without_proof}", self.first_bare);
+        let client_key = sign(&salted, "Client Key");
+        let signature = sign(digest::digest(&digest::SHA256, client_key.as_ref()).as_ref(), &transcript);
+        let proof: Vec<u8> = client_key.as_ref().iter().zip(signature.as_ref()).map(|(a, b)| a ^ b).collect();
+        Some(Proof {
+            message: format!("{without_proof},p={}", STANDARD.encode(proof)),
+            expected_reply: format!("v={}", STANDARD.encode(sign(sign(&salted, "Server Key").as_ref(), &transcript))),
+        })
+    }
+}
+
+#[derive(PartialEq)]
+struct Derivation {
+    password: String,
+    salt: Vec<u8>,
+    iterations: NonZeroU32,
+}
+
+fn salted_password(from: Derivation) -> [u8; 32] {
+    static REMEMBERED: Mutex<Vec<(Derivation, [u8; 32])>> = Mutex::new(Vec::new());
+    let mut remembered = REMEMBERED.lock();
+    if let Some((_, salted)) = remembered.iter().find(|(known, _)| *known == from) {
+        return *salted;
+    }
+    let mut salted = [0; 32];
+    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, from.iterations, &from.salt, from.password.as_bytes(), &mut salted);
+    if remembered.len() == REMEMBERED_MAX {
+        remembered.clear();
+    }
+    remembered.push((from, salted));
+    salted
+}
+
+fn sign(key: &[u8], text: &str) -> hmac::Tag {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), text.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn matches_the_test_vector_of_rfc_7677_fresh_and_remembered() {
+        let scram = Scram { first_bare: "n=user,r=rOprNGfwEbeRWgbNEkqO".into() };
+        let challenge = b"r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,s=W22ZaJ0SNY7soEsUEjb6gQ==,i=4096";
+        for _ in 0..2 {
+            let proof = scram.prove("pencil", challenge).unwrap();
+            assert!(proof.message.ends_with(",p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ="));
+            assert_eq!(proof.expected_reply, "v=6rriTRBi23WpRR/wtup+mMhUZUn/dB5nLTJRsjl95G4=");
+        }
+        assert!(scram.prove("pencil", b"r=another,s=AAAA,i=4096").is_err());
+    }
+}

@@ -1,0 +1,88 @@
+//! Who owns and who holds what, read from the cluster file. Everything keeps the file's order.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Topology {
+    pub sites: Vec<String>,
+    /// Each site's part of the traffic. They sum to 1.
+    pub shares: BTreeMap<String, f64>,
+    /// Each group's name and members.
+    pub groups: Vec<(String, Vec<String>)>,
+    pub copies: Vec<Copies>,
+}
+
+/// The read copies of one table's rows for one owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Copies {
+    pub table: String,
+    pub owner: String,
+    pub holders: Vec<String>,
+    /// Whether only read-only transactions may use them.
+    pub report: bool,
+}
+
+impl Topology {
+    pub fn parse(text: &str) -> Result<Self> {
+        let file: File = toml::from_str(text)?;
+        let sites: Vec<_> = in_file_order(file.sites).map(|(site, _)| site).collect();
+        let load = |site| if file.load.is_empty() { 1.0 } else { file.load.get(site).copied().unwrap_or(0.0) };
+        let total: f64 = sites.iter().map(load).sum();
+        ensure!(total > 0.0, "the cluster file has no site with any load");
+        let shares = sites.iter().map(|site| (site.clone(), load(site) / total)).collect();
+
+        let mut copies = Vec::new();
+        for (tables, report) in [(file.copies, false), (file.report_copies, true)] {
+            for (table, owners) in tables {
+                let entries = in_file_order(owners);
+                copies.extend(entries.map(|(owner, holders)| Copies { table: table.clone(), owner, holders, report }));
+            }
+        }
+        let groups: Vec<_> = in_file_order(file.groups).collect();
+        ensure!(groups.iter().all(|(_, members)| !members.is_empty()), "the cluster file has a group with no member");
+        Ok(Self { sites, shares, groups, copies })
+    }
+
+    /// The groups that a site is in.
+    pub fn groups_of(&self, site: &str) -> Vec<String> {
+        let joined = self.groups.iter().filter(|(_, members)| members.iter().any(|member| member == site));
+        joined.map(|(group, _)| group.clone()).collect()
+    }
+
+    /// The sites that may write an owner's rows: a group's members, or the site itself.
+    pub fn writers(&self, owner: &str) -> Vec<String> {
+        let group = self.groups.iter().find(|(group, _)| group == owner);
+        group.map_or_else(|| vec![owner.to_owned()], |(_, members)| members.clone())
+    }
+
+    /// The entries that give a site a read copy of some of a table.
+    pub fn copies_at(&self, site: &str, table: &str) -> impl Iterator<Item = &Copies> {
+        self.copies.iter().filter(move |copies| copies.table == table && copies.holders.iter().any(|at| at == site))
+    }
+}
+
+type Section<T> = BTreeMap<Spanned<String>, T>;
+
+#[derive(Deserialize)]
+struct File {
+    sites: Section<IgnoredAny>,
+    #[serde(default)]
+    load: BTreeMap<String, f64>,
+    #[serde(default)]
+    groups: Section<Vec<String>>,
+    #[serde(default)]
+    copies: BTreeMap<String, Section<Vec<String>>>,
+    #[serde(default)]
+    report_copies: BTreeMap<String, Section<Vec<String>>>,
+}
+
+fn in_file_order<T>(section: Section<T>) -> impl Iterator<Item = (String, T)> {
+    let mut entries: Vec<_> = section.into_iter().collect();
+    entries.sort_by_key(|(name, _)| name.span().start);
+    entries.into_iter().map(|(name, value)| (name.into_inner(), value))
+}
