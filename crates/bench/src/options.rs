@@ -104,6 +104,7 @@ fn fault(text: &str) -> Result<TimedFault> {
 
 fn weight(text: &str) -> Result<(Kind, f64)> {
     let (kind, weight) = text.split_once('=').context("expected KIND=WEIGHT, such as book=28")?;
-    let kind = Kind::from_str(kind, true).map_err(|_| anyhow!("the kinds are quote, book, cancel, replan and lease"))?;
+    let kind =
+        Kind::from_str(kind, true).map_err(|_| anyhow!("the kinds are quote, book, cancel, replan and lease"))?;
     Ok((kind, amount(weight)?))
 }

@@ -221,7 +221,8 @@ impl fmt::Display for Quantiles {
 impl fmt::Display for Moment {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { second, completed, refused, waiting, server_cores, .. } = self;
-        let [p50, p99] = [self.booking_p50, self.booking_p99].map(|time| time.map_or("-".into(), |ms| format!("{ms:.1}")));
+        let [p50, p99] =
+            [self.booking_p50, self.booking_p99].map(|time| time.map_or("-".into(), |ms| format!("{ms:.1}")));
         write!(out, "{second:5} s {completed:7} done {refused:6} refused {waiting:6} waiting")?;
         write!(out, "   bookings: p50 {p50:>6}  p99 {p99:>6} ms   servers: {server_cores:4.1} cores")
     }

@@ -171,10 +171,8 @@ impl Connection {
                     }
                     frontend::copy_done(&mut self.output);
                 }
-                Message::NoticeResponse(body) => {
-                    if body.fields().any(|field| Ok(field.type_() == b'S' && field.value_bytes() == b"WARNING"))? {
-                        answer.warnings.push(read_error(body.fields())?.to_string());
-                    }
+                Message::NoticeResponse(body) if is_warning(body.fields())? => {
+                    answer.warnings.push(read_error(body.fields())?.to_string());
                 }
                 Message::ErrorResponse(body) => failure = failure.or(Some(read_error(body.fields())?)),
                 Message::ReadyForQuery(_) => return failure.map_or(Ok(answer), Err),
@@ -196,6 +194,10 @@ impl Connection {
             }
         }
     }
+}
+
+fn is_warning(mut fields: ErrorFields<'_>) -> io::Result<bool> {
+    fields.any(|field| Ok(field.type_() == b'S' && field.value_bytes() == b"WARNING"))
 }
 
 fn read_error(mut fields: ErrorFields<'_>) -> io::Result<Failure> {

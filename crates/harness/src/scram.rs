@@ -48,7 +48,9 @@ impl Scram {
         let salted = salted_password(Derivation {
             password: password.to_owned(),
             salt: STANDARD.decode(field(challenge, "s=")?).ok()?,
-            iterations: NonZeroU32::new(field(challenge, "i=")?.parse().ok().filter(|count| *count <= ITERATIONS_MAX)?)?,
+            iterations: NonZeroU32::new(
+                field(challenge, "i=")?.parse().ok().filter(|count| *count <= ITERATIONS_MAX)?,
+            )?,
         });
 
         let without_proof = format!("c=biws,r={nonce}");

@@ -13,6 +13,7 @@ use tokio::io::unix::AsyncFd;
 pub struct Timer(AsyncFd<OwnedFd>);
 
 impl Timer {
+    #[allow(deprecated, reason = "its replacement is unsafe, and the flaw needs a descriptor that is not owned")]
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         Ok(Self(AsyncFd::new(rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?)?))

@@ -152,7 +152,8 @@ impl Site {
         let (kind, mut retries) = (self.kind(&job), 0);
         self.state.borrow_mut().books.started(kind, job.scheduled);
         let mut result = self.attempt(&mut terminal.connection, &job.transaction).await;
-        while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01")) {
+        while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01"))
+        {
             retries += 1;
             result = self.attempt(&mut terminal.connection, &job.transaction).await;
         }
