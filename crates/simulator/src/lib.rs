@@ -1,1 +1,42 @@
-//! Drives the core through seeded faults, and checks every answer.
+//! A whole cluster in one thread: the real core and the real Raft library, on made-up clocks, disks and links.
+//!
+//! A seed draws a [`Mix`] (a copy graph, bounds, a workload and the faults in play), runs it, heals everything, demands
+//! progress, and then judges the whole history. Nothing depends on anything but the seed, so a failure replays exactly:
+//!
+//! ```text
+//! cargo run -p tidemark-simulator --example simulate -- --seeds 1000
+//! cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
+//! ```
+//!
+//! Tests script rare cases on the same [`Simulation`], and the same checkers judge them.
+
+mod check;
+mod clients;
+mod clock;
+mod coverage;
+mod dice;
+mod disk;
+mod fault;
+mod history;
+mod machine;
+mod mix;
+mod nemesis;
+mod network;
+mod program;
+mod readers;
+mod recovery;
+mod runner;
+mod simulation;
+mod topology;
+mod trace;
+mod workload;
+
+pub use check::{Concern, Violation};
+pub use coverage::{Coverage, Path};
+pub use fault::{Fault, Return};
+pub use history::Read;
+pub use mix::Mix;
+pub use program::{Observation, Op, Place};
+pub use runner::{Failure, Summary, run_seed, run_seeds};
+pub use simulation::{Report, Simulation};
+pub use trace::with_trace;

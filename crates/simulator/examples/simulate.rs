@@ -1,0 +1,40 @@
+//! Runs many seeds, or shows one.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tidemark_simulator::{run_seed, run_seeds, with_trace};
+
+/// Runs the core through seeded faults, and checks every answer.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Show the first seed's run: info (faults, elections), debug (transactions too) or trace (every message).
+    #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
+    trace: Option<String>,
+    /// The default is one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures_max: usize,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, seeds, trace, threads, failures_max } = Arguments::parse();
+    let has_passed = match trace {
+        Some(filter) => with_trace(&filter, || run_seed(seed)).inspect_err(|failure| println!("{failure}")).is_ok(),
+        None => {
+            let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+            let summary = run_seeds(seed..seed + seeds, threads, failures_max);
+            println!("{summary}");
+            summary.failures.is_empty()
+        }
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,33 @@
+//! Change feeds: every copy gives exactly the changes up to the reader's position, under the same numbers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Operation, Position};
+
+use crate::program::Fed;
+
+/// Each fragment's changes so far: in position order, and within a transaction in key order.
+#[derive(Default)]
+pub struct Feeds(BTreeMap<Fragment, Vec<Fed>>);
+
+impl Feeds {
+    pub fn push(&mut self, position: Position, operation: Operation, key: Bytes, value: Bytes) {
+        let feed = self.0.entry(Fragment::of(&key)).or_default();
+        feed.push(Fed { seq: feed.len() as u64 + 1, position, operation, key, value });
+    }
+
+    pub fn check(&self, fragment: Fragment, after_seq: u64, limit: usize, found: &[Fed]) -> Result<(), String> {
+        let mut expected = self.0.get(&fragment).into_iter().flatten().skip(after_seq as usize).take(limit);
+        let mut found = found.iter();
+        loop {
+            match (found.next(), expected.next()) {
+                (None, None) => return Ok(()),
+                (found, expected) if found == expected => {}
+                (found, expected) => {
+                    return Err(format!("after {after_seq} it gave {found:?} in place of {expected:?}"));
+                }
+            }
+        }
+    }
+}

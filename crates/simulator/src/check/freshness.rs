@@ -1,0 +1,75 @@
+//! No transaction was older than it was promised to be, or than it was told it was.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, Placement, Position};
+use tidemark_core::Freshness;
+
+use super::{Violation, ensure};
+use crate::clock::EPOCH;
+use crate::history::History;
+
+/// Lags are exact to the microsecond, but drift is not.
+const ROUNDING: Duration = Duration::from_millis(1);
+
+/// What any transaction, with or without writes, was told about its view.
+struct Claim {
+    node: NodeId,
+    began: Duration,
+    /// By when the node had noted its beginning.
+    noted: Duration,
+    freshness: Freshness,
+    position: Position,
+    lag: Duration,
+}
+
+pub fn check(history: &History, placement: &Placement, clock_error: Duration) -> Result<(), Violation> {
+    let mut claims = Vec::new();
+    // When each write was acknowledged, and the highest position acknowledged by then.
+    let mut acknowledged = Vec::new();
+    for (submission, ended, finished) in history.finished() {
+        let (id, position, floor) = (submission.program.id, finished.position, submission.site_had_acknowledged);
+        ensure!(position >= floor, Freshness, "T{id} ran at {position}, though its site had acknowledged {floor}");
+        let (node, began, freshness) = (submission.node, submission.began, submission.freshness);
+        claims.push(Claim { node, began, noted: ended, freshness, position, lag: finished.lag });
+        acknowledged.extend(submission.writes().then_some((ended, position)));
+    }
+    acknowledged.sort();
+    for index in 1..acknowledged.len() {
+        acknowledged[index].1 = acknowledged[index].1.max(acknowledged[index - 1].1);
+    }
+    for read in &history.reads {
+        let crate::Read { node, began, freshness, position, previous, lag, .. } = *read;
+        ensure!(
+            position >= previous || read.went_back,
+            Freshness,
+            "a connection to {} went from {previous} back to {position} at {began:?}, with no warning",
+            placement.node_name(node)
+        );
+        claims.push(Claim { node, began, noted: began, freshness, position, lag });
+    }
+    claims.iter().try_for_each(|claim| check_claim(claim, &acknowledged, placement, clock_error + ROUNDING))
+}
+
+fn check_claim(
+    &Claim { node, began, noted, freshness, position, lag }: &Claim,
+    acknowledged: &[(Duration, Position)],
+    placement: &Placement,
+    clock_error: Duration,
+) -> Result<(), Violation> {
+    let who = || format!("a transaction that began on {} at {began:?} ran at {position}", placement.node_name(node));
+    let is_met = freshness.after <= Some(position) && freshness.max_lag.is_none_or(|max| lag <= max + clock_error);
+    ensure!(is_met, Freshness, "{} with a lag of {lag:?}, but had asked for {freshness:?}", who());
+    let promised = began.saturating_sub(lag + clock_error);
+    if let Some((when, missed)) = acknowledged[..acknowledged.partition_point(|&(when, _)| when < promised)].last() {
+        ensure!(
+            *missed <= position,
+            Freshness,
+            "{} and was told a lag of {lag:?}, but it lacks {missed}, which was acknowledged by {when:?}",
+            who()
+        );
+    }
+    let age = (EPOCH + noted).since(position.tick);
+    ensure!(lag <= age + clock_error, Freshness, "{}, which was {age:?} old, but was told {lag:?}", who());
+    Ok(())
+}

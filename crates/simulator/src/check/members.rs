@@ -1,0 +1,114 @@
+//! Watches each site's nodes as they run: they agree, commit only what a majority has synced, and after a restart
+//! neither vote nor answer on the strength of a disk that may have forgotten.
+
+use std::collections::BTreeMap;
+
+use tidemark_base::{NodeId, SiteId};
+use tidemark_core::{Log, LogIndex, LogWrite, Role, Status, Term};
+
+use super::{Violation, ensure};
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub struct Members {
+    sites: BTreeMap<SiteId, Site>,
+    /// How far each node's disk has ever reached, even if it has been wiped since.
+    durable: BTreeMap<NodeId, LogIndex>,
+    /// How far each node's site had applied when the node last started.
+    owed: BTreeMap<NodeId, LogIndex>,
+}
+
+#[derive(Default)]
+struct Site {
+    applied: LogIndex,
+    /// Of every entry that any node has applied.
+    terms: rustc_hash::FxHashMap<LogIndex, Term>,
+    leaders: BTreeMap<u64, String>,
+}
+
+impl Members {
+    pub fn note_start(&mut self, node: NodeId) {
+        self.owed.insert(node, self.sites.entry(node.site).or_default().applied);
+    }
+
+    pub fn note_durable(&mut self, node: NodeId, index: LogIndex) {
+        let durable = self.durable.entry(node).or_default();
+        *durable = index.max(*durable);
+    }
+
+    pub fn check_status(&mut self, node: NodeId, status: &Status) -> Result<(), Violation> {
+        let Status { node: name, term, .. } = status;
+        if status.role == Role::Leader {
+            let first = self.sites.entry(node.site).or_default().leaders.entry(*term).or_insert_with(|| name.clone());
+            ensure!(first == name, Membership, "{first} and {name} both led in term {term}");
+        }
+        Ok(())
+    }
+}
+
+impl Simulation {
+    /// A node whose disk has forgotten entries must not help to elect one that lacks them too.
+    pub(crate) fn check_vote(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
+        let machine = self.machine(node);
+        let (state, owed) = (machine.disk.log_state(), self.members.owed[&node]);
+        let Some(new) = write.hard_state.filter(|new| new.vote != 0 && *new != state.hard_state) else { return Ok(()) };
+        let candidate = NodeId { site: node.site, member: (new.vote - 1) as u8 };
+        let reach = |node| {
+            let disk = &self.machine(node).disk;
+            let unsynced = disk.unsynced.iter().flat_map(|write| &write.entries).map(|entry| entry.id.index);
+            unsynced.fold(disk.log_state().last.index.max(self.applied_on_disk(node)), LogIndex::max)
+        };
+        let is_blind = machine.damage.is_some() && reach(node) < owed;
+        ensure!(
+            !is_blind || reach(candidate) >= owed || (candidate != node && self.machine(candidate).damage.is_some()),
+            Membership,
+            "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which lacks it too",
+            self.name(node),
+            owed.0,
+            self.name(candidate)
+        );
+        Ok(())
+    }
+
+    pub(crate) fn check_applied(
+        &mut self,
+        node: NodeId,
+        before: LogIndex,
+        applied: LogIndex,
+        serves: bool,
+    ) -> Result<(), Violation> {
+        let (placement, index) = (&self.mix.plan.placement, applied.0);
+        let name = || placement.node_name(node);
+        ensure!(applied >= before, Contract, "{} applied entry {index} after entry {}", name(), before.0);
+        let owed = self.members.owed[&node];
+        ensure!(
+            !serves || applied >= owed,
+            Membership,
+            "{} serves from entry {index}, though its site had applied entry {} before it started",
+            name(),
+            owed.0
+        );
+        let members = placement.nodes(node.site);
+        let majority = members.len() / 2 + 1;
+        let synced = members.filter(|member| self.members.durable.get(member) >= Some(&applied)).count();
+        ensure!(
+            index == 0 || synced >= majority,
+            Durability,
+            "{} took entry {index} as committed when only {synced} of its site had synced it",
+            name()
+        );
+        let log = &self.machine(node).disk.log;
+        let entries = log.entries(LogIndex(before.0 + 1), LogIndex(index + 1), usize::MAX).unwrap_or_default();
+        let site = self.members.sites.entry(node.site).or_default();
+        site.applied = site.applied.max(applied);
+        for id in entries.iter().map(|entry| entry.id) {
+            let first = *site.terms.entry(id.index).or_insert(id.term);
+            ensure!(first == id.term, Membership, "{} applied {id:?}, where another applied one of {first:?}", name());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn applied_on_disk(&self, node: NodeId) -> LogIndex {
+        tidemark_core::Node::applied_in(&*self.machine(node).disk.store).expect("memory does not fail")
+    }
+}

@@ -1,0 +1,92 @@
+//! The checkers, one concern each. They know the promises and what clients saw, and nothing of how the core works.
+
+mod effects;
+mod feed;
+mod freshness;
+mod members;
+mod model;
+mod replay;
+
+use std::fmt;
+use std::time::Duration;
+
+pub(crate) use members::Members;
+use tidemark_base::Placement;
+
+use crate::coverage::Coverage;
+use crate::history::History;
+
+/// A broken promise.
+#[derive(Clone)]
+pub struct Violation {
+    pub concern: Concern,
+    pub words: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concern {
+    /// Every transaction saw exactly the writes at lower positions, and no two writers share one.
+    Serializability,
+    /// `_version` counts as promised.
+    Versions,
+    /// What was acknowledged was on a majority of disks, and is never lost.
+    Durability,
+    /// What was refused has no effect, and nothing takes effect twice.
+    Effects,
+    /// A transaction is no older than it was promised to be, or than it was told it was.
+    Freshness,
+    /// Change feeds have no gaps, and are the same at every copy.
+    Feed,
+    /// A site uses only the rows that it holds, and writes only those that it owns.
+    Ownership,
+    /// A site's nodes agree, and one that restarts neither votes nor answers early.
+    Membership,
+    /// The core keeps its side of its contract with drivers.
+    Contract,
+    /// No node stops of its own accord.
+    Stopped,
+    /// Once the faults end, the cluster gets well.
+    Progress,
+}
+
+impl Violation {
+    pub fn new(concern: Concern, words: String) -> Self {
+        Self { concern, words }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.concern, self.words)
+    }
+}
+
+/// The same words, as this is what a failed test prints.
+impl fmt::Debug for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Returns a [`Violation`] of the concern, with the words that follow, unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $concern:ident, $($words:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::Violation::new($crate::Concern::$concern, format!($($words)+)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Judges a whole run. `clock_error` is the most that two nodes' clocks have disagreed.
+pub(crate) fn history(
+    history: &History,
+    placement: &Placement,
+    clock_error: Duration,
+    coverage: &mut Coverage,
+) -> Result<(), Violation> {
+    effects::check(history, coverage)?;
+    replay::check(history, placement, coverage)?;
+    freshness::check(history, placement, clock_error)
+}

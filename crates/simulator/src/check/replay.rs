@@ -1,0 +1,92 @@
+//! Replays every transaction, read-only ones too, in position order on the [`Model`].
+
+use tidemark_base::{Mode, NodeId, Placement, Position};
+
+use super::model::Model;
+use super::{Violation, ensure};
+use crate::coverage::{Coverage, Path};
+use crate::history::History;
+use crate::program::{Observation, Transcript, decode};
+
+struct Turn<'a> {
+    position: Position,
+    /// A transaction that does not commit sees the writer at its own position, if there is one.
+    commits: bool,
+    can_write: bool,
+    /// `None` if it ran on a view.
+    id: Option<u64>,
+    node: NodeId,
+    transcript: &'a [Observation],
+}
+
+pub fn check(history: &History, placement: &Placement, coverage: &mut Coverage) -> Result<(), Violation> {
+    let writeless = history.finished().filter(|(submission, ..)| !submission.writes());
+    let writeless: Vec<(_, _, Transcript)> =
+        writeless.map(|(submission, _, finished)| (submission, finished.position, decode(&finished.answer))).collect();
+    let mut turns = Vec::new();
+    for (&id, receipt) in &history.receipts {
+        let (position, node, transcript) = (receipt.position, history.submissions[&id].node, &receipt.transcript);
+        turns.push(Turn { position, commits: true, can_write: true, id: Some(id), node, transcript });
+    }
+    let deletions =
+        turns.iter().flat_map(|turn| turn.transcript).filter(|seen| matches!(seen, Observation::Deleted { .. }));
+    let mut model = Model::new(placement, deletions.map(Observation::fragment).collect());
+    for &(submission, position, ref transcript) in &writeless {
+        let (id, node) = (Some(submission.program.id), submission.node);
+        turns.push(Turn { position, commits: false, can_write: true, id, node, transcript });
+    }
+    for read in &history.reads {
+        let crate::Read { position, can_write, node, ref transcript, .. } = *read;
+        turns.push(Turn { position, commits: false, can_write, id: None, node, transcript });
+    }
+    turns.sort_by_key(|turn| (turn.position, !turn.commits));
+
+    let mut last_commit = None;
+    for turn in &turns {
+        let blame = |Violation { concern, words }| {
+            let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
+            Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
+        };
+        check_ownership(turn, placement, &model, coverage).map_err(blame)?;
+        let writes = model.run(turn.transcript).map_err(blame)?;
+        if turn.commits {
+            let position = turn.position;
+            ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");
+            coverage.reach(Path::Committed);
+            model.commit(position, writes);
+        }
+    }
+    Ok(())
+}
+
+fn check_ownership(
+    turn: &Turn,
+    placement: &Placement,
+    model: &Model,
+    coverage: &mut Coverage,
+) -> Result<(), Violation> {
+    for observation in turn.transcript {
+        let fragment = observation.fragment();
+        let mode = placement.holding(turn.node.site, fragment).map(|holding| holding.mode);
+        let is_allowed = match mode {
+            None => false,
+            Some(Mode::Own | Mode::Group) => true,
+            Some(Mode::Lazy | Mode::Eager) => !observation.is_write(),
+            Some(Mode::Report) => !turn.can_write,
+        };
+        ensure!(
+            is_allowed,
+            Ownership,
+            "used {}, which its site holds as {mode:?}: {observation:?}",
+            model.name(fragment)
+        );
+        coverage.reach_if(mode == Some(Mode::Report), Path::ReadOfReportCopy);
+        coverage
+            .reach_if(matches!(observation, Observation::Fed { changes, .. } if !changes.is_empty()), Path::FeedRead);
+        coverage.reach_if(matches!(observation, Observation::FeedGone { .. }), Path::FeedGone);
+        if turn.commits && observation.is_write() && mode == Some(Mode::Group) {
+            coverage.reach(if fragment.is_schema() { Path::SchemaChanged } else { Path::GroupRowCommitted });
+        }
+    }
+    Ok(())
+}

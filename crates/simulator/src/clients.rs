@@ -1,0 +1,130 @@
+//! Transactions that go through their site's leader, and the record of what became of them.
+
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use tidemark_base::{NodeId, Position, Stop};
+use tidemark_core::{Batch, Freshness, Input, Outcome, Refusal, Request, Ticket};
+
+use crate::check::{Concern, Violation, ensure};
+use crate::coverage::Path;
+use crate::history::{Receipt, Submission};
+use crate::machine::Task;
+use crate::program::{Op, Program, decode, encode, receipt_id};
+use crate::simulation::Simulation;
+
+/// Far more than any timeout of the core's, or of the workload's.
+pub const OUTCOME_TIME_MAX: Duration = Duration::from_secs(20);
+
+impl Simulation {
+    /// Sends a transaction, and returns its id. If the node is not running, its outcome is unknown at once.
+    pub fn submit(&mut self, node: NodeId, ops: Vec<Op>) -> Result<u64, Violation> {
+        self.submit_with(node, ops, Freshness::default(), None)
+    }
+
+    pub fn outcome(&self, id: u64) -> Option<&Outcome> {
+        self.history.submissions[&id].ended.as_ref().map(|(_, outcome)| outcome)
+    }
+
+    /// Sends a transaction, and runs until it has its outcome.
+    pub fn write(&mut self, node: NodeId, ops: Vec<Op>) -> Result<Outcome, Violation> {
+        let id = self.submit(node, ops)?;
+        self.await_outcome(id)
+    }
+
+    pub fn await_outcome(&mut self, id: u64) -> Result<Outcome, Violation> {
+        self.run_until(OUTCOME_TIME_MAX, |simulation| simulation.outcome(id).is_some())?;
+        self.outcome(id).cloned().ok_or_else(|| {
+            let Submission { node, began, program, .. } = &self.history.submissions[&id];
+            let words = format!("T{id}, sent to {} at {began:?}, never had an outcome: {program:?}", self.name(*node));
+            Violation::new(Concern::Progress, words)
+        })
+    }
+
+    pub(crate) fn submit_with(
+        &mut self,
+        node: NodeId,
+        ops: Vec<Op>,
+        freshness: Freshness,
+        timeout: Option<Duration>,
+    ) -> Result<u64, Violation> {
+        let id = self.workload.next_id();
+        let program = Program { id, ops };
+        tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?}", self.name(node), program.ops);
+        let request = Request { program: encode(&program), freshness, timeout };
+        let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
+        let mut submission =
+            Submission { node, program, freshness, began: self.now, site_had_acknowledged, ended: None };
+        match &mut self.machine_mut(node).process {
+            Some(process) => drop(process.open.insert(id)),
+            None => submission.ended = Some((self.now, Outcome::Unknown)),
+        }
+        self.history.submissions.insert(id, submission);
+        self.perform(node, Task::Input(Input::Submit { ticket: Ticket(id), request }))?;
+        Ok(id)
+    }
+
+    pub(crate) fn answer(&mut self, node: NodeId, Ticket(id): Ticket, outcome: Outcome) -> Result<(), Violation> {
+        let was_open = self.process(node).open.remove(&id);
+        ensure!(was_open, Contract, "{} answered T{id}, which was not open there, with {outcome:?}", self.name(node));
+        self.note(&encode(&outcome));
+        match &outcome {
+            Outcome::Finished(finished) => {
+                let position = finished.position;
+                tracing::debug!("T{id} finished at {position}, lag {:?}", finished.lag);
+                let published = self.process(node).view.as_ref().map(|view| view.position());
+                ensure!(
+                    published >= Some(position),
+                    Contract,
+                    "T{id} finished at {position}, ahead of its node's view"
+                );
+                self.coverage.reach_if(!finished.waited_for.is_empty(), Path::CommittedAfterWaiting);
+                if self.history.submissions[&id].writes() {
+                    let highest = self.history.acknowledged.entry(node.site).or_default();
+                    *highest = position.max(*highest);
+                }
+            }
+            Outcome::Refused(refusal) => {
+                tracing::debug!("T{id} is refused: {refusal:?}");
+                self.count_refusal(refusal)?;
+            }
+            Outcome::Unknown => tracing::debug!("T{id} has an unknown outcome"),
+        }
+        self.history.submissions.get_mut(&id).expect("it was open").ended = Some((self.now, outcome));
+        Ok(())
+    }
+
+    /// Takes the ground truth from a batch of committed effects. Every node of a site must tell the same.
+    pub(crate) fn collect_receipts(&mut self, batch: &Batch) -> Result<(), Violation> {
+        for (key, version) in &batch.versions {
+            let (Some(id), Some(value)) = (receipt_id(key), &version.value) else { continue };
+            let position = version.position;
+            match self.history.receipts.entry(id) {
+                Entry::Vacant(place) => {
+                    let receipt = place.insert(Receipt { position, transcript: decode(value) });
+                    tracing::debug!("T{id} is committed at {position}: {:?}", receipt.transcript);
+                }
+                Entry::Occupied(first) => {
+                    let first = first.get().position;
+                    ensure!(first == position, Effects, "T{id} took effect twice, at {first} and at {position}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn count_refusal(&mut self, refusal: &Refusal) -> Result<(), Violation> {
+        self.coverage.reach(match refusal {
+            Refusal::Unreachable(_) => Path::RefusedUnreachable,
+            Refusal::Behind { .. } => Path::RefusedBehind,
+            Refusal::Overloaded => Path::RefusedOverloaded,
+            Refusal::DiskFull => Path::RefusedDiskFull,
+            Refusal::TimedOut => Path::RefusedTimedOut,
+            Refusal::Stopped(Stop::NotHeld(_) | Stop::NotOwned(_) | Stop::TooLarge) => Path::RefusedStopped,
+            Refusal::Stopped(stop) => {
+                return Err(Violation::new(Concern::Contract, format!("a client was refused with {stop:?}")));
+            }
+        });
+        Ok(())
+    }
+}

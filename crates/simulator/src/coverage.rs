@@ -1,0 +1,61 @@
+//! Counts how often each rare path was taken. A green run that never went down a path says nothing about it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+macro_rules! paths {
+    ($($name:ident),* $(,)?) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Path { $($name),* }
+
+        impl Path {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+paths! {
+    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside,
+    UnknownButCommitted, UnknownAndLost,
+    RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
+    ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,
+    SnapshotAnswered, SnapshotReplayed, SnapshotConflicted,
+    LogWritesLost, BatchesLost, LogTrimmed, StoreCopied, VersionsCollected, TableReclaimed,
+    OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,
+    Pinned, LeftBehind, Bypassed, Reseeded,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<Path, u64>);
+
+impl Coverage {
+    pub fn count(&self, path: Path) -> u64 {
+        self.0.get(&path).copied().unwrap_or(0)
+    }
+
+    pub fn unreached(&self) -> Vec<Path> {
+        Path::ALL.iter().copied().filter(|&path| self.count(path) == 0).collect()
+    }
+
+    pub(crate) fn reach(&mut self, path: Path) {
+        *self.0.entry(path).or_default() += 1;
+    }
+
+    pub(crate) fn reach_if(&mut self, is_reached: bool, path: Path) {
+        if is_reached {
+            self.reach(path);
+        }
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        for (&path, count) in &other.0 {
+            *self.0.entry(path).or_default() += count;
+        }
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Path::ALL.iter().try_for_each(|&path| writeln!(formatter, "{:>10} {path:?}", self.count(path)))
+    }
+}

@@ -1,0 +1,189 @@
+//! What can be done to a cluster. The nemesis draws these, and scripts name them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId, Tick};
+use tidemark_core::{Input, Node, Outcome, Setup, Ticket};
+
+use crate::check::Violation;
+use crate::clock::{Clock, EPOCH};
+use crate::coverage::Path;
+use crate::machine::{Process, Task};
+use crate::program::Interpreter;
+use crate::simulation::Simulation;
+
+/// A fault, or the end of one. Any that does not apply, such as starting a running node, does nothing.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Cuts the power: nobody is told, and what was not durable may be lost.
+    Crash(NodeId),
+    /// As a crash, but the node's site sees its connections close.
+    Kill(NodeId),
+    Start(NodeId, Return),
+    Pause(NodeId),
+    Resume(NodeId),
+    /// Drops all that the first nodes send to the second.
+    Cut(Vec<NodeId>, Vec<NodeId>),
+    Mend(Vec<NodeId>, Vec<NodeId>),
+    /// Adds to all that a site sends to others; zero ends it.
+    SlowSite(SiteId, Duration),
+    SlowDisk(NodeId, Duration),
+    DiskFull(NodeId, bool),
+    HandOver(NodeId),
+    /// Copies the node's disks, for a later [`Return::Old`].
+    BackUp(NodeId),
+}
+
+/// The disk that a node comes back with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Return {
+    Intact,
+    Old,
+    Empty,
+}
+
+impl Simulation {
+    pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
+        tracing::info!("fault: {}", self.describe(&fault));
+        match fault {
+            Fault::Crash(node) => self.crash(node)?,
+            Fault::Kill(node) => {
+                self.crash(node)?;
+                for other in self.placement().nodes(node.site).filter(|&other| other != node) {
+                    self.assign(other, Duration::from_millis(1), Task::Input(Input::Disconnected(node)));
+                }
+            }
+            Fault::Start(node, disk) => self.start(node, disk)?,
+            Fault::Pause(node) => {
+                if let Some(process) = &mut self.machine_mut(node).process {
+                    process.backlog.get_or_insert_default();
+                }
+            }
+            Fault::Resume(node) => {
+                let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
+                backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
+            }
+            Fault::Cut(from, to) => self.each_link(&from, &to, |cuts| cuts + 1),
+            Fault::Mend(from, to) => self.each_link(&from, &to, |cuts| cuts.saturating_sub(1)),
+            Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
+            Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
+            Fault::DiskFull(node, is_full) => {
+                self.machine_mut(node).is_disk_full = is_full;
+                self.perform(node, Task::Input(Input::DiskFull(is_full)))?;
+            }
+            Fault::HandOver(node) => {
+                self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
+                self.perform(node, Task::Input(Input::HandOver))?;
+            }
+            Fault::BackUp(node) => {
+                self.machines[node.site.index()][usize::from(node.member)].disk.back_up(&mut self.dice)
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn crash(&mut self, node: NodeId) -> Result<(), Violation> {
+        let Some(process) = &self.machine(node).process else { return Ok(()) };
+        for id in process.open.clone() {
+            self.answer(node, Ticket(id), Outcome::Unknown)?;
+        }
+        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
+        self.coverage.reach_if(!machine.disk.unsynced.is_empty(), Path::LogWritesLost);
+        self.coverage.reach_if(!machine.disk.unflushed.is_empty(), Path::BatchesLost);
+        machine.process = None;
+        machine.disk.lose_power(&mut self.dice);
+        self.members.note_durable(node, self.machine(node).disk.log_state().last.index);
+        let members = &self.machines[node.site.index()];
+        let down = members.iter().filter(|machine| machine.process.is_none()).count();
+        self.coverage.reach_if(down > 1 && down == members.len() / 2 + 1, Path::MajorityRestarted);
+        Ok(())
+    }
+
+    pub(crate) fn start(&mut self, node: NodeId, disk: Return) -> Result<(), Violation> {
+        if self.machine(node).process.is_some() {
+            return Ok(());
+        }
+        self.tamper(node, disk);
+        self.members.note_start(node);
+        self.machine_mut(node).starts += 1;
+        let (clock, wall) = self.draw_clocks();
+        let store = self.machine(node).disk.store.clone();
+        let applied = Node::applied_in(&*store).expect("memory does not fail");
+        let setup = Setup {
+            plan: self.mix.plan.clone(),
+            node,
+            tuning: self.mix.tuning.clone(),
+            seed: self.dice.seed(),
+            lost_members: Vec::new(),
+            executor: Arc::new(Interpreter),
+            store,
+            log: self.machine(node).disk.log.clone(),
+            now: clock.read(self.now),
+            wall,
+        };
+        let _span = tracing::info_span!("on", node = %self.name(node)).entered();
+        match Node::start(setup) {
+            Ok(started) => self.machine_mut(node).process = Some(Process::new(started, clock, applied)),
+            Err(error) => return self.disk_failed(node, &error),
+        }
+        if self.machine(node).is_disk_full {
+            self.assign(node, Duration::ZERO, Task::Input(Input::DiskFull(true)));
+        }
+        self.poll(node)
+    }
+
+    /// Swaps a stopped node's disk, unless that would leave its site without a majority of sound ones. Nothing is
+    /// promised beyond that.
+    fn tamper(&mut self, node: NodeId, disk: Return) {
+        let members = &mut self.machines[node.site.index()];
+        let damaged = members.iter().filter(|machine| machine.damage.is_some()).count();
+        let minority = members.len() / 2;
+        let machine = &mut members[usize::from(node.member)];
+        match disk {
+            _ if machine.damage.is_none() && damaged >= minority => return,
+            Return::Intact => return,
+            Return::Old => machine.disk.restore(&mut self.dice),
+            Return::Empty => machine.disk.wipe(),
+        }
+        tracing::info!("its disk is now {disk:?}: {:?}", machine.disk.log_state());
+        machine.damage = Some(disk);
+    }
+
+    fn draw_clocks(&mut self) -> (Clock, Tick) {
+        let faults = &self.mix.faults;
+        let drift = self.dice.within(0..=2 * u64::from(faults.drift_ppm_max)) as i64 - i64::from(faults.drift_ppm_max);
+        let clock = Clock::new(self.dice.within(0..=1_000_000_000), drift);
+        let error = match self.dice.chance(faults.wall_jumps) {
+            true => Duration::from_secs(3600),
+            false => self.dice.up_to(faults.wall_skew_max),
+        };
+        self.wall_error_max = self.wall_error_max.max(error);
+        (clock, if self.dice.chance(0.5) { EPOCH + self.now + error } else { EPOCH + self.now - error })
+    }
+
+    fn each_link(&mut self, from: &[NodeId], to: &[NodeId], change: impl Fn(u32) -> u32) {
+        for link in from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))) {
+            let cuts = self.network.cuts.entry(link).or_default();
+            *cuts = change(*cuts);
+        }
+    }
+
+    fn describe(&self, fault: &Fault) -> String {
+        let names = |nodes: &[NodeId]| nodes.iter().map(|&node| self.name(node)).collect::<Vec<_>>().join(",");
+        match fault {
+            Fault::Crash(node) => format!("{} loses power", self.name(*node)),
+            Fault::Kill(node) => format!("{} is killed", self.name(*node)),
+            Fault::Start(node, disk) => format!("{} starts, disk {disk:?}", self.name(*node)),
+            Fault::Pause(node) => format!("{} pauses", self.name(*node)),
+            Fault::Resume(node) => format!("{} resumes", self.name(*node)),
+            Fault::Cut(from, to) => format!("cut from {} to {}", names(from), names(to)),
+            Fault::Mend(from, to) => format!("mended from {} to {}", names(from), names(to)),
+            Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
+            Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
+            Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
+            Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
+            Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),
+        }
+    }
+}

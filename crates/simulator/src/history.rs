@@ -1,0 +1,74 @@
+//! All that clients sent and got back, in true time, and the receipts that the disks were given.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{NodeId, Position, SiteId};
+use tidemark_core::{Finished, Freshness, Outcome};
+
+use crate::program::{Program, Transcript};
+
+#[derive(Default)]
+pub struct History {
+    /// By the program's id, which is also its ticket.
+    pub submissions: BTreeMap<u64, Submission>,
+    pub reads: Vec<Read>,
+    /// By the program's id: the ground truth of what committed.
+    pub receipts: BTreeMap<u64, Receipt>,
+    /// The highest position that each site has acknowledged.
+    pub acknowledged: BTreeMap<SiteId, Position>,
+}
+
+/// A transaction that went through its site's leader.
+pub struct Submission {
+    pub node: NodeId,
+    pub program: Program,
+    pub freshness: Freshness,
+    pub began: Duration,
+    /// The highest position that its site had acknowledged when it began.
+    pub site_had_acknowledged: Position,
+    /// A lost connection counts as [`Outcome::Unknown`].
+    pub ended: Option<(Duration, Outcome)>,
+}
+
+/// A transaction that was answered from a node's published view.
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub node: NodeId,
+    pub freshness: Freshness,
+    /// The position of its connection's last transaction.
+    pub previous: Position,
+    pub began: Duration,
+    pub position: Position,
+    pub lag: Duration,
+    pub went_back: bool,
+    /// Whether it was a BEGIN...COMMIT that could write, and so may not use report copies.
+    pub can_write: bool,
+    pub transcript: Transcript,
+}
+
+pub struct Receipt {
+    pub position: Position,
+    pub transcript: Transcript,
+}
+
+impl History {
+    /// Every submission that ran to its end, with when its client heard.
+    pub fn finished(&self) -> impl Iterator<Item = (&Submission, Duration, &Finished)> {
+        self.submissions.values().filter_map(|submission| match &submission.ended {
+            Some((ended, Outcome::Finished(finished))) => Some((submission, *ended, finished)),
+            _ => None,
+        })
+    }
+
+    pub fn last_commit(&self) -> Position {
+        self.receipts.values().map(|receipt| receipt.position).max().unwrap_or(Position::MIN)
+    }
+}
+
+impl Submission {
+    /// Whether running to its end means that it wrote.
+    pub fn writes(&self) -> bool {
+        self.program.leaves_receipt() && !self.program.fails()
+    }
+}

@@ -1,0 +1,129 @@
+//! What one seed is made of. Each draws its own subset of everything, as a few things at full strength reach states that
+//! a little of everything never does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::Plan;
+use tidemark_core::Tuning;
+
+use crate::dice::Dice;
+use crate::nemesis::{Faults, Kind};
+use crate::network::Weather;
+use crate::topology;
+use crate::workload::Habits;
+
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub plan: Arc<Plan>,
+    pub tuning: Tuning,
+    /// How long work and faults are drawn for.
+    pub length: Duration,
+    pub(crate) habits: Habits,
+    pub(crate) faults: Faults,
+    pub(crate) weather: Weather,
+    pub(crate) sync_time: Duration,
+    pub(crate) apply_time: Duration,
+    /// The chance that an input waits for others before the node is polled.
+    pub(crate) batching: f64,
+    /// The chance that old versions are collected after a batch.
+    pub(crate) collection: f64,
+}
+
+impl Mix {
+    /// For scripts: the real bounds and timers, perfect clocks, and no work or fault but those that the script makes.
+    pub fn quiet(plan: Plan) -> Self {
+        Self {
+            plan: Arc::new(plan),
+            tuning: Tuning::default(),
+            length: Duration::ZERO,
+            habits: Habits::default(),
+            faults: Faults::default(),
+            weather: Weather::default(),
+            sync_time: Duration::from_millis(1),
+            apply_time: Duration::from_micros(200),
+            batching: 0.5,
+            collection: 0.02,
+        }
+    }
+
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        let plan = topology::draw(dice);
+        let sites = plan.placement.site_count();
+        Self {
+            tuning: draw_tuning(dice, sites),
+            length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
+            habits: Habits::draw(dice),
+            faults: draw_faults(dice),
+            weather: draw_weather(dice),
+            sync_time: Duration::from_micros(dice.pick(&[200, 1000, 4000, 15_000])),
+            apply_time: Duration::from_micros(dice.pick(&[50, 500, 8000])),
+            batching: dice.pick(&[0.0, 0.3, 1.0]),
+            collection: dice.pick(&[0.005, 0.03, 0.1]),
+            plan: Arc::new(plan),
+        }
+    }
+
+    /// For the head of a trace.
+    pub(crate) fn describe(&self) -> String {
+        let Self { plan, tuning, length, habits, faults, weather, sync_time, .. } = self;
+        let Plan { placement, relays, lags, settings, .. } = &**plan;
+        let owners: Vec<_> = placement.owners().map(|owner| placement.owner_name(owner)).collect();
+        format!(
+            "{:?}\nowners {owners:?}\nrelays {relays:?}\nlags {lags:?}\n{settings:?}\n{tuning:?}\n{habits:?}\n{faults:?}\n\
+             {weather:?}\nsyncs take {sync_time:?}; the heal is at {length:?}",
+            placement.spec()
+        )
+    }
+}
+
+fn draw_tuning(dice: &mut Dice, sites: usize) -> Tuning {
+    let usual = Tuning::default();
+    let millis = Duration::from_millis;
+    Tuning {
+        election: dice.pick(&[usual.election, millis(200)]),
+        wait_max: dice.pick(&[usual.wait_max, usual.wait_max, millis(700)]),
+        // Idle marks are most of a run's cost.
+        mark_interval: millis(if sites > 5 { 50 } else { dice.pick(&[10, 25, 25, 50]) }),
+        entry_interval: dice.pick(&[usual.entry_interval, millis(5), millis(10)]),
+        stall: dice.pick(&[usual.stall, millis(250)]),
+        trail_max: dice.pick(&[usual.trail_max, millis(800)]),
+        window: dice.pick(&[usual.window, millis(1500), millis(600)]),
+        serial_units_max: dice.pick(&[usual.serial_units_max, usual.serial_units_max, 2000, 200]),
+        exclusive_time_max: dice.pick(&[usual.exclusive_time_max, millis(100)]),
+        transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
+        requests_max: dice.pick(&[usual.requests_max, usual.requests_max, 8]),
+        log_bytes_max: dice.pick(&[usual.log_bytes_max, 20_000, 1000]),
+        flush_bytes: dice.pick(&[usual.flush_bytes, 10_000, 1000]),
+        stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),
+        packet_bytes: dice.pick(&[usual.packet_bytes, 2000, 200]),
+        in_flight_bytes_max: dice.pick(&[usual.in_flight_bytes_max, 20_000, 4000]),
+        feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
+        feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
+        ..usual
+    }
+}
+
+fn draw_faults(dice: &mut Dice) -> Faults {
+    let share = dice.pick(&[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1.0]);
+    Faults {
+        kinds: dice.some(Kind::ALL, share),
+        calm: dice.millis(0..=2000),
+        gap_max: Duration::from_millis(dice.pick(&[400, 1500, 1500, 4000])),
+        length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),
+        wall_skew_max: Duration::from_millis(dice.pick(&[0, 0, 5, 200])),
+        wall_jumps: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.05, 0.3]),
+        drift_ppm_max: dice.pick(&[0, 0, 100, 5000]),
+    }
+}
+
+fn draw_weather(dice: &mut Dice) -> Weather {
+    Weather {
+        loss: dice.pick(&[0.0, 0.0, 0.0, 0.002, 0.02, 0.1]),
+        duplication: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+        straggling: dice.pick(&[0.0, 0.0, 0.002, 0.03]),
+        jitter: Duration::from_millis(dice.pick(&[0, 2, 8, 30])),
+        reorders: dice.chance(0.4),
+    }
+}

@@ -1,0 +1,191 @@
+//! Draws faults at random, each with its end. They overlap freely, and aim at leaders more than chance would.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId};
+
+use crate::check::Violation;
+use crate::fault::{Fault, Return};
+use crate::simulation::{Event, Simulation};
+
+/// The faults of one seed.
+#[derive(Clone, Debug, Default)]
+pub struct Faults {
+    /// Drawn from with equal chances.
+    pub kinds: Vec<Kind>,
+    /// How long the cluster is left alone at first.
+    pub calm: Duration,
+    pub gap_max: Duration,
+    pub length_max: Duration,
+    pub wall_skew_max: Duration,
+    /// The chance that a node starts with its wall clock an hour off.
+    pub wall_jumps: f64,
+    pub drift_ppm_max: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Crash,
+    OldDisk,
+    EmptyDisk,
+    /// The most that a site's disks must survive: a node is kept behind, another comes back with a bad disk, and the
+    /// leader goes.
+    Ambush,
+    SitePower,
+    ClusterPower,
+    Pause,
+    NodeCut,
+    SiteCut,
+    Flapping,
+    SlowSite,
+    SlowDisk,
+    DiskFull,
+    HandOver,
+}
+
+impl Kind {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::OldDisk,
+        Self::EmptyDisk,
+        Self::Ambush,
+        Self::SitePower,
+        Self::ClusterPower,
+        Self::Pause,
+        Self::NodeCut,
+        Self::SiteCut,
+        Self::Flapping,
+        Self::SlowSite,
+        Self::SlowDisk,
+        Self::DiskFull,
+        Self::HandOver,
+    ];
+}
+
+impl Simulation {
+    pub(crate) fn draw_fault(&mut self) -> Result<(), Violation> {
+        if self.mix.faults.kinds.is_empty() {
+            return Ok(());
+        }
+        let gap = self.dice.up_to(self.mix.faults.gap_max);
+        self.schedule(gap, Event::DrawFault);
+        let anyone = self.dice.pick(&self.nodes());
+        let node = self.leader(anyone.site).filter(|_| self.dice.chance(0.5)).unwrap_or(anyone);
+        let length = self.draw_length();
+        match self.dice.pick(&self.mix.faults.kinds) {
+            Kind::Crash => self.restart(node, Duration::ZERO, length, Return::Intact),
+            Kind::EmptyDisk => self.restart(node, Duration::ZERO, length, Return::Empty),
+            Kind::OldDisk => {
+                self.inject(Fault::BackUp(node))?;
+                let age = self.draw_length();
+                self.restart(node, age, length, Return::Old);
+            }
+            Kind::Ambush => self.ambush(node.site, length),
+            Kind::SitePower => self.cut_power(self.members_of(&[node.site]), length),
+            Kind::ClusterPower => self.cut_power(self.nodes(), length),
+            Kind::Pause => self.during(length, Fault::Pause(node), Fault::Resume(node)),
+            Kind::NodeCut => self.cut_node(node).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
+            Kind::SiteCut => self.cut_site(node.site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
+            Kind::Flapping => {
+                let cuts = if self.dice.chance(0.5) { self.cut_node(node) } else { self.cut_site(node.site) };
+                let period = self.dice.millis(20..=600);
+                for round in 0..self.dice.within(2..=8) as u32 {
+                    cuts.iter().for_each(|cut| self.cut(cut.clone(), 2 * period * round, period));
+                }
+            }
+            Kind::SlowSite => {
+                let delay = Duration::from_millis(self.dice.pick(&[30, 100, 300, 1000, 2500]));
+                self.during(length, Fault::SlowSite(node.site, delay), Fault::SlowSite(node.site, Duration::ZERO));
+            }
+            Kind::SlowDisk => {
+                let delay = Duration::from_millis(self.dice.pick(&[20, 100, 700]));
+                for node in if self.dice.chance(0.5) { vec![node] } else { self.members_of(&[node.site]) } {
+                    self.during(length, Fault::SlowDisk(node, delay), Fault::SlowDisk(node, Duration::ZERO));
+                }
+            }
+            Kind::DiskFull => self.during(length, Fault::DiskFull(node, true), Fault::DiskFull(node, false)),
+            Kind::HandOver => {
+                self.inject(Fault::HandOver(node))?;
+                let notice = self.dice.millis(0..=200);
+                self.restart(node, notice, length, Return::Intact);
+            }
+        }
+        Ok(())
+    }
+
+    fn draw_length(&mut self) -> Duration {
+        let limit = self.mix.faults.length_max / self.dice.pick(&[1, 1, 4, 40]);
+        self.dice.up_to(limit)
+    }
+
+    fn during(&mut self, length: Duration, fault: Fault, end: Fault) {
+        self.schedule(Duration::ZERO, Event::Fault(fault));
+        self.schedule(length, Event::Fault(end));
+    }
+
+    fn restart(&mut self, node: NodeId, after: Duration, length: Duration, disk: Return) {
+        let stop = if self.dice.chance(0.5) { Fault::Crash(node) } else { Fault::Kill(node) };
+        self.schedule(after, Event::Fault(stop));
+        self.schedule(after + length, Event::Fault(Fault::Start(node, disk)));
+    }
+
+    fn cut_power(&mut self, nodes: Vec<NodeId>, length: Duration) {
+        for node in nodes {
+            let is_lost = self.mix.faults.kinds.contains(&Kind::EmptyDisk) && self.dice.chance(0.2);
+            let disk = if is_lost { self.dice.pick(&[Return::Old, Return::Empty]) } else { Return::Intact };
+            let length = length / 2 + self.dice.up_to(length / 2);
+            self.during(length, Fault::Crash(node), Fault::Start(node, disk));
+        }
+    }
+
+    fn ambush(&mut self, site: SiteId, length: Duration) {
+        let mut members = self.members_of(&[site]);
+        let Some(leader) = self.leader(site).filter(|_| members.len() > 1) else { return };
+        members.retain(|&member| member != leader);
+        self.dice.shuffle(&mut members);
+        let (behind, forgetful) = members.split_at(members.len() / 2);
+        let head_start = self.dice.millis(50..=400);
+        let hold_up = self.dice.millis(1000..=2000);
+        self.cut((vec![leader], behind.to_vec()), Duration::ZERO, head_start + hold_up + length);
+        self.cut((vec![leader], forgetful.to_vec()), head_start, hold_up + length);
+        for &node in forgetful {
+            self.schedule(Duration::ZERO, Event::Fault(Fault::BackUp(node)));
+            let disk = self.dice.pick(&[Return::Old, Return::Empty]);
+            self.restart(node, head_start, Duration::ZERO, disk);
+        }
+    }
+
+    fn cut(&mut self, (from, to): (Vec<NodeId>, Vec<NodeId>), after: Duration, length: Duration) {
+        self.schedule(after, Event::Fault(Fault::Cut(from.clone(), to.clone())));
+        self.schedule(after + length, Event::Fault(Fault::Mend(from, to)));
+    }
+
+    fn cut_node(&mut self, node: NodeId) -> Vec<(Vec<NodeId>, Vec<NodeId>)> {
+        let mut others = if self.dice.chance(0.5) { self.nodes() } else { self.members_of(&[node.site]) };
+        others.retain(|&other| other != node);
+        let share = self.dice.pick(&[0.5, 1.0, 1.0]);
+        let others = self.dice.some(&others, share);
+        self.directions(vec![node], others)
+    }
+
+    /// Cuts a site, alone or with others, from all the rest or from some of them.
+    fn cut_site(&mut self, site: SiteId) -> Vec<(Vec<NodeId>, Vec<NodeId>)> {
+        let (company, share) = self.dice.pick(&[(0.0, 1.0), (0.0, 1.0), (0.0, 0.5), (0.4, 1.0)]);
+        let (near, far): (Vec<_>, Vec<_>) =
+            self.placement().sites().partition(|&other| other == site || self.dice.chance(company));
+        let far = self.dice.some(&far, share);
+        self.directions(self.members_of(&near), self.members_of(&far))
+    }
+
+    fn directions(&mut self, near: Vec<NodeId>, far: Vec<NodeId>) -> Vec<(Vec<NodeId>, Vec<NodeId>)> {
+        match self.dice.below(4) {
+            0 => vec![(near, far)],
+            1 => vec![(far, near)],
+            _ => vec![(near.clone(), far.clone()), (far, near)],
+        }
+    }
+
+    fn members_of(&self, sites: &[SiteId]) -> Vec<NodeId> {
+        sites.iter().flat_map(|&site| self.placement().nodes(site)).collect()
+    }
+}

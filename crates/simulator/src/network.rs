@@ -1,0 +1,86 @@
+//! The links between nodes. They delay, lose, repeat and reorder, and a cut is silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId};
+use tidemark_core::Message;
+
+use crate::program::{decode, encode};
+use crate::simulation::{Event, Simulation};
+
+/// How the links behave until the heal.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// The chance that a message is held for up to [`STRAGGLER_DELAY_MAX`].
+    pub straggling: f64,
+    pub jitter: Duration,
+    /// Whether messages may overtake each other by their jitter, which they cannot on one connection.
+    pub reorders: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub weather: Weather,
+    /// How many faults cut each link, from and to.
+    pub cuts: BTreeMap<(NodeId, NodeId), u32>,
+    /// What is added to all that a site sends to others.
+    pub slow_sites: BTreeMap<SiteId, Duration>,
+    /// When the last message on each link arrives.
+    arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
+}
+
+const LOCAL_DELAY: Duration = Duration::from_micros(100);
+const STRAGGLER_DELAY_MAX: Duration = Duration::from_secs(3);
+/// Encoding every message would take a good part of a run's time, and show nothing more.
+const ENCODED_SHARE: f64 = 0.1;
+
+impl Network {
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0)
+    }
+}
+
+impl Simulation {
+    pub(crate) fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
+        tracing::trace!("send to {}: {message:?}", self.name(to));
+        let weather = self.network.weather;
+        if self.network.is_cut(from, to) || self.dice.chance(weather.loss) {
+            return;
+        }
+        if self.dice.chance(ENCODED_SHARE) {
+            let bytes = encode(&message);
+            self.note(&bytes);
+            message = decode(&bytes);
+        }
+        if self.dice.chance(weather.duplication) {
+            let delay = self.dice.pick(&[LOCAL_DELAY, Duration::from_millis(100), STRAGGLER_DELAY_MAX]);
+            let at = self.arrival(from, to) + self.dice.up_to(delay);
+            self.schedule_at(at, Event::Deliver { from, to, message: message.clone() });
+        }
+        let mut at = self.arrival(from, to);
+        if self.dice.chance(weather.straggling) {
+            at += self.dice.up_to(STRAGGLER_DELAY_MAX);
+        }
+        self.schedule_at(at, Event::Deliver { from, to, message });
+    }
+
+    fn arrival(&mut self, from: NodeId, to: NodeId) -> Duration {
+        let Weather { jitter, reorders, .. } = self.network.weather;
+        let mut at = self.now + LOCAL_DELAY + self.dice.up_to(LOCAL_DELAY);
+        if from.site == to.site {
+            at += self.dice.up_to(jitter / 8);
+        } else {
+            at += self.mix.plan.round_trip(from.site, to.site) / 2 + self.dice.up_to(jitter);
+        }
+        at += self.network.slow_sites.get(&from.site).filter(|_| from.site != to.site).copied().unwrap_or_default();
+        if reorders {
+            return at;
+        }
+        let last = self.network.arrivals.entry((from, to)).or_default();
+        *last = at.max(*last);
+        *last
+    }
+}

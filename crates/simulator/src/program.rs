@@ -1,0 +1,286 @@
+//! The little language that simulated clients speak.
+//!
+//! A run answers with a transcript of all that it saw and did, so the checkers need not know the language. One that can
+//! write also stores that transcript in a private *receipt* row. The receipt commits if and only if the transaction
+//! does, so the data itself says what became of a request whose outcome was lost.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Access, Changes, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, Span, Stop, TableId,
+    Verdict,
+};
+
+pub const RECEIPTS: TableId = TableId { layout: LayoutId::PRIVATE, serial: 0 };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub id: u64,
+    pub ops: Vec<Op>,
+}
+
+/// Where rows are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Place {
+    /// In a table that always exists.
+    Fixed(Fragment),
+    /// In a table that DDL makes and drops, and that is looked up in the schema. If it is not there, nothing is done.
+    Named { name: u8, owner: OwnerId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    Get(Place, u8),
+    /// An end that is `None` is the fragment's own.
+    Scan {
+        place: Place,
+        from: Option<u8>,
+        to: Option<u8>,
+        backward: bool,
+        limit: usize,
+    },
+    Put {
+        place: Place,
+        key: u8,
+        padding: u16,
+    },
+    /// Writes one of the first `keys` keys, chosen by all that has been read so far.
+    PutDerived {
+        place: Place,
+        keys: u8,
+    },
+    Delete(Place, u8),
+    Changes {
+        place: Place,
+        after_seq: u64,
+        limit: usize,
+    },
+    /// Makes the table if the name is free, and otherwise drops it.
+    CreateOrDrop {
+        name: u8,
+        layout: LayoutId,
+    },
+    ListTables,
+    Compute(u32),
+    /// Ends the program without a commit.
+    Fail,
+}
+
+/// One call on [`Access`], with its result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Observation {
+    Got { key: Bytes, row: Option<Seen> },
+    Scanned { span: Span, backward: bool, limit: usize, rows: Vec<(Bytes, Seen)> },
+    Put { key: Bytes, value: Bytes, version: u64 },
+    Deleted { key: Bytes },
+    Fed { fragment: Fragment, after_seq: u64, limit: usize, changes: Vec<Fed> },
+    FeedGone { fragment: Fragment, after_seq: u64, through_seq: u64 },
+}
+
+/// A [`Row`], as a transcript holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub value: Bytes,
+    pub version: u64,
+    pub position: Position,
+}
+
+/// A [`tidemark_base::Change`], as a transcript holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fed {
+    pub seq: u64,
+    pub position: Position,
+    pub operation: Operation,
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+pub type Transcript = Vec<Observation>;
+
+/// Runs encoded [`Program`]s for the leader.
+pub struct Interpreter;
+
+impl Executor for Interpreter {
+    fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
+        let program: Program = decode(program);
+        let answer = encode(&program.run(access)?);
+        if program.leaves_receipt() {
+            access.put(receipt_key(access.placement().owner_of(access.site()), program.id), answer.clone())?;
+        }
+        Ok(Verdict { commit: !program.fails(), answer })
+    }
+}
+
+impl Program {
+    pub fn run(&self, access: &mut dyn Access) -> Result<Transcript, Stop> {
+        let mut run = Run { id: self.id, access, transcript: Vec::new(), digest: self.id };
+        self.ops.iter().try_for_each(|op| run.step(op))?;
+        Ok(run.transcript)
+    }
+
+    pub fn leaves_receipt(&self) -> bool {
+        self.ops
+            .iter()
+            .any(|op| matches!(op, Op::Put { .. } | Op::PutDerived { .. } | Op::Delete(..) | Op::CreateOrDrop { .. }))
+    }
+
+    pub fn fails(&self) -> bool {
+        self.ops.iter().any(|op| matches!(op, Op::Fail))
+    }
+}
+
+impl Op {
+    pub fn put(place: Place, key: u8) -> Self {
+        Self::Put { place, key, padding: 0 }
+    }
+
+    pub fn scan_all(place: Place) -> Self {
+        Self::Scan { place, from: None, to: None, backward: false, limit: 1000 }
+    }
+}
+
+impl Observation {
+    pub fn fragment(&self) -> Fragment {
+        match self {
+            Self::Got { key, .. } | Self::Put { key, .. } | Self::Deleted { key } => Fragment::of(key),
+            Self::Scanned { span, .. } => span.fragment(),
+            Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } => *fragment,
+        }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Put { .. } | Self::Deleted { .. })
+    }
+}
+
+impl From<Row> for Seen {
+    fn from(Row { value, version, position }: Row) -> Self {
+        Self { value, version, position }
+    }
+}
+
+pub fn receipt_key(owner: OwnerId, id: u64) -> Bytes {
+    Fragment { table: RECEIPTS, owner }.key(&id.to_be_bytes())
+}
+
+/// The transaction that `key` is the receipt of, if it is one.
+pub fn receipt_id(key: &[u8]) -> Option<u64> {
+    key.last_chunk().filter(|_| Fragment::of(key).table == RECEIPTS).map(|id| u64::from_be_bytes(*id))
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("it is plain data").into()
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the bytes come back as they were encoded")
+}
+
+/// Serials from here on are those of named tables.
+const FIRST_NAMED_SERIAL: u32 = 16;
+
+struct Run<'a> {
+    id: u64,
+    access: &'a mut dyn Access,
+    transcript: Transcript,
+    /// Depends on every row read so far.
+    digest: u64,
+}
+
+impl Run<'_> {
+    fn step(&mut self, op: &Op) -> Result<(), Stop> {
+        match *op {
+            Op::Get(place, key) => self.at(place, |run, fragment| run.get(fragment.key(&[key])).map(drop)),
+            Op::Scan { place, from, to, backward, limit } => self.at(place, |run, fragment| {
+                let bound = |key: Option<u8>, whole| key.map_or(whole, |key| fragment.key(&[key]));
+                let Span { start, end } = fragment.span();
+                run.scan(Span { start: bound(from, start), end: bound(to, end) }, backward, limit)
+            }),
+            Op::Put { place, key, padding } => self.at(place, |run, fragment| run.put_row(fragment, key, padding)),
+            Op::PutDerived { place, keys } => {
+                self.at(place, |run, fragment| run.put_row(fragment, ((run.digest >> 32) % u64::from(keys)) as u8, 0))
+            }
+            Op::Delete(place, key) => self.at(place, |run, fragment| run.delete(fragment.key(&[key]))),
+            Op::Changes { place, after_seq, limit } => {
+                self.at(place, |run, fragment| run.changes(fragment, after_seq, limit))
+            }
+            Op::CreateOrDrop { name, layout } => self.create_or_drop(name, layout),
+            Op::ListTables => self.scan(Fragment::SCHEMA.span(), false, 256),
+            Op::Compute(units) => self.access.spend(units),
+            Op::Fail => Ok(()),
+        }
+    }
+
+    fn at(&mut self, place: Place, act: impl FnOnce(&mut Self, Fragment) -> Result<(), Stop>) -> Result<(), Stop> {
+        match place {
+            Place::Fixed(fragment) => act(self, fragment),
+            Place::Named { name, owner } => match self.get(Fragment::SCHEMA.key(&[name]))? {
+                Some(table) => act(self, Fragment { table: decode(&table), owner }),
+                None => Ok(()),
+            },
+        }
+    }
+
+    fn create_or_drop(&mut self, name: u8, layout: LayoutId) -> Result<(), Stop> {
+        let key = Fragment::SCHEMA.key(&[name]);
+        match self.get(key.clone())? {
+            None => self.put(key, encode(&TableId { layout, serial: FIRST_NAMED_SERIAL + self.id as u32 })),
+            Some(table) => self.delete(key).and_then(|()| self.access.drop_table(decode(&table))),
+        }
+    }
+
+    fn get(&mut self, key: Bytes) -> Result<Option<Bytes>, Stop> {
+        let row = self.access.get(&key)?.map(Seen::from);
+        self.absorb(row.as_ref().map_or(0, |row| row.version));
+        let value = row.as_ref().map(|row| row.value.clone());
+        self.transcript.push(Observation::Got { key, row });
+        Ok(value)
+    }
+
+    fn scan(&mut self, span: Span, backward: bool, limit: usize) -> Result<(), Stop> {
+        let direction = if backward { Direction::Backward } else { Direction::Forward };
+        let rows = self.access.scan(&span, direction, limit)?;
+        rows.iter().for_each(|(_, row)| self.absorb(row.version));
+        let rows = rows.into_iter().map(|(key, row)| (key, row.into())).collect();
+        self.transcript.push(Observation::Scanned { span, backward, limit, rows });
+        Ok(())
+    }
+
+    fn put_row(&mut self, fragment: Fragment, key: u8, padding: u16) -> Result<(), Stop> {
+        let value = format!("T{}{}", self.id, ".".repeat(padding.into()));
+        self.put(fragment.key(&[key]), value.into())
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<(), Stop> {
+        let version = self.access.put(key.clone(), value.clone())?;
+        self.transcript.push(Observation::Put { key, value, version });
+        Ok(())
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        self.access.delete(key.clone())?;
+        self.transcript.push(Observation::Deleted { key });
+        Ok(())
+    }
+
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<(), Stop> {
+        self.transcript.push(match self.access.changes(fragment, after_seq, limit)? {
+            Changes::Gone { through_seq } => Observation::FeedGone { fragment, after_seq, through_seq },
+            Changes::Found(changes) => {
+                let fed = |tidemark_base::Change { seq, position, operation, key, value }| Fed {
+                    seq,
+                    position,
+                    operation,
+                    key,
+                    value,
+                };
+                Observation::Fed { fragment, after_seq, limit, changes: changes.into_iter().map(fed).collect() }
+            }
+        });
+        Ok(())
+    }
+
+    fn absorb(&mut self, version: u64) {
+        self.digest = (self.digest ^ version).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}

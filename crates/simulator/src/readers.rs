@@ -1,0 +1,176 @@
+//! Transactions that run on a node's published view: read-only ones, and the statements of BEGIN...COMMIT.
+
+use std::time::Duration;
+
+use tidemark_base::{Access, NodeId, Position};
+use tidemark_core::{Answer, Attempt, Budget, Freshness, ReadRequest, Refusal, Snapshot, Step, View};
+
+use crate::check::Violation;
+use crate::coverage::Path;
+use crate::history::Read;
+use crate::machine::Task;
+use crate::program::{Op, Program, Transcript};
+use crate::simulation::Simulation;
+
+/// A transaction that has begun, and has yet to get all its answers.
+pub struct Reader {
+    id: u64,
+    began: Duration,
+    request: ReadRequest,
+    statements: Vec<Program>,
+    can_write: bool,
+    /// `None` for a transaction that was sent in one piece.
+    snapshot: Option<Snapshot>,
+    /// What the client has been told, by statement.
+    answers: Vec<Transcript>,
+    /// How many statements the snapshot holds. After it has been emptied, that is fewer than have been answered.
+    held: usize,
+    waits: u32,
+}
+
+const BUDGET: Budget = Budget { units: u64::MAX, interrupted: &|| false };
+const WAIT: Duration = Duration::from_millis(25);
+const WAITS_MAX: u32 = 40;
+
+impl Simulation {
+    /// Tries a read-only transaction once, now. A node that is not serving refuses as if its site were out of reach.
+    pub fn read(&mut self, node: NodeId, ops: Vec<Op>, freshness: Freshness) -> Result<Read, Refusal> {
+        let unreachable = Refusal::Unreachable(node.site);
+        let reader = self.new_reader(node, vec![ops], freshness).ok_or(unreachable.clone())?;
+        let view = self.process(node).view.clone().ok_or(unreachable)?;
+        match self.attempt(node, &view, &reader) {
+            Attempt::Answered(answer) => Ok(self.record(node, &reader, answer).clone()),
+            Attempt::Wait(refusal) | Attempt::Refused(refusal) => Err(refusal),
+        }
+    }
+
+    pub(crate) fn begin_read(&mut self, node: NodeId, ops: Vec<Op>, freshness: Freshness) -> Result<(), Violation> {
+        self.new_reader(node, vec![ops], freshness).map_or(Ok(()), |reader| self.perform(node, Task::Read(reader)))
+    }
+
+    pub(crate) fn begin_snapshot(
+        &mut self,
+        node: NodeId,
+        statements: Vec<Vec<Op>>,
+        freshness: Freshness,
+        can_write: bool,
+    ) -> Result<(), Violation> {
+        let Some(mut reader) = self.new_reader(node, statements, freshness) else { return Ok(()) };
+        reader.snapshot = Some(Snapshot::new(reader.request, can_write));
+        reader.can_write = can_write;
+        self.perform(node, Task::Read(reader))
+    }
+
+    pub(crate) fn advance_reader(&mut self, node: NodeId, mut reader: Box<Reader>) -> Result<(), Violation> {
+        let Some(view) = self.process(node).view.clone() else { return Ok(()) };
+        let next = match reader.snapshot {
+            Some(_) => self.run_statement(node, &view, &mut reader)?,
+            None => match self.attempt(node, &view, &reader) {
+                Attempt::Answered(answer) => {
+                    self.record(node, &reader, answer);
+                    None
+                }
+                Attempt::Wait(_) => self.wait(&mut reader),
+                Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
+            },
+        };
+        match next {
+            Some(delay) => self.assign(node, delay, Task::Read(reader)),
+            None => drop(self.process(node).pins.remove(&reader.id)),
+        }
+        Ok(())
+    }
+
+    fn new_reader(&mut self, node: NodeId, statements: Vec<Vec<Op>>, freshness: Freshness) -> Option<Box<Reader>> {
+        let began = self.machine(node).process.as_ref()?.clock.read(self.now);
+        // As if on a connection that has just read from this node, or on a new one.
+        let recent = self.history.reads.iter().rev().take(20).find(|read| read.node == node);
+        let previous = recent.map(|read| read.position).filter(|_| self.dice.chance(self.mix.habits.loyal));
+        let id = self.workload.next_id();
+        Some(Box::new(Reader {
+            id,
+            began: self.now,
+            request: ReadRequest { began, freshness, previous: previous.unwrap_or(Position::MIN) },
+            statements: statements.into_iter().map(|ops| Program { id, ops }).collect(),
+            can_write: false,
+            snapshot: None,
+            answers: Vec::new(),
+            held: 0,
+            waits: 0,
+        }))
+    }
+
+    fn attempt(&mut self, node: NodeId, view: &View, reader: &Reader) -> Attempt<Transcript> {
+        let now = self.process(node).clock.read(self.now);
+        view.read(now, reader.request, BUDGET, &mut |access| reader.statements[0].run(access))
+    }
+
+    /// Runs the statement that the snapshot needs next, and says how long until the one after, if the transaction goes on.
+    fn run_statement(&mut self, node: NodeId, view: &View, reader: &mut Reader) -> Result<Option<Duration>, Violation> {
+        let now = self.process(node).clock.read(self.now);
+        let snapshot = reader.snapshot.as_mut().expect("it has several statements");
+        let pinned = self.process(node).pins.remove(&reader.id).is_some();
+        let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
+        let transcript = match snapshot.run(view, now, pinned, BUDGET, &mut run) {
+            Step::Done(transcript) => transcript,
+            Step::Refused(refusal) => return self.count_refusal(&refusal).map(|()| None),
+            step @ (Step::Replay | Step::Wait(_)) => {
+                self.coverage.reach_if(matches!(step, Step::Replay), Path::SnapshotReplayed);
+                reader.held = 0;
+                return Ok(self
+                    .wait(reader)
+                    .map(|wait| if matches!(step, Step::Replay) { Duration::ZERO } else { wait }));
+            }
+        };
+        match reader.answers.get(reader.held) {
+            None => reader.answers.push(transcript),
+            Some(told) if *told == transcript => {}
+            Some(_) => {
+                self.coverage.reach(Path::SnapshotConflicted);
+                return Ok(None);
+            }
+        }
+        reader.held += 1;
+        if reader.held == reader.statements.len() {
+            let Answer { position, lag, went_back_for, .. } = snapshot.answer(view);
+            self.coverage.reach(Path::SnapshotAnswered);
+            self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
+            return Ok(None);
+        }
+        let keeps_pin = pinned || (reader.held == 1 && self.dice.chance(0.75));
+        if let Some(position) = snapshot.position().filter(|_| keeps_pin) {
+            self.process(node).pins.insert(reader.id, position);
+        }
+        let longest = if reader.held < reader.answers.len() { 0 } else { self.dice.pick(&[5, 100, 100, 2000]) };
+        Ok(Some(self.dice.millis(0..=longest)))
+    }
+
+    fn wait(&mut self, reader: &mut Reader) -> Option<Duration> {
+        self.coverage.reach(Path::ReadWaited);
+        reader.waits += 1;
+        (reader.waits <= WAITS_MAX).then(|| self.dice.up_to(2 * WAIT))
+    }
+
+    fn record(&mut self, node: NodeId, reader: &Reader, answer: Answer<Transcript>) -> &Read {
+        let Answer { value: transcript, position, lag, went_back_for } = answer;
+        tracing::debug!("R{} at {} reads at {position}, lag {lag:?}: {transcript:?}", reader.id, self.name(node));
+        self.note(&position);
+        self.coverage.reach(Path::ReadAnswered);
+        self.coverage.reach_if(went_back_for.is_some(), Path::ReadWentBack);
+        let is_at_pin = position < self.process(node).retention.horizon;
+        self.coverage.reach_if(is_at_pin, Path::ReadAtPin);
+        let ReadRequest { freshness, previous, .. } = reader.request;
+        let (began, can_write, went_back) = (reader.began, reader.can_write, went_back_for.is_some());
+        self.history.reads.push_mut(Read {
+            node,
+            freshness,
+            previous,
+            began,
+            position,
+            lag,
+            went_back,
+            can_write,
+            transcript,
+        })
+    }
+}

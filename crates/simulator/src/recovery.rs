@@ -1,0 +1,173 @@
+//! The end of every run: all faults end, and the cluster must get well by itself.
+
+use std::time::Duration;
+
+use tidemark_base::{Mode, NodeId, Position, SiteId};
+use tidemark_core::{Freshness, Outcome, Status, Store};
+
+use crate::check::{Concern, Violation, ensure};
+use crate::fault::{Fault, Return};
+use crate::network::Weather;
+use crate::program::{Observation, Op, Place, receipt_key};
+use crate::simulation::Simulation;
+use crate::workload::{create_or_drop, is_writable, named_beside};
+
+/// For each step of getting well. A site that was left behind is taken back slowly, so this is generous.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_millis(200);
+
+impl Simulation {
+    /// Ends every fault, and the drawing of faults and of work.
+    pub fn heal(&mut self) -> Result<(), Violation> {
+        tracing::info!("the heal");
+        self.is_healed = true;
+        self.network.weather = Weather::default();
+        self.network.cuts.clear();
+        self.network.slow_sites.clear();
+        for node in self.nodes() {
+            self.machine_mut(node).disk_delay = Duration::ZERO;
+            if self.machine(node).is_disk_full {
+                self.inject(Fault::DiskFull(node, false))?;
+            }
+            match &self.machine(node).process {
+                Some(process) if process.is_leaving => {
+                    self.inject(Fault::Kill(node))?;
+                    self.inject(Fault::Start(node, Return::Intact))?;
+                }
+                Some(process) if process.backlog.is_some() => self.inject(Fault::Resume(node))?,
+                Some(_) => {}
+                None => self.inject(Fault::Start(node, Return::Intact))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until every node serves and votes, every copy is fresh, and nothing is left over from a fault.
+    pub fn settle(&mut self) -> Result<(), Violation> {
+        self.eventually(|simulation| {
+            let complaint = |node| simulation.status(node).map_or(Some("is down".into()), |status| unrest(&status));
+            let named = |node| Some(format!("{} {}", simulation.name(node), complaint(node)?));
+            Ok(simulation.nodes().into_iter().find_map(named))
+        })
+    }
+
+    pub(crate) fn recover(&mut self) -> Result<(), Violation> {
+        self.heal()?;
+        for id in self.history.submissions.keys().copied().collect::<Vec<_>>() {
+            self.await_outcome(id)?;
+        }
+        self.settle()?;
+        self.write_everywhere()?;
+        for node in self.nodes() {
+            self.eventually(|simulation| Ok(simulation.read_everything(node)))?;
+        }
+        self.settle()?;
+        self.check_receipts_are_kept()
+    }
+
+    /// Runs until `complaint` has none.
+    fn eventually(
+        &mut self,
+        mut complaint: impl FnMut(&mut Self) -> Result<Option<String>, Violation>,
+    ) -> Result<(), Violation> {
+        let deadline = self.now + PATIENCE;
+        while let Some(words) = complaint(self)? {
+            if self.now > deadline {
+                return Err(Violation::new(Concern::Progress, format!("after {PATIENCE:?} with no fault, {words}")));
+            }
+            self.run_for(RETRY)?;
+        }
+        Ok(())
+    }
+
+    /// Each site reads every copy that a write may, and writes each fragment that it can. One changes the schema.
+    fn write_everywhere(&mut self) -> Result<(), Violation> {
+        let mut probes: Vec<(SiteId, Vec<Op>)> = Vec::new();
+        for site in self.placement().sites() {
+            let held = self.workload.holdings[site.index()].iter().filter(|(_, mode)| *mode != Mode::Report);
+            let reads: Vec<_> = held.clone().map(|&(fragment, _)| Op::scan_all(Place::Fixed(fragment))).collect();
+            let writable = held.filter(|(_, mode)| is_writable(*mode));
+            probes.extend(writable.map(|&(fragment, _)| (site, vec![Op::put(Place::Fixed(fragment), 0)])));
+            probes.push((site, reads));
+        }
+        let site = self.dice.pick(&probes).0;
+        probes.push((site, vec![create_or_drop(self.dice.pick(&self.workload.layouts))]));
+        let mut is_alone = false;
+        self.eventually(|simulation| {
+            let mut refusal = None;
+            let mut sent = Vec::new();
+            for (site, ops) in std::mem::take(&mut probes) {
+                let node = simulation.dice.pick(&simulation.placement().nodes(site).collect::<Vec<_>>());
+                let id =
+                    simulation.submit_with(node, ops.clone(), Freshness::default(), Some(Duration::from_secs(10)))?;
+                // Those that were refused while they met each other get another go, one at a time.
+                if is_alone {
+                    simulation.await_outcome(id)?;
+                }
+                sent.push((id, node, ops));
+            }
+            for (id, node, ops) in sent {
+                let outcome = simulation.await_outcome(id)?;
+                if !matches!(outcome, Outcome::Finished(_)) {
+                    refusal = Some(format!("{} still answers {ops:?} with {outcome:?}", simulation.name(node)));
+                    probes.push((node.site, ops));
+                }
+            }
+            is_alone = true;
+            Ok(refusal)
+        })
+    }
+
+    /// Reads all rows and feeds that a node holds, after the last commit. The replay then shows that copies converged.
+    fn read_everything(&mut self, node: NodeId) -> Option<String> {
+        let held = self.workload.holdings[node.site.index()].iter();
+        let places: Vec<_> = held.flat_map(|&(fragment, _)| [Place::Fixed(fragment), named_beside(fragment)]).collect();
+        let freshness = Freshness { max_lag: None, after: Some(self.history.last_commit()) };
+        let feed = |place, after_seq| Op::Changes { place, after_seq, limit: 100_000 };
+        let mut ops: Vec<_> = places.iter().flat_map(|&place| [Op::scan_all(place), feed(place, 0)]).collect();
+        ops.push(Op::ListTables);
+        let outcome = self.read(node, ops, freshness).and_then(|read| {
+            let rest = read.transcript.iter().filter_map(|observation| match *observation {
+                Observation::FeedGone { fragment, through_seq, .. } => Some(feed(Place::Fixed(fragment), through_seq)),
+                _ => None,
+            });
+            self.read(node, rest.collect(), freshness)
+        });
+        outcome.err().map(|refusal| format!("{} cannot read past the last commit: {refusal:?}", self.name(node)))
+    }
+
+    fn check_receipts_are_kept(&self) -> Result<(), Violation> {
+        for (id, receipt) in &self.history.receipts {
+            let site = self.history.submissions[id].node.site;
+            let key = receipt_key(self.placement().owner_of(site), *id);
+            for node in self.placement().nodes(site) {
+                let kept = self.machine(node).disk.store.get(&key, Position::MAX).expect("memory does not fail");
+                let is_kept = kept.is_some_and(|version| version.position == receipt.position);
+                ensure!(
+                    is_kept,
+                    Durability,
+                    "T{id} committed at {}, but {} has lost it",
+                    receipt.position,
+                    self.name(node)
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What, if anything, is not yet as it should be on an idle and healthy node.
+fn unrest(status: &Status) -> Option<String> {
+    let stream = status.streams.iter().find(|stream| stream.bypassing || stream.reseeding);
+    let complaints = [
+        (!status.serving, "does not serve"),
+        (!status.voter, "does not vote"),
+        (status.leader.is_none(), "knows no leader"),
+        (status.requests_open + status.transactions_waiting > 0, "has open transactions"),
+        (!status.left_behind.is_empty(), "has not taken a site back"),
+        (stream.is_some(), "has a stream that is off its planned route"),
+        (status.fences_asked > 0 || !status.fences.is_empty(), "has fences left"),
+        (status.pins > 0, "has pins left"),
+    ];
+    complaints.iter().find(|(applies, _)| *applies).map(|(_, words)| format!("{words}: {status:?}"))
+}

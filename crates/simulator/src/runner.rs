@@ -1,0 +1,94 @@
+//! Runs seeds: one, or many on several threads.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use crate::check::{Concern, Violation};
+use crate::coverage::Coverage;
+use crate::mix::Mix;
+use crate::simulation::{Report, Simulation};
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub seed: u64,
+    pub violation: Violation,
+}
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub passed: u64,
+    /// By seed.
+    pub failures: Vec<Failure>,
+    pub coverage: Coverage,
+    pub events: u64,
+    pub simulated: Duration,
+}
+
+pub fn run_seed(seed: u64) -> Result<Report, Failure> {
+    let outcome = catch_unwind(|| {
+        let mix = Mix::draw(seed);
+        let length = mix.length;
+        tracing::info!("{}", mix.describe());
+        let mut simulation = Simulation::new(mix, !seed)?;
+        simulation.run_for(length)?;
+        simulation.finish()
+    });
+    let outcome = outcome.unwrap_or_else(|panic| {
+        let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Violation::new(Concern::Stopped, format!("a node panicked: {}", words.unwrap_or_default())))
+    });
+    outcome.map_err(|violation| Failure { seed, violation })
+}
+
+/// Stops early once `failures_max` seeds have failed.
+pub fn run_seeds(seeds: Range<u64>, threads: usize, failures_max: usize) -> Summary {
+    let shared = Mutex::new((seeds, Summary::default()));
+    let lock = || shared.lock().expect("panics are caught");
+    let next = || {
+        let (seeds, summary) = &mut *lock();
+        seeds.next().filter(|_| summary.failures.len() < failures_max)
+    };
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| std::iter::from_fn(next).map(run_seed).for_each(|outcome| lock().1.add(outcome)));
+        }
+    });
+    let mut summary = std::mem::take(&mut lock().1);
+    summary.failures.sort_by_key(|failure| failure.seed);
+    summary
+}
+
+impl Summary {
+    fn add(&mut self, outcome: Result<Report, Failure>) {
+        match outcome {
+            Ok(report) => {
+                self.passed += 1;
+                self.coverage.add(&report.coverage);
+                self.events += report.events;
+                self.simulated += report.simulated;
+            }
+            Err(failure) => self.failures.push(failure),
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "seed {}: {}", self.seed, self.violation)
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { passed, failures, coverage, events, simulated } = self;
+        write!(formatter, "{coverage}")?;
+        failures.iter().try_for_each(|failure| writeln!(formatter, "{failure}"))?;
+        write!(formatter, "{passed} seeds passed ({events} events, {} simulated seconds)", simulated.as_secs())?;
+        let Some(Failure { seed, .. }) = failures.first() else { return Ok(()) };
+        writeln!(formatter, " and {} failed. To watch the first again:", failures.len())?;
+        write!(formatter, "cargo run -p tidemark-simulator --example simulate -- --seed {seed} --trace debug")
+    }
+}

@@ -1,0 +1,228 @@
+//! The event loop. Events happen one at a time, in the order of their true times, and ties in the order of their making.
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use rustc_hash::FxHasher;
+use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId};
+use tidemark_core::{Input, Message, Role, Status};
+
+use crate::check::{self, Members, Violation};
+use crate::coverage::{Coverage, Path};
+use crate::dice::Dice;
+use crate::fault::{Fault, Return};
+use crate::history::History;
+use crate::machine::{Machine, Task};
+use crate::mix::Mix;
+use crate::network::Network;
+use crate::program::Place;
+use crate::workload::{FIXED_SERIAL, Workload};
+
+pub struct Simulation {
+    pub(crate) mix: Mix,
+    pub(crate) now: Duration,
+    pub(crate) dice: Dice,
+    /// By site and member.
+    pub(crate) machines: Vec<Vec<Machine>>,
+    pub(crate) network: Network,
+    pub(crate) workload: Workload,
+    pub(crate) history: History,
+    pub(crate) members: Members,
+    pub(crate) coverage: Coverage,
+    /// Once healed, no fault is drawn or undone, and no more work is drawn.
+    pub(crate) is_healed: bool,
+    /// The furthest that any wall clock has been from the truth at a start.
+    pub(crate) wall_error_max: Duration,
+    events: BTreeMap<(Duration, u64), Box<Event>>,
+    events_made: u64,
+    hasher: FxHasher,
+}
+
+/// What a run that broke no promise did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub coverage: Coverage,
+    pub events: u64,
+    pub simulated: Duration,
+    /// Of the time of every event, and of what was sent and answered.
+    pub trace_hash: u64,
+}
+
+pub(crate) enum Event {
+    Deliver {
+        from: NodeId,
+        to: NodeId,
+        message: Message,
+    },
+    /// Lost if the node has stopped since that start.
+    Task {
+        node: NodeId,
+        start: u32,
+        task: Task,
+    },
+    DrawWork,
+    DrawFault,
+    Fault(Fault),
+    Watch,
+}
+
+/// How often the nodes' statuses are sampled.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Simulation {
+    /// Starts every node on an empty disk, and with them the mix's workload and faults, if it has any.
+    pub fn new(mix: Mix, seed: u64) -> Result<Self, Violation> {
+        let placement = &mix.plan.placement;
+        let mut simulation = Self {
+            now: Duration::ZERO,
+            dice: Dice::new(seed),
+            machines: placement
+                .sites()
+                .map(|site| placement.nodes(site).map(|_| Machine::default()).collect())
+                .collect(),
+            network: Network::default(),
+            workload: Workload::new(placement),
+            history: History::default(),
+            members: Members::default(),
+            coverage: Coverage::default(),
+            is_healed: false,
+            wall_error_max: Duration::ZERO,
+            events: BTreeMap::new(),
+            events_made: 0,
+            hasher: FxHasher::default(),
+            mix,
+        };
+        simulation.network.weather = simulation.mix.weather;
+        for node in simulation.nodes() {
+            simulation.inject(Fault::Start(node, Return::Intact))?;
+        }
+        simulation.schedule(Duration::ZERO, Event::DrawWork);
+        simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
+        simulation.schedule(WATCH_INTERVAL, Event::Watch);
+        Ok(simulation)
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `is_done`, which is asked after every event, or until `limit` has passed. Says whether it was done.
+    pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) -> Result<bool, Violation> {
+        let end = self.now + limit;
+        while !is_done(self) {
+            let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) else {
+                self.now = end;
+                return Ok(false);
+            };
+            let (key, event) = next.remove_entry();
+            self.now = key.0;
+            self.note(&key);
+            crate::trace::set_time(self.now);
+            self.happen(*event)?;
+        }
+        Ok(true)
+    }
+
+    /// Heals everything, demands progress, and judges the whole history.
+    pub fn finish(mut self) -> Result<Report, Violation> {
+        // A wrong answer matters more than the standstill that may have followed it.
+        let recovery = self.recover();
+        check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?;
+        recovery?;
+        let trace_hash = self.hasher.finish();
+        Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
+    }
+
+    /// The true time since the run began.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.mix.plan.placement
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.placement().sites().flat_map(|site| self.placement().nodes(site)).collect()
+    }
+
+    /// The rows of `owner` in the table of this name that always exists.
+    pub fn place(&self, table: &str, owner: &str) -> Place {
+        let table = TableId { layout: self.placement().layout(table), serial: FIXED_SERIAL };
+        Place::Fixed(Fragment { table, owner: self.placement().owner_named(owner).expect("there is such an owner") })
+    }
+
+    /// `None` if the node is not running.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        self.machine(node).process.as_ref().map(|process| process.node.status(process.clock.read(self.now)))
+    }
+
+    /// Of the nodes that think they lead `site`, the one with the latest term.
+    pub fn leader(&self, site: SiteId) -> Option<NodeId> {
+        let statuses = self.placement().nodes(site).filter_map(|node| Some((node, self.status(node)?)));
+        statuses.filter(|(_, status)| status.role == Role::Leader).max_by_key(|(_, status)| status.term).map(|l| l.0)
+    }
+
+    pub(crate) fn name(&self, node: NodeId) -> String {
+        self.placement().node_name(node)
+    }
+
+    pub(crate) fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[node.site.index()][usize::from(node.member)]
+    }
+
+    pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.site.index()][usize::from(node.member)]
+    }
+
+    pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
+        self.schedule_at(self.now + delay, event);
+    }
+
+    pub(crate) fn schedule_at(&mut self, at: Duration, event: Event) {
+        self.events_made += 1;
+        self.events.insert((at, self.events_made), Box::new(event));
+    }
+
+    /// Adds to the trace hash.
+    pub(crate) fn note(&mut self, fact: &impl Hash) {
+        fact.hash(&mut self.hasher);
+    }
+
+    /// The most that two nodes can have disagreed about the time.
+    fn clock_error(&self) -> Duration {
+        2 * (self.wall_error_max + self.now * self.mix.faults.drift_ppm_max / 1_000_000)
+    }
+
+    fn happen(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Deliver { from, to, .. } if self.network.is_cut(from, to) => Ok(()),
+            Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
+            Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
+            Event::Task { .. } => Ok(()),
+            Event::DrawWork | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
+            Event::DrawWork => self.draw_work(),
+            Event::DrawFault => self.draw_fault(),
+            Event::Fault(fault) => self.inject(fault),
+            Event::Watch => self.watch(),
+        }
+    }
+
+    fn watch(&mut self) -> Result<(), Violation> {
+        for node in self.nodes() {
+            let Some(status) = self.status(node) else { continue };
+            self.members.check_status(node, &status)?;
+            self.coverage.reach_if(status.pins > 0, Path::Pinned);
+            self.coverage.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
+            self.coverage.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
+            self.coverage.reach_if(status.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
+        }
+        self.schedule(WATCH_INTERVAL, Event::Watch);
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! Random clusters. Most are planned by the real planner. The rest get any order and any relays at all, as only speed
+//! may depend on those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_base::{FencePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
+use tidemark_plan::{Cluster, Effort, Goal, Nodes, Site, plan_with};
+
+use crate::dice::Dice;
+
+pub fn draw(dice: &mut Dice) -> Plan {
+    let spec = draw_spec(dice);
+    let round_trips = draw_round_trips(dice, spec.sites.len());
+    let settings = Settings { leave_behind: dice.chance(0.85), fences: dice.pick(&[FencePolicy::Exclusive]) };
+    if dice.chance(0.4) {
+        return arbitrary_plan(dice, spec, round_trips, settings);
+    }
+    let PlacementSpec { sites, groups, copies, report_copies } = spec;
+    let sites = sites.into_iter().map(|(name, nodes)| Site { name, nodes: Nodes::Count(nodes), load: 1.0 }).collect();
+    let goal = dice.pick(&[Goal::Paper, Goal::ShortWaits]);
+    let file =
+        Cluster { sites, round_trips, groups, copies, report_copies, goal, settings, ..Cluster::default() }.to_toml();
+    plan_with(&Cluster::parse(&file).expect("the file is well formed"), Effort::Low).plan
+}
+
+fn draw_spec(dice: &mut Dice) -> PlacementSpec {
+    let count = match dice.below(100) {
+        0..=84 => dice.within(2..=4),
+        85..=97 => dice.within(5..=8),
+        _ => dice.within(9..=20),
+    };
+    let sizes: &[u8] = match count {
+        9.. => &[1, 1, 1, 3],
+        _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),
+    };
+    let sites: Vec<String> = (b'A'..).take(count as usize).map(|letter| char::from(letter).into()).collect();
+    let mut groups = BTreeMap::new();
+    for number in 0..dice.below(3) {
+        let mut members = sites.clone();
+        dice.shuffle(&mut members);
+        members.truncate(dice.within(2..=4) as usize);
+        groups.insert(format!("GROUP{number}"), BTreeSet::from_iter(members));
+    }
+    let mut spec = PlacementSpec { groups, ..PlacementSpec::default() };
+    for table in ["berths", "slots"].into_iter().take(1 + dice.below(2)) {
+        let density = (dice.pick(&[0.8, 1.5, 3.0]) / (count - 1) as f64).min(0.9);
+        let report_share = dice.pick(&[0.0, 0.0, 0.3]);
+        for owner in sites.iter().chain(spec.groups.keys()) {
+            let is_writer = |site| site == owner || spec.groups.get(owner).is_some_and(|group| group.contains(site));
+            for holder in sites.iter().filter(|&site| !is_writer(site)) {
+                if dice.chance(density) {
+                    let copies = if dice.chance(report_share) { &mut spec.report_copies } else { &mut spec.copies };
+                    copies.entry(table.into()).or_default().entry(owner.clone()).or_default().insert(holder.clone());
+                }
+            }
+        }
+    }
+    spec.sites = sites.into_iter().map(|site| (site, dice.pick(sizes))).collect();
+    spec
+}
+
+fn draw_round_trips(dice: &mut Dice, sites: usize) -> Vec<Vec<Duration>> {
+    let longest = dice.pick(&[30, 80, 150]);
+    let mut round_trips = vec![vec![Duration::ZERO; sites]; sites];
+    for (from, to) in (0..sites).flat_map(|from| (0..from).map(move |to| (from, to))) {
+        round_trips[from][to] = Duration::from_millis(dice.within(20..=longest));
+        round_trips[to][from] = round_trips[from][to];
+    }
+    round_trips
+}
+
+/// Keeps the sites in the order in which they were drawn, and sends each writer's stream down a random tree.
+fn arbitrary_plan(dice: &mut Dice, spec: PlacementSpec, round_trips: Vec<Vec<Duration>>, settings: Settings) -> Plan {
+    let placement = Placement::new(spec);
+    let mut relays = BTreeMap::new();
+    let relayed_share = dice.pick(&[0.0, 0.5, 1.0]);
+    for writer in placement.sites() {
+        let mut routes: Vec<Vec<SiteId>> = Vec::new();
+        for site in placement.sites().filter(|&site| site != writer) {
+            let mut route = Vec::new();
+            if !routes.is_empty() && dice.chance(relayed_share) {
+                route = dice.pick(&routes);
+                if placement.audience(writer).contains(&site) {
+                    relays.insert((writer, site), route.clone());
+                }
+            }
+            route.push(site);
+            routes.push(route);
+        }
+    }
+    let mut plan = Plan { placement, round_trips, relays, lags: Vec::new(), settings };
+    for site in plan.placement.sites() {
+        let through = |writer: SiteId| {
+            let route = [&[writer], plan.relays(writer, site), &[site]].concat();
+            plan.lag(writer) + route.windows(2).map(|hop| plan.round_trip(hop[0], hop[1]) / 2).sum::<Duration>()
+        };
+        let lag = plan.placement.upstream(site).into_iter().map(through).max().unwrap_or_default();
+        plan.lags.push(lag);
+    }
+    plan
+}

@@ -1,0 +1,220 @@
+//! Draws transactions. Few keys and few tables, so that they meet.
+
+use std::time::Duration;
+
+use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Position, SiteId, TableId};
+use tidemark_core::{Freshness, Input, Ticket};
+
+use crate::check::Violation;
+use crate::dice::Dice;
+use crate::machine::Task;
+use crate::program::{Op, Place};
+use crate::simulation::{Event, Simulation};
+
+/// The serial of the one table of each layout that always exists.
+pub const FIXED_SERIAL: u32 = 1;
+
+/// How one seed's clients behave. The shares are of transactions, or of operations.
+#[derive(Clone, Debug, Default)]
+pub struct Habits {
+    /// Zero for no work at all.
+    gap_max: Duration,
+    keys: u8,
+    padding_max: u16,
+    read_only: f64,
+    multi_statement: f64,
+    scans: f64,
+    deletes: f64,
+    derived: f64,
+    feeds: f64,
+    ddl: f64,
+    long: f64,
+    failing: f64,
+    trespassing: f64,
+    demanding: f64,
+    impatient: f64,
+    pub loyal: f64,
+}
+
+pub struct Workload {
+    /// By site.
+    pub holdings: Vec<Vec<(Fragment, Mode)>>,
+    /// Each has one table that always exists, and one that DDL makes and drops. That one's name is the layout's number.
+    pub layouts: Vec<LayoutId>,
+    programs_made: u64,
+}
+
+impl Habits {
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self {
+            gap_max: Duration::from_millis(dice.pick(&[5, 15, 15, 40, 150])),
+            keys: dice.pick(&[1, 3, 8, 8, 30]),
+            padding_max: dice.pick(&[0, 0, 200]),
+            read_only: dice.pick(&[0.3, 0.5, 0.7]),
+            multi_statement: dice.pick(&[0.0, 0.1, 0.3]),
+            scans: dice.pick(&[0.0, 0.2, 0.6]),
+            deletes: dice.pick(&[0.0, 0.1, 0.4]),
+            derived: dice.pick(&[0.0, 0.1, 0.5]),
+            feeds: dice.pick(&[0.0, 0.1, 0.3]),
+            ddl: dice.pick(&[0.0, 0.0, 0.01, 0.05]),
+            long: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            failing: dice.pick(&[0.0, 0.05]),
+            trespassing: dice.pick(&[0.0, 0.0, 0.02]),
+            demanding: dice.pick(&[0.0, 0.05, 0.3]),
+            impatient: dice.pick(&[0.0, 0.05, 0.2]),
+            loyal: dice.pick(&[0.1, 0.6]),
+        }
+    }
+}
+
+impl Workload {
+    pub fn new(placement: &Placement) -> Self {
+        let held = |site| {
+            let fixed = |layout, owner| Fragment { table: TableId { layout, serial: FIXED_SERIAL }, owner };
+            placement.holdings(site).map(|(layout, owner, holding)| (fixed(layout, owner), holding.mode)).collect()
+        };
+        let mut layouts: Vec<_> = placement.holdings(SiteId(0)).map(|(layout, ..)| layout).collect();
+        layouts.dedup();
+        Self { holdings: placement.sites().map(held).collect(), layouts, programs_made: 0 }
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.programs_made += 1;
+        self.programs_made
+    }
+}
+
+/// The rows of the same layout and owner as `fragment`, but in the table that DDL makes and drops.
+pub fn named_beside(fragment: Fragment) -> Place {
+    Place::Named { name: fragment.table.layout.0 as u8, owner: fragment.owner }
+}
+
+pub fn create_or_drop(layout: LayoutId) -> Op {
+    Op::CreateOrDrop { name: layout.0 as u8, layout }
+}
+
+pub fn is_writable(mode: Mode) -> bool {
+    matches!(mode, Mode::Own | Mode::Group)
+}
+
+impl Simulation {
+    pub(crate) fn draw_work(&mut self) -> Result<(), Violation> {
+        if self.mix.habits.gap_max.is_zero() {
+            return Ok(());
+        }
+        let gap = self.dice.up_to(self.mix.habits.gap_max);
+        self.schedule(gap, Event::DrawWork);
+        let site = self.dice.below(self.machines.len());
+        let node = NodeId { site: SiteId(site as u16), member: self.dice.below(self.machines[site].len()) as u8 };
+        let freshness = self.draw_freshness();
+        let can_write = !self.dice.chance(self.mix.habits.read_only);
+        if self.dice.chance(self.mix.habits.multi_statement) {
+            let statements = (0..self.dice.within(2..=4)).map(|_| self.draw_ops(node.site, can_write)).collect();
+            return self.begin_snapshot(node, statements, freshness, can_write);
+        }
+        let ops = self.draw_ops(node.site, can_write);
+        if !can_write {
+            return self.begin_read(node, ops, freshness);
+        }
+        let timeout = self.dice.chance(self.mix.habits.impatient).then(|| self.dice.millis(1..=3000));
+        let ticket = self.submit_with(node, ops, freshness, timeout)?;
+        if self.dice.chance(self.mix.habits.impatient) {
+            let longest = self.dice.pick(&[2, 300]);
+            let patience = self.dice.millis(0..=longest);
+            self.assign(node, patience, Task::Input(Input::Cancel(Ticket(ticket))));
+        }
+        Ok(())
+    }
+
+    fn draw_freshness(&mut self) -> Freshness {
+        let share = self.mix.habits.demanding;
+        let max_lag = self.dice.chance(share).then(|| Duration::from_millis(self.dice.pick(&[0, 100, 500, 3000])));
+        let after = self.dice.chance(share).then(|| {
+            let site = SiteId(self.dice.below(self.machines.len()) as u16);
+            self.history.acknowledged.get(&site).copied().unwrap_or(Position::MIN)
+        });
+        Freshness { max_lag, after }
+    }
+
+    fn draw_ops(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
+        let habits = self.mix.habits.clone();
+        let mut ops: Vec<_> =
+            (0..self.dice.below(3) + usize::from(!can_write)).map(|_| self.draw_read(site, can_write)).collect();
+        if self.dice.chance(habits.ddl) {
+            ops.push(Op::ListTables);
+        }
+        if !can_write {
+            return ops;
+        }
+        if self.dice.chance(habits.ddl) {
+            ops.push(create_or_drop(self.dice.pick(&self.workload.layouts)));
+        }
+        for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2, 2, 3, 7]) {
+            ops.push(self.draw_write(site));
+        }
+        if self.dice.chance(habits.long) {
+            ops.insert(self.dice.below(ops.len() + 1), Op::Compute(100_000));
+        }
+        if self.dice.chance(0.3) {
+            ops.push(self.draw_read(site, true));
+        }
+        if self.dice.chance(habits.failing) {
+            ops.push(Op::Fail);
+        }
+        ops
+    }
+
+    fn draw_read(&mut self, site: SiteId, can_write: bool) -> Op {
+        let place = self.draw_place(site, |mode| !can_write || mode != Mode::Report);
+        if !can_write && self.dice.chance(self.mix.habits.feeds) {
+            let furthest = self.dice.pick(&[0, 10, 100]);
+            return Op::Changes {
+                place,
+                after_seq: self.dice.within(0..=furthest),
+                limit: self.dice.pick(&[1, 5, 100]),
+            };
+        }
+        if !self.dice.chance(self.mix.habits.scans) {
+            return Op::Get(place, self.draw_key());
+        }
+        let (one, other) = (self.draw_key(), self.draw_key());
+        Op::Scan {
+            place,
+            from: self.dice.chance(0.6).then_some(one.min(other)),
+            to: self.dice.chance(0.6).then_some(one.max(other) + 1),
+            backward: self.dice.chance(0.5),
+            limit: self.dice.pick(&[1, 1, 2, 5, 100]),
+        }
+    }
+
+    fn draw_write(&mut self, site: SiteId) -> Op {
+        let place = self.draw_place(site, is_writable);
+        if self.dice.chance(self.mix.habits.deletes) {
+            Op::Delete(place, self.draw_key())
+        } else if self.dice.chance(self.mix.habits.derived) {
+            Op::PutDerived { place, keys: self.mix.habits.keys }
+        } else {
+            let padding = self.dice.within(0..=self.mix.habits.padding_max.into()) as u16;
+            Op::Put { place, key: self.draw_key(), padding }
+        }
+    }
+
+    fn draw_place(&mut self, site: SiteId, is_fit: impl Fn(Mode) -> bool) -> Place {
+        let held = &self.workload.holdings[site.index()];
+        let fit: Vec<_> = held.iter().filter(|(_, mode)| is_fit(*mode)).map(|&(fragment, _)| fragment).collect();
+        let mut fragment = self.dice.pick(&fit);
+        if fragment.table.layout == LayoutId::PRIVATE {
+            // Less can go wrong with those, so they get half their share.
+            fragment = self.dice.pick(&fit);
+        }
+        if self.dice.chance(self.mix.habits.trespassing) {
+            fragment.owner = OwnerId(self.dice.below(self.placement().owners().count()) as u16);
+        }
+        if self.mix.habits.ddl > 0.0 && self.dice.chance(0.4) { named_beside(fragment) } else { Place::Fixed(fragment) }
+    }
+
+    /// Key 0 is hot.
+    fn draw_key(&mut self) -> u8 {
+        if self.dice.chance(0.2) { 0 } else { self.dice.below(self.mix.habits.keys.into()) as u8 }
+    }
+}
