@@ -1,14 +1,24 @@
 //! The cluster file, and the planner that orders its sites.
 //!
-//! Every node plans for itself when it starts, so the same file must give the same plan on every machine.
+//! Every node plans for itself when it starts, so the same file must give the same plan on every machine: the
+//! searches use integers, their own generator and a budget of steps, never of time.
 
 mod address;
+mod anneal;
 mod cluster;
+mod explanation;
+mod fewest;
+mod graph;
 mod parse;
 mod planner;
+mod random;
+mod report;
+mod routes;
+mod score;
 mod write;
 
 pub use address::{Address, NodeAddresses};
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};
+pub use explanation::{Backedge, Explanation};
 pub use parse::FileError;
-pub use planner::{Effort, Explanation, Planned, plan, plan_with};
+pub use planner::{Effort, Planned, plan, plan_with};

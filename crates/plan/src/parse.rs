@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
+use crate::graph::Graph;
 use crate::{Address, Cluster, Copies, NodeAddresses, Nodes, Site};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -279,6 +280,9 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
 fn read_order(order: Vec<String>, cluster: &Cluster) -> Result<Vec<String>, String> {
     if order.len() != cluster.sites.len() || !cluster.sites.iter().all(|site| order.contains(&site.name)) {
         return Err("`order` must list every site once; remove it to let the planner choose".into());
+    }
+    if let Some((writer, holder)) = Graph::new(cluster).needless_backedge(cluster, &order) {
+        return Err(format!("`order` makes {writer} wait for {holder} on no cycle; put {writer} before {holder}"));
     }
     Ok(order)
 }

@@ -1,20 +1,19 @@
-//! From a cluster file to a plan.
+//! From a cluster file to a plan: first the order, then the routes, then what they mean for writes.
 
 use std::time::Duration;
 
 use tidemark_base::{Placement, Plan};
 
-use crate::Cluster;
+use crate::anneal::anneal;
+use crate::fewest::fewest_backedges;
+use crate::graph::Graph;
+use crate::routes::route;
+use crate::{Cluster, Explanation};
 
 #[derive(Debug)]
 pub struct Planned {
     pub plan: Plan,
     pub explanation: Explanation,
-}
-
-#[derive(Debug)]
-pub struct Explanation {
-    pub warnings: Vec<String>,
 }
 
 /// How long to look for a good order. Nodes always use `Full`.
@@ -29,19 +28,27 @@ pub fn plan(cluster: &Cluster) -> Planned {
     plan_with(cluster, Effort::Full)
 }
 
-pub fn plan_with(cluster: &Cluster, _effort: Effort) -> Planned {
-    let mut order: Vec<usize> = (0..cluster.sites.len()).collect();
-    if let Some(names) = &cluster.order {
-        order.sort_by_key(|&site| names.iter().position(|name| *name == cluster.sites[site].name));
-    }
-    let placement = Placement::new(cluster.placement_spec(&order));
-    let round_trips: Vec<Vec<_>> =
-        order.iter().map(|&from| order.iter().map(|&to| cluster.round_trips[from][to]).collect()).collect();
-    let mut lags: Vec<Duration> = Vec::new();
-    for site in placement.sites() {
-        let hop = |from: usize| lags[from] + round_trips[from][site.index()] / 2 + Duration::from_millis(2);
-        lags.push(placement.upstream(site).iter().map(|from| hop(from.index())).max().unwrap_or_default());
-    }
-    let plan = Plan { placement, round_trips, relays: Default::default(), lags, settings: cluster.settings.clone() };
-    Planned { plan, explanation: Explanation { warnings: vec![] } }
+pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
+    let graph = Graph::new(cluster);
+    let order = choose_order(cluster, &graph, effort);
+    let in_file: Vec<usize> = order.iter().map(|&site| graph.file_indexes[site]).collect();
+    let placement = Placement::new(cluster.placement_spec(&in_file));
+    let row = |&from: &usize| in_file.iter().map(|&to| cluster.round_trips[from][to]).collect();
+    let round_trips: Vec<Vec<_>> = in_file.iter().map(row).collect();
+    let routes = route(&placement, &round_trips, cluster.goal);
+    let lags = routes.lags.iter().map(|&lag| Duration::from_micros(lag as u64)).collect();
+    let plan = Plan { placement, round_trips, relays: routes.relays, lags, settings: cluster.settings.clone() };
+    let explanation = Explanation::new(cluster, &graph, &order, &plan, routes.parents);
+    Planned { plan, explanation }
+}
+
+fn choose_order(cluster: &Cluster, graph: &Graph, effort: Effort) -> Vec<usize> {
+    let Some(names) = &cluster.order else {
+        return anneal(graph, cluster.goal, effort, fewest_backedges(graph, effort));
+    };
+    let mut order: Vec<usize> = (0..graph.site_count()).collect();
+    order.sort_by_cached_key(|&site| {
+        names.iter().position(|name| *name == cluster.sites[graph.file_indexes[site]].name)
+    });
+    order
 }

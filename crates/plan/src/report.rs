@@ -1,0 +1,162 @@
+//! A plan for people, as text, and for programs, as JSON.
+
+use std::fmt::{self, Formatter};
+use std::time::Duration;
+
+use serde_json::{Map, Value, json};
+use tidemark_base::SiteId;
+
+use crate::{Backedge, Goal, Planned};
+
+/// Stands for every table that the cluster file does not name.
+const OTHER_TABLES: &str = "*";
+
+impl Planned {
+    pub fn to_json(&self) -> Value {
+        let (plan, explanation) = (&self.plan, &self.explanation);
+        let by_site = |value: &dyn Fn(SiteId) -> Value| -> Map<_, _> {
+            plan.placement.sites().map(|site| (self.name(site).to_string(), value(site))).collect()
+        };
+        let (mut eager_peers, mut waits) = (json!({}), json!({}));
+        for site in plan.placement.sites() {
+            for (layout, owner, holding) in plan.placement.holdings(site).filter(|held| held.2.is_writable()) {
+                let table = plan.placement.layout_name(layout).unwrap_or(OTHER_TABLES);
+                let owner = plan.placement.owner_name(owner);
+                eager_peers[table][owner][self.name(site)] = json!(self.names(holding.eager_peers.iter().copied()));
+                waits[table][owner][self.name(site)] = json!(ms(explanation.wait(site, &holding.eager_peers)));
+            }
+        }
+        let pair = |writer, holder| self.names([writer, holder]);
+        let relays = plan.relays.iter().map(|(&(writer, holder), relays)| {
+            json!({ "writer": self.name(writer), "holder": self.name(holder), "through": self.names(relays.clone()) })
+        });
+        json!({
+            "plan": explanation.goal,
+            "order": self.names(plan.placement.sites()),
+            "tree": by_site(&|site| json!(explanation.tree[site.index()].map(|parent| self.name(parent)))),
+            "backedges": explanation.backedges.iter().map(|edge| pair(edge.writer, edge.holder)).collect::<Vec<_>>(),
+            "shortcuts": explanation.shortcuts.iter().map(|edge| pair(edge.0, edge.1)).collect::<Vec<_>>(),
+            "relays": relays.collect::<Vec<_>>(),
+            "eager_peers": eager_peers,
+            "waits_ms": waits,
+            "wait_ms_max": ms(explanation.wait_max()),
+            "wait_ms_mean": ms(explanation.wait_mean),
+            "waits_on": by_site(&|site| json!(self.names(explanation.waits_on[site.index()].iter().copied()))),
+            "clock_lag_ms": by_site(&|site| json!(ms(plan.lag(site)))),
+            "warnings": explanation.warnings,
+        })
+    }
+
+    fn name(&self, site: SiteId) -> &str {
+        self.plan.placement.site_name(site)
+    }
+
+    fn names(&self, sites: impl IntoIterator<Item = SiteId>) -> Vec<&str> {
+        sites.into_iter().map(|site| self.name(site)).collect()
+    }
+
+    fn write_choice(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let explanation = &self.explanation;
+        let of_copies = explanation.backedges.iter().filter(|backedge| backedge.is_copy).count();
+        let (sites, edges, backedges) =
+            (self.plan.placement.site_count(), explanation.edge_count, explanation.backedges.len());
+        write!(out, "{sites} sites and {edges} edges, of which {backedges} are backedges")?;
+        if explanation.copy_edge_count < edges {
+            write!(
+                out,
+                " ({of_copies} of the {} that carry copies; the rest join groups)",
+                explanation.copy_edge_count
+            )?;
+        }
+        writeln!(out, ".")?;
+        let Some(worst) = explanation.backedges.iter().max_by_key(|backedge| backedge.wait) else {
+            return writeln!(out, "The copy graph has no cycle, so no write waits for another site.");
+        };
+        let reason = match (explanation.is_order_fixed, explanation.goal) {
+            (true, _) => "The order is the one that the file gives under [settings].",
+            (false, Goal::Paper) => {
+                "The order was chosen for the fewest backedges, as in the paper (plan = \"paper\")."
+            }
+            (false, Goal::ShortWaits) => {
+                "The order was chosen for short waits (plan = \"short-waits\"): first the longest, which sets the pace of\n\
+                 busy rows everywhere, then the mean, the number of backedges and what an outage would refuse."
+            }
+        };
+        writeln!(out, "{reason}")?;
+        let (writer, holder) = (self.name(worst.writer), self.name(worst.holder));
+        let round_trip = self.plan.round_trip(worst.writer, worst.holder);
+        write!(out, "The longest wait is {:.0} ms, for a write at {writer} that {holder} holds: ", ms(worst.wait))?;
+        match worst.wait > round_trip {
+            true => writeln!(out, "{:.0} ms there and back, the rest for its clock.", ms(round_trip))?,
+            false => writeln!(out, "one round trip.")?,
+        }
+        let (mean, local) = (ms(explanation.wait_mean), explanation.local_percent);
+        writeln!(out, "Writes to copied rows wait {mean:.0} ms on average, and {local}% of them need no other site.")
+    }
+
+    fn write_sites(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let (placement, explanation) = (&self.plan.placement, &self.explanation);
+        let width = placement.sites().map(|site| self.name(site).len()).fold("parent".len(), usize::max);
+        writeln!(
+            out,
+            "order  {:width$}  {:width$}  clock lag  waits on  eager peers, and the wait in ms",
+            "site", "parent"
+        )?;
+        for site in placement.sites() {
+            let describe = |backedge: &Backedge| {
+                let mark = if backedge.is_copy { "" } else { "*" };
+                format!("{}{mark} {:.0}", self.name(backedge.holder), ms(backedge.wait))
+            };
+            let peers: Vec<_> = explanation.backedges_from(site).iter().map(describe).collect();
+            writeln!(
+                out,
+                "{:5}  {:width$}  {:width$}  {:6.0} ms  {:8}  {}",
+                site.index() + 1,
+                self.name(site),
+                explanation.tree[site.index()].map_or("-", |parent| self.name(parent)),
+                ms(self.plan.lag(site)),
+                explanation.waits_on[site.index()].len(),
+                if peers.is_empty() { "-".into() } else { peers.join(", ") },
+            )?;
+        }
+        writeln!(
+            out,
+            "\"Waits on\" counts a site's eager peers, and the sites that its clock follows while a write waits."
+        )?;
+        if explanation.backedges.iter().any(|backedge| !backedge.is_copy) {
+            writeln!(out, "* Only for the rows of a group.")?;
+        }
+        Ok(())
+    }
+
+    fn write_routes(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let explanation = &self.explanation;
+        let lazy = explanation.edge_count - explanation.backedges.len();
+        let on_tree = lazy - explanation.shortcuts.len();
+        write!(out, "The tree, given by the parents above, carries {on_tree} of the {lazy} lazy streams.")?;
+        if !explanation.shortcuts.is_empty() {
+            write!(out, " These go direct, so as to delay no clock:")?;
+        }
+        writeln!(out)?;
+        for from_one in explanation.shortcuts.chunk_by(|one, other| one.0 == other.0) {
+            let holders = self.names(from_one.iter().map(|shortcut| shortcut.1));
+            writeln!(out, "  {} -> {}", self.name(from_one[0].0), holders.join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+/// All but the warnings, which belong on another channel.
+impl fmt::Display for Planned {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.write_choice(out)?;
+        writeln!(out)?;
+        self.write_sites(out)?;
+        writeln!(out)?;
+        self.write_routes(out)
+    }
+}
+
+fn ms(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}

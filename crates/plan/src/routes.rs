@@ -1,0 +1,105 @@
+//! The tree, the streams that follow it, and the lag that each clock gets from them. Times are in microseconds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_base::{Placement, SiteId};
+
+use crate::Goal;
+use crate::graph::HOP;
+
+pub(crate) struct Routes {
+    /// By site.
+    pub parents: Vec<Option<SiteId>>,
+    /// By site.
+    pub lags: Vec<i64>,
+    pub relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>,
+}
+
+pub(crate) fn route(placement: &Placement, round_trips: &[Vec<Duration>], goal: Goal) -> Routes {
+    let upstream: Vec<_> = placement.sites().map(|site| placement.upstream(site)).collect();
+    let mut tree = Tree { round_trips, parents: Vec::new(), depths: Vec::new() };
+    let mut lags: Vec<i64> = Vec::new();
+    let paper_parents = with_holders_below_writers(&upstream);
+    for (site, writers) in placement.sites().zip(&upstream) {
+        let direct = |writer: SiteId| lags[writer.index()] + tree.hop(writer, site);
+        let direct_lag = writers.iter().map(|&writer| direct(writer)).max().unwrap_or(0);
+        match goal {
+            Goal::Paper => {
+                tree.add(site, paper_parents[site.index()]);
+                lags.push(writers.iter().map(|&from| lags[from.index()] + tree.path(from, site)).max().unwrap_or(0));
+            }
+            Goal::ShortWaits => {
+                // The parent that can bring the most streams in time. Among equals, the one that holds the clock back.
+                let carried = |parent: SiteId| {
+                    let arrival = |from: SiteId| lags[from.index()] + tree.path(from, parent) + tree.hop(parent, site);
+                    tree.upward(parent).filter(|from| writers.contains(from) && arrival(*from) <= direct_lag).count()
+                };
+                let parent = writers.iter().copied().max_by_key(|&parent| (carried(parent), direct(parent)));
+                tree.add(site, parent);
+                lags.push(direct_lag);
+            }
+        }
+    }
+
+    let mut relays = BTreeMap::new();
+    for writer in placement.sites() {
+        for holder in placement.audience(writer) {
+            let mut between: Vec<_> = tree.upward(holder).skip(1).take_while(|&site| site >= writer).collect();
+            if between.pop() != Some(writer) || between.is_empty() {
+                continue;
+            }
+            if goal == Goal::Paper || lags[writer.index()] + tree.path(writer, holder) <= lags[holder.index()] {
+                between.reverse();
+                relays.insert((writer, holder), between);
+            }
+        }
+    }
+    Routes { parents: tree.parents, lags, relays }
+}
+
+/// Grows from the top of the order down. A parent is always above its child.
+struct Tree<'a> {
+    round_trips: &'a [Vec<Duration>],
+    parents: Vec<Option<SiteId>>,
+    /// By site: the time from its root.
+    depths: Vec<i64>,
+}
+
+impl Tree<'_> {
+    fn add(&mut self, site: SiteId, parent: Option<SiteId>) {
+        self.depths.push(parent.map_or(0, |parent| self.depths[parent.index()] + self.hop(parent, site)));
+        self.parents.push(parent);
+    }
+
+    fn hop(&self, from: SiteId, to: SiteId) -> i64 {
+        self.round_trips[from.index()][to.index()].as_micros() as i64 / 2 + HOP
+    }
+
+    fn path(&self, ancestor: SiteId, site: SiteId) -> i64 {
+        self.depths[site.index()] - self.depths[ancestor.index()]
+    }
+
+    /// The site, its parent, and so on to the root.
+    fn upward(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        std::iter::successors(Some(site), |site| self.parents[site.index()])
+    }
+}
+
+/// The paper's tree. From the bottom up, each writer adopts the trees that its lazy holders are in by then, so it
+/// branches wherever the graph lets it.
+fn with_holders_below_writers(upstream: &[BTreeSet<SiteId>]) -> Vec<Option<SiteId>> {
+    let mut parents = vec![None; upstream.len()];
+    let mut roots: Vec<usize> = (0..upstream.len()).collect();
+    for writer in (0..upstream.len()).rev() {
+        let writer_id = SiteId(writer as u16);
+        for holder in (writer + 1..upstream.len()).filter(|&holder| upstream[holder].contains(&writer_id)) {
+            let root = roots[holder];
+            if root != writer {
+                parents[root] = Some(writer_id);
+                roots.iter_mut().filter(|other| **other == root).for_each(|other| *other = writer);
+            }
+        }
+    }
+    parents
+}
