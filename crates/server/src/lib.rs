@@ -1,16 +1,38 @@
 //! One node: drives the core with real sockets, disks and time.
+//!
+//! | thread | its work |
+//! | --- | --- |
+//! | `core` | Owns the [`tidemark_core::Node`] and the sockets to its peers. Waits for nothing but input. |
+//! | `log` | Writes and syncs the Raft log, one sync for all that has piled up. |
+//! | `apply` | Writes committed batches, publishes views, and then gives clients their outcomes. |
+//! | `flush`, `snapshot`, `aside` | Work that may take seconds. |
+//! | `client` | The front door, on a runtime of its own. |
+//! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
+//!
+//! Everything reaches the core thread through its mailbox, or through a socket that has proved the node secret.
+//! A panic on any thread ends the process.
 
 mod admin;
 mod arguments;
+mod aside;
+mod backend;
+mod clock;
+mod config;
+mod disk;
+mod driver;
 mod faults;
+mod lifetime;
+mod listeners;
+mod mailbox;
+mod peer;
+mod poller;
+mod process;
+mod queue;
 mod secrets;
+mod start;
 
 pub use admin::{AdminClient, DiskStatus, NodeStatus, PeerStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use secrets::Secrets;
-
-/// Runs one node until it is told to stop. It makes its own threads and sets up logging: call it outside any runtime.
-pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
-    anyhow::bail!("{} cannot run yet", arguments.name)
-}
+pub use start::run;

@@ -8,7 +8,9 @@
 //! | `GET /faults`, `PUT /faults` | yes | [`crate::Faults`]; a `PUT` returns once they are in force |
 
 mod client;
+mod routes;
 mod status;
 
 pub use client::AdminClient;
+pub use routes::Admin;
 pub use status::{DiskStatus, NodeStatus, PeerStatus};

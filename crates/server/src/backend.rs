@@ -1,0 +1,55 @@
+//! The node, as the front door sees it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position};
+use tidemark_core::{Input, Request, Ticket, View};
+use tidemark_front::{Backend, PinGuard, Submitted};
+use tokio::sync::{oneshot, watch};
+
+use crate::clock;
+use crate::disk::Readers;
+use crate::mailbox::{Event, Mailbox};
+
+/// A submission does not wake a core that will wake by itself this soon.
+const SUBMIT_PATIENCE: Duration = Duration::from_micros(500);
+
+pub struct NodeBackend {
+    mailbox: Arc<Mailbox>,
+    views: watch::Receiver<Option<Arc<View>>>,
+    readers: Arc<Readers>,
+    next_ticket: AtomicU64,
+}
+
+impl NodeBackend {
+    pub fn new(mailbox: Arc<Mailbox>, views: watch::Receiver<Option<Arc<View>>>, readers: Arc<Readers>) -> Self {
+        Self { mailbox, views, readers, next_ticket: AtomicU64::new(1) }
+    }
+}
+
+impl Backend for NodeBackend {
+    fn views(&self) -> &watch::Receiver<Option<Arc<View>>> {
+        &self.views
+    }
+
+    fn submit(&self, request: Request) -> Submitted {
+        let ticket = Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed));
+        let (reply, outcome) = oneshot::channel();
+        self.mailbox.post_by(clock::now() + SUBMIT_PATIENCE, Event::Submit { ticket, request, reply });
+        Submitted { ticket, outcome }
+    }
+
+    fn cancel(&self, ticket: Ticket) {
+        self.mailbox.post(Event::Input(Input::Cancel(ticket)));
+    }
+
+    fn now(&self) -> Moment {
+        clock::now()
+    }
+
+    fn pin(&self, position: Position) -> PinGuard {
+        Box::new(self.readers.pin(position))
+    }
+}

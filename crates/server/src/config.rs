@@ -1,0 +1,95 @@
+//! All that a node is told before it starts, read and checked without changing anything.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use tidemark_base::{NodeId, Placement, Plan};
+use tidemark_plan::{Cluster, NodeAddresses};
+
+use crate::{NodeArguments, Secrets};
+
+pub struct Config {
+    pub plan: Arc<Plan>,
+    pub node: NodeId,
+    /// Of every node in the plan.
+    pub addresses: BTreeMap<NodeId, NodeAddresses>,
+    pub secrets: Secrets,
+    pub lost_members: Vec<u8>,
+}
+
+impl Config {
+    pub fn read(arguments: &NodeArguments) -> anyhow::Result<Self> {
+        let path = arguments.cluster.display();
+        let text = std::fs::read_to_string(&arguments.cluster).with_context(|| format!("cannot read {path}"))?;
+        let cluster = Cluster::parse(&text).with_context(|| path.to_string())?;
+        let plan = Arc::new(tidemark_plan::plan(&cluster).plan);
+        let placement = &plan.placement;
+        let named = |name: &str| {
+            let node = placement.node_named(name);
+            node.with_context(|| format!("{path} has no node {name}; a name is a site's, a dash and a number from 1"))
+        };
+        let node = named(&arguments.name)?;
+        let mut lost_members = Vec::new();
+        for name in &arguments.lost_members {
+            let lost = named(name)?;
+            ensure!(lost.site == node.site && lost != node, "--lost-member {name} must be another node of this site");
+            lost_members.push(lost.member);
+        }
+        let addresses = addresses(&cluster, placement).with_context(|| path.to_string())?;
+        Ok(Self { node, addresses, secrets: Secrets::load(&arguments.secrets)?, lost_members, plan })
+    }
+
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.plan.placement.node_name(node)
+    }
+
+    pub fn own_addresses(&self) -> &NodeAddresses {
+        &self.addresses[&self.node]
+    }
+
+    /// Whether other nodes hold this node's data too.
+    pub fn is_replicated(&self) -> bool {
+        self.plan.placement.nodes(self.node.site).len() > 1
+    }
+
+    /// This node's share of the cores. Threads beyond it would only wake each other.
+    pub fn client_threads_default(&self) -> usize {
+        let host = &self.own_addresses().peer.host;
+        let nodes_here = self.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        (cores / nodes_here).clamp(1, 8)
+    }
+}
+
+fn addresses(cluster: &Cluster, placement: &Placement) -> anyhow::Result<BTreeMap<NodeId, NodeAddresses>> {
+    let of = |node: NodeId| {
+        let site = placement.site_name(node.site);
+        let addresses = cluster.addresses(site, node.member).with_context(|| {
+            format!("site {site} gives a number of nodes; list their addresses instead, or use `tidemark up`")
+        })?;
+        Ok((node, addresses.clone()))
+    };
+    placement.sites().flat_map(|site| placement.nodes(site)).map(of).collect()
+}
+
+#[cfg(test)]
+impl Config {
+    /// Node `name` of two sites 100 ms apart, A and B, with two nodes each. It knows no addresses.
+    pub fn example(name: &str) -> Self {
+        use std::time::Duration;
+
+        let spec = tidemark_base::PlacementSpec { sites: vec![("A".into(), 2), ("B".into(), 2)], ..Default::default() };
+        let (near, far) = (Duration::ZERO, Duration::from_millis(100));
+        let plan = Plan {
+            placement: Placement::new(spec),
+            round_trips: vec![vec![near, far], vec![far, near]],
+            relays: BTreeMap::new(),
+            lags: vec![near; 2],
+            settings: Default::default(),
+        };
+        let node = plan.placement.node_named(name).unwrap();
+        let secrets = Secrets { node_secret: "shared by the example".into(), ..Secrets::generate() };
+        Self { plan: Arc::new(plan), node, addresses: BTreeMap::new(), secrets, lost_members: Vec::new() }
+    }
+}

@@ -1,0 +1,113 @@
+//! The node's data folder, the threads that write to it, and what is done when it fails.
+//!
+//! A full disk loses nothing, so a write waits until there is room. A corrupt one is discarded, if other nodes have the
+//! data. Any other failure, a failed sync above all, stops the node: what the disk holds is no longer known.
+
+mod readers;
+mod space;
+mod watched;
+mod writers;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use parking_lot::Mutex;
+pub use readers::Readers;
+pub use space::watch_space;
+use tidemark_core::{DiskError, Store};
+use tidemark_store::{DataFolder, DiskStore, Identity, OpenError};
+use tracing::{error, info, warn};
+use watched::WatchedStore;
+pub use writers::{ApplyJob, Writers};
+
+use crate::config::Config;
+use crate::process;
+
+const FULL_RETRY: Duration = Duration::from_millis(200);
+
+const ONLY_COPY: &str = "This is its site's only node, so no other has its data, and nothing was discarded. Repair \
+                         the disk, or restore the folder from a backup";
+
+pub struct Disk {
+    folder: DataFolder,
+    path: PathBuf,
+    is_replicated: bool,
+    /// How many threads are waiting for room.
+    waiting_for_room: AtomicUsize,
+    /// Held for good by the first thread that meets a failure.
+    failing: Mutex<()>,
+}
+
+impl Disk {
+    pub fn open(path: &Path, config: &Config, memory_bytes: usize) -> anyhow::Result<Arc<Self>> {
+        let identity = Identity { node: config.name_of(config.node), placement: config.plan.placement.spec().clone() };
+        let is_replicated = config.is_replicated();
+        let open = || loop {
+            match DataFolder::open(path, &identity, memory_bytes) {
+                Err(OpenError::Disk(error @ DiskError::Full(_))) => warn!(%error, "waiting for room on the disk"),
+                opened => return opened,
+            }
+            std::thread::sleep(Duration::from_secs(1));
+        };
+        let folder = match open() {
+            Err(error) if error.is_corrupt() && !is_replicated => bail!("{}: {error}. {ONLY_COPY}", path.display()),
+            Err(error) if error.is_corrupt() => {
+                warn!(%error, "discarding this node's data; it will catch up from the rest of its site");
+                DataFolder::discard(path, &identity).and_then(|()| open())
+            }
+            opened => opened,
+        };
+        let folder = folder.context("cannot open the data folder")?;
+        let (waiting_for_room, failing) = Default::default();
+        Ok(Arc::new(Self { folder, path: path.into(), is_replicated, waiting_for_room, failing }))
+    }
+
+    pub fn folder(&self) -> &DataFolder {
+        &self.folder
+    }
+
+    /// `store`, for readers on any thread. Whoever meets a failure in it ends the process.
+    pub fn watch(self: &Arc<Self>, store: Arc<DiskStore>) -> Arc<dyn Store> {
+        Arc::new(WatchedStore { store, disk: self.clone() })
+    }
+
+    /// Makes a write, however long it must wait for room.
+    pub fn insist<T>(&self, mut write: impl FnMut() -> Result<T, DiskError>) -> T {
+        let mut result = write();
+        if let Err(error @ DiskError::Full(_)) = &result {
+            warn!(%error, "waiting for room on the disk");
+            self.waiting_for_room.fetch_add(1, Ordering::Relaxed);
+            while let Err(DiskError::Full(_)) = result {
+                std::thread::sleep(FULL_RETRY);
+                result = write();
+            }
+            self.waiting_for_room.fetch_sub(1, Ordering::Relaxed);
+            info!("there is room on the disk again");
+        }
+        self.expect(result)
+    }
+
+    pub fn expect<T>(&self, result: Result<T, DiskError>) -> T {
+        result.unwrap_or_else(|error| self.fail(&error))
+    }
+
+    pub fn fail(&self, error: &DiskError) -> ! {
+        let _first = self.failing.lock();
+        let path = self.path.display();
+        match error {
+            DiskError::Corrupt(reason) if self.is_replicated => {
+                error!(%path, %error, "starting again from an empty disk");
+                match self.folder.condemn(reason) {
+                    Ok(()) => process::restart(),
+                    Err(error) => error!(%path, %error, "cannot mark the data as corrupt; empty the folder by hand"),
+                }
+            }
+            DiskError::Corrupt(_) => error!(%path, %error, "stopping. {ONLY_COPY}"),
+            DiskError::Full(_) | DiskError::Failed(_) => error!(%path, %error, "stopping; check the disk"),
+        }
+        process::exit(1)
+    }
+}

@@ -1,0 +1,40 @@
+//! A store whose failures are acted on where they happen.
+//!
+//! Reads run on client and aside threads too. There a failure would become one client's error, and the node would go
+//! on voting and serving from a damaged disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Position, Span};
+use tidemark_core::{DiskError, Store, Version, Visit};
+use tidemark_store::DiskStore;
+
+use super::Disk;
+
+pub struct WatchedStore {
+    pub store: Arc<DiskStore>,
+    pub disk: Arc<Disk>,
+}
+
+impl Store for WatchedStore {
+    fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
+        self.store.get(key, at).inspect_err(|error| self.disk.fail(error))
+    }
+
+    fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError> {
+        self.store.scan(span, at, direction, visit).inspect_err(|error| self.disk.fail(error))
+    }
+
+    fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError> {
+        self.store.versions(span, visit).inspect_err(|error| self.disk.fail(error))
+    }
+
+    fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.store.record(key).inspect_err(|error| self.disk.fail(error))
+    }
+
+    fn records(&self, start: &[u8], end: &[u8], direction: Direction, visit: Visit<Bytes>) -> Result<(), DiskError> {
+        self.store.records(start, end, direction, visit).inspect_err(|error| self.disk.fail(error))
+    }
+}

@@ -1,0 +1,85 @@
+//! The main thread's wait for a signal, and the orderly stop that follows.
+//!
+//! Nothing here bears on safety: a node may be killed at any moment. It only spares clients an election, and the
+//! next start a long replay.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tidemark_core::{Input, Role};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use crate::disk::Disk;
+use crate::mailbox::{Event, Mailbox};
+use crate::peer::Injector;
+
+const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
+const STOP_TIME_MAX: Duration = Duration::from_secs(8);
+
+pub struct Lifetime {
+    pub mailbox: Arc<Mailbox>,
+    pub disk: Arc<Disk>,
+    pub injector: Arc<Injector>,
+    pub is_replicated: bool,
+    pub stopping: watch::Sender<bool>,
+    pub front: JoinHandle<std::io::Result<()>>,
+}
+
+struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Lifetime {
+    /// Returns when the process should end.
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let mut stop =
+            StopSignals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
+        let mut resumed = signal(SignalKind::from_raw(signal_hook::consts::SIGCONT))?;
+        loop {
+            tokio::select! {
+                () = stop.next() => break,
+                _ = resumed.recv() => self.injector.reload().await,
+                ended = &mut self.front => return ended?.context("cannot serve clients"),
+            }
+        }
+        info!("stopping");
+        tokio::select! {
+            stopped = self.stop() => stopped?,
+            () = stop.next() => warn!("told again to stop, so not waiting"),
+            () = sleep(STOP_TIME_MAX) => warn!("stopping takes too long, so not waiting"),
+        }
+        Ok(())
+    }
+
+    async fn stop(self) -> anyhow::Result<()> {
+        self.stopping.send_replace(true);
+        self.mailbox.post(Event::Input(Input::HandOver));
+        self.front.await??;
+        // If the whole site is stopping, nobody will take over.
+        let handed_over = async {
+            while self.is_replicated && self.mailbox.status().await.0.role == Role::Leader {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let _ = timeout(HAND_OVER_TIME_MAX, handed_over).await;
+        if let Err(error) = tokio::task::spawn_blocking(move || self.disk.folder().store().flush()).await? {
+            warn!(%error, "cannot flush the store; the next start will replay the log");
+        }
+        Ok(())
+    }
+}
+
+impl StopSignals {
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload in postcard.
+//! The handshake has settled the version.
+
+use std::io::{self, ErrorKind, Read};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const HEADER_BYTES: usize = 8;
+/// The largest transaction, with room to spare.
+const PAYLOAD_BYTES_MAX: usize = 256 << 20;
+
+pub fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend([0; HEADER_BYTES]);
+    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("postcard can encode every message");
+    let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
+    assert!(payload.len() <= PAYLOAD_BYTES_MAX, "a message of {} bytes could never be received", payload.len());
+    header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+}
+
+/// The value in the first frame of `bytes`, and that frame's size. `None` if it has not all come yet.
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
+    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let (length, checksum) = parse_header(*header)?;
+    let Some(payload) = rest.get(..length) else { return Ok(None) };
+    Ok(Some((decode(payload, checksum)?, HEADER_BYTES + length)))
+}
+
+/// Waits for one frame.
+pub fn read<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header)?;
+    let (length, checksum) = parse_header(header)?;
+    let mut payload = vec![0; length];
+    stream.read_exact(&mut payload)?;
+    decode(&payload, checksum)
+}
+
+fn parse_header(header: [u8; HEADER_BYTES]) -> io::Result<(usize, u32)> {
+    let header = u64::from_le_bytes(header);
+    match header as u32 as usize {
+        length @ ..=PAYLOAD_BYTES_MAX => Ok((length, (header >> 32) as u32)),
+        length => Err(invalid(format!("a frame of {length} bytes is too large"))),
+    }
+}
+
+fn decode<T: DeserializeOwned>(payload: &[u8], checksum: u32) -> io::Result<T> {
+    if crc32fast::hash(payload) != checksum {
+        return Err(invalid("a frame's checksum is wrong".into()));
+    }
+    match postcard::take_from_bytes(payload) {
+        Ok((value, [])) => Ok(value),
+        Ok(_) => Err(invalid("a frame is longer than its message".into())),
+        Err(error) => Err(invalid(format!("a frame holds no message: {error}"))),
+    }
+}
+
+fn invalid(reason: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME: [u8; 11] = [3, 0, 0, 0, 0x2f, 0x35, 0x8f, 0x65, 2, b'h', b'i'];
+
+    #[test]
+    fn the_format_is_pinned() {
+        let mut buffer = Vec::new();
+        append(&"hi", &mut buffer);
+        assert_eq!(buffer, FRAME);
+        assert_eq!(read::<String>(&mut &FRAME[..]).unwrap(), "hi");
+    }
+
+    #[test]
+    fn a_partial_frame_waits_and_a_damaged_one_is_never_delivered() {
+        for length in 0..FRAME.len() {
+            assert!(parse::<String>(&FRAME[..length]).unwrap().is_none());
+        }
+        for bit in 0..FRAME.len() * 8 {
+            let mut damaged = FRAME;
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(parse::<String>(&damaged), Ok(Some(_))));
+        }
+        assert!(parse::<String>(&[0xff; HEADER_BYTES]).is_err());
+    }
+}

@@ -1,0 +1,209 @@
+//! Messages to and from every peer, without ever blocking.
+//!
+//! The protocol tolerates loss, so whatever cannot be sent is dropped: when a peer's queue is full, or it cannot be
+//! reached. One connection carries both directions, so that TCP's acknowledgements ride on replies.
+//!
+//! Injected delays are served at the sender. Injected cuts are enforced at both ends, so they hold even if one end
+//! has not heard of them yet.
+
+use std::io::{self, ErrorKind};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidemark_base::{Moment, NodeId};
+use tracing::{debug, info, warn};
+
+use super::connection::Connection;
+use super::link::Link;
+use super::{LinkFaults, frame};
+use crate::config::Config;
+use crate::poller::Poller;
+use crate::secrets::random_bytes;
+use crate::{PeerStatus, clock};
+
+/// A peer's queue takes a message of any size while it holds less than this.
+pub(super) const QUEUE_BYTES_MAX: usize = 96 << 20;
+
+#[derive(Debug, PartialEq)]
+pub enum Arrival<M> {
+    Message {
+        from: NodeId,
+        message: M,
+    },
+    /// A member of this site has closed its connection, most likely by dying.
+    Closed(NodeId),
+}
+
+pub struct Network {
+    config: Arc<Config>,
+    poller: Poller,
+    faults: Arc<LinkFaults>,
+    jitter: ChaCha8Rng,
+    links: FxHashMap<NodeId, Link>,
+    /// By token. Each is the `sending` or the `previous` of its peer's link.
+    connections: FxHashMap<u64, Connection>,
+    next_token: u64,
+    ready: Vec<u64>,
+    /// Peers yet to be reported as [`Arrival::Closed`].
+    closed: Vec<NodeId>,
+}
+
+impl Network {
+    pub fn new(config: Arc<Config>, poller: Poller, faults: Arc<LinkFaults>) -> Self {
+        Self {
+            config,
+            poller,
+            faults,
+            jitter: ChaCha8Rng::from_seed(random_bytes()),
+            links: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            next_token: 0,
+            ready: Vec::new(),
+            closed: Vec::new(),
+        }
+    }
+
+    /// Nothing leaves before the next [`Network::flush`].
+    pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Serialize) {
+        if self.faults.cuts_to(to) {
+            return;
+        }
+        let link = self.links.entry(to).or_default();
+        let connection = link.sending.and_then(|token| self.connections.get_mut(&token));
+        let queued = link.held_bytes() + connection.as_deref().map_or(0, Connection::unsent_bytes);
+        if queued >= QUEUE_BYTES_MAX || link.is_resting(now) {
+            link.messages_dropped += 1;
+            return;
+        }
+        let sent = now + self.faults.jitter(to, &mut self.jitter);
+        match connection {
+            Some(connection) if sent + self.faults.delay(to) == now && link.held_bytes() == 0 => {
+                frame::append(message, connection.output());
+            }
+            _ => {
+                let mut frame = Vec::with_capacity(256);
+                frame::append(message, &mut frame);
+                link.hold(sent, frame);
+            }
+        }
+    }
+
+    /// Writes all that is due, in one system call for each peer. Each call of `dial` must be answered by
+    /// [`Network::connected`] or [`Network::dial_failed`].
+    pub fn flush(&mut self, now: Moment, mut dial: impl FnMut(NodeId)) {
+        for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.held_bytes() > 0) {
+            if let Some(connection) = link.sending.and_then(|token| self.connections.get_mut(&token)) {
+                while let Some(frame) = link.release(now, self.faults.delay(peer)) {
+                    connection.output().extend_from_slice(&frame);
+                }
+            } else if link.start_dialing(now) {
+                dial(peer);
+            }
+        }
+        let mut broken = Vec::new();
+        for (&token, connection) in &mut self.connections {
+            match connection.flush(&self.poller) {
+                Ok(0) => {}
+                Ok(sent) => self.links.entry(connection.peer).or_default().bytes_sent += sent as u64,
+                Err(error) => broken.push((token, error)),
+            }
+        }
+        broken.into_iter().for_each(|(token, error)| self.close(now, token, &error));
+    }
+
+    /// When to flush again if nothing else happens.
+    pub fn wake_at(&self) -> Moment {
+        let connected = self.links.iter().filter(|(_, link)| link.sending.is_some());
+        let releases = connected.filter_map(|(&peer, link)| link.release_at(self.faults.delay(peer)));
+        releases.min().unwrap_or(Moment::MAX)
+    }
+
+    /// Sleeps until a socket is ready, the poller is woken or the time is up, and appends what has arrived.
+    pub fn wait<M: DeserializeOwned>(&mut self, timeout: Duration, arrivals: &mut Vec<Arrival<M>>) {
+        let timeout = if self.closed.is_empty() { timeout } else { Duration::ZERO };
+        self.poller.wait(timeout, &mut self.ready).expect("a poller that has worked once goes on working");
+        while let Some(token) = self.ready.pop() {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            let from = connection.peer;
+            let is_cut = self.faults.cuts_from(from);
+            let deliver = |message| arrivals.extend((!is_cut).then_some(Arrival::Message { from, message }));
+            match connection.receive(deliver) {
+                Ok(received) => self.links.entry(from).or_default().bytes_received += received as u64,
+                Err(error) => self.close(clock::now(), token, &error),
+            }
+        }
+        arrivals.extend(self.closed.drain(..).map(Arrival::Closed));
+    }
+
+    /// The newest connection is the one to send on: a peer that has lost power does not close its old one.
+    pub fn connected(&mut self, peer: NodeId, stream: TcpStream) {
+        let token = self.next_token;
+        self.next_token += 1;
+        match Connection::new(peer, token, stream, &self.poller) {
+            Ok(connection) => {
+                debug!(peer = self.config.name_of(peer), "connected");
+                self.connections.insert(token, connection);
+                if let Some(oldest) = self.links.entry(peer).or_default().connected(token) {
+                    self.connections.remove(&oldest);
+                }
+            }
+            Err(error) => {
+                warn!(peer = self.config.name_of(peer), %error, "cannot use a new connection");
+                self.dial_failed(clock::now(), peer);
+            }
+        }
+    }
+
+    pub fn dial_failed(&mut self, now: Moment, peer: NodeId) {
+        // The peer may have got through to us meanwhile.
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.sending.is_none()) {
+            link.rest(now);
+        }
+    }
+
+    pub fn set_faults(&mut self, faults: Arc<LinkFaults>) {
+        for (_, link) in self.links.iter_mut().filter(|(peer, _)| faults.cuts_to(**peer)) {
+            link.drop_held();
+        }
+        self.faults = faults;
+    }
+
+    pub fn status(&self) -> Vec<PeerStatus> {
+        let of = |(&peer, link): (&NodeId, &Link)| {
+            let unsent = link.sending.map_or(0, |token| self.connections[&token].unsent_bytes());
+            PeerStatus {
+                node: self.config.name_of(peer),
+                connected: link.sending.is_some(),
+                bytes_sent: link.bytes_sent,
+                bytes_received: link.bytes_received,
+                bytes_queued: (link.held_bytes() + unsent) as u64,
+                messages_dropped: link.messages_dropped,
+            }
+        };
+        let mut peers: Vec<_> = self.links.iter().map(of).collect();
+        peers.sort_by(|left, right| left.node.cmp(&right.node));
+        peers
+    }
+
+    fn close(&mut self, now: Moment, token: u64, error: &io::Error) {
+        let peer = self.connections.remove(&token).expect("a connection is closed once").peer;
+        let link = self.links.entry(peer).or_default();
+        if link.sending != Some(token) {
+            link.previous = None;
+            return;
+        }
+        info!(peer = self.config.name_of(peer), %error, "lost the connection");
+        link.rest(now);
+        let by_peer =
+            matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
+        if by_peer && peer.site == self.config.node.site && !self.faults.cuts_from(peer) {
+            self.closed.push(peer);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Two networks joined by a real socket. The sender's time is given by hand, so nothing here depends on timing.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Moment, NodeId};
+
+use super::network::QUEUE_BYTES_MAX;
+use super::{Arrival, LinkFaults, Network};
+use crate::Faults;
+use crate::config::Config;
+use crate::poller::Poller;
+
+struct End {
+    config: Arc<Config>,
+    node: NodeId,
+    network: Network,
+}
+
+impl End {
+    fn new(name: &str) -> Self {
+        let config = Arc::new(Config::example(name));
+        let network = Network::new(config.clone(), Poller::new().unwrap().0, Arc::default());
+        Self { node: config.node, config, network }
+    }
+
+    fn inject(&mut self, faults: &Faults) {
+        self.network.set_faults(Arc::new(LinkFaults::new(faults, &self.config).unwrap()));
+    }
+
+    fn send(&mut self, now: Moment, to: &End, text: &str) {
+        self.network.send(now, to.node, &Bytes::copy_from_slice(text.as_bytes()));
+        self.flush(now);
+    }
+
+    /// Returns the peers that it wants dialed.
+    fn flush(&mut self, now: Moment) -> Vec<NodeId> {
+        let mut dialed = Vec::new();
+        self.network.flush(now, |peer| dialed.push(peer));
+        dialed
+    }
+
+    fn wait_until(&mut self, done: impl Fn(&Network, &[Arrival<Bytes>]) -> bool) -> Vec<Arrival<Bytes>> {
+        let mut arrivals = Vec::new();
+        while !done(&self.network, &arrivals) {
+            self.network.wait(Duration::from_secs(1), &mut arrivals);
+        }
+        arrivals
+    }
+
+    fn expect(&mut self, from: &End, texts: &[&'static str]) {
+        let expected = texts.iter().map(|&text| Arrival::Message { from: from.node, message: text.into() });
+        assert_eq!(self.wait_until(|_, arrivals| arrivals.len() >= texts.len()), expected.collect::<Vec<_>>());
+    }
+
+    fn wait_for_close(&mut self) -> Vec<Arrival<Bytes>> {
+        self.wait_until(|network, _| !network.status()[0].connected)
+    }
+}
+
+fn socket_pair() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0)
+}
+
+fn join(near: &mut End, far: &mut End) {
+    let (one, other) = socket_pair();
+    near.network.connected(far.node, one);
+    far.network.connected(near.node, other);
+}
+
+fn joined(near: &str, far: &str) -> (End, End) {
+    let (mut near, mut far) = (End::new(near), End::new(far));
+    join(&mut near, &mut far);
+    (near, far)
+}
+
+fn at(milliseconds: u64) -> Moment {
+    Moment(milliseconds * 1000)
+}
+
+fn cut(from: &str, to: &str) -> Faults {
+    let mut faults = Faults::default();
+    faults.partition(&[BTreeSet::from([from.into()]), BTreeSet::from([to.into()])], true);
+    faults
+}
+
+#[test]
+fn a_message_waits_half_the_round_trip_and_the_slowness_in_force() {
+    let (mut near, mut far) = joined("A-1", "B-1");
+    near.inject(&Faults { slow_ms: [("A".into(), 7), ("B".into(), 900)].into(), ..Faults::default() });
+    near.send(at(10), &far, "hello");
+    assert_eq!(near.network.wake_at(), at(67));
+
+    near.inject(&Faults::default());
+    near.flush(at(59));
+    assert_eq!((near.network.wake_at(), near.network.status()[0].bytes_sent), (at(60), 0));
+    near.flush(at(60));
+    far.expect(&near, &["hello"]);
+}
+
+#[test]
+fn jitter_keeps_the_order() {
+    let (mut near, mut far) = joined("A-1", "B-1");
+    near.inject(&Faults { jitter_ms: 500.0, ..Faults::default() });
+    let texts = ["1", "2", "3", "4", "5", "6", "7", "8"];
+    texts.iter().for_each(|text| near.send(at(0), &far, text));
+    (0..=550).for_each(|now| drop(near.flush(at(now))));
+    far.expect(&near, &texts);
+}
+
+#[test]
+fn a_cut_takes_what_is_under_way_and_only_in_its_direction() {
+    let (mut near, mut far) = joined("A-1", "B-1");
+    near.inject(&Faults::default());
+    near.send(at(0), &far, "under way");
+    near.inject(&cut("A", "B-1"));
+    near.send(at(1), &far, "during");
+    far.send(at(1), &near, "backwards");
+    near.expect(&far, &["backwards"]);
+
+    near.inject(&Faults::default());
+    near.send(at(2), &far, "healed");
+    near.flush(at(100));
+    far.expect(&near, &["healed"]);
+}
+
+#[test]
+fn a_death_is_reported_within_the_site_unless_a_cut_hides_it() {
+    let (mut near, far) = joined("A-1", "A-2");
+    let dead = far.node;
+    drop(far);
+    assert_eq!(near.wait_for_close(), [Arrival::Closed(dead)]);
+
+    let (mut near, mut far) = joined("A-1", "A-2");
+    near.inject(&cut("A-2", "A-1"));
+    far.send(at(0), &near, "from a node that has not heard of the cut");
+    drop(far);
+    assert_eq!(near.wait_for_close(), []);
+
+    let (mut near, far) = joined("A-1", "B-1");
+    drop(far);
+    assert_eq!(near.wait_for_close(), []);
+}
+
+#[test]
+fn a_peer_is_dialed_once_and_again_only_after_a_rest() {
+    let (mut near, mut far) = (End::new("A-1"), End::new("A-2"));
+    near.network.send(at(0), far.node, &"lost with the dial");
+    assert_eq!(near.flush(at(0)), [far.node]);
+    assert_eq!(near.flush(at(1)), []);
+    near.network.dial_failed(at(1), far.node);
+    near.network.send(at(2), far.node, &"lost in the rest");
+    assert_eq!(near.flush(at(2)), []);
+
+    near.network.send(at(999), far.node, &"kept");
+    assert_eq!(near.flush(at(999)), [far.node]);
+    join(&mut near, &mut far);
+    near.flush(at(1000));
+    far.expect(&near, &["kept"]);
+}
+
+#[test]
+fn a_restarted_peer_gets_messages_on_its_new_connection() {
+    let (mut near, _powerless) = joined("A-1", "A-2");
+    let mut restarted = End::new("A-2");
+    join(&mut near, &mut restarted);
+    near.send(at(0), &restarted, "hello");
+    restarted.expect(&near, &["hello"]);
+}
+
+#[test]
+fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
+    let (mut near, mut far) = joined("A-1", "A-2");
+    let huge = Bytes::from(vec![7; QUEUE_BYTES_MAX]);
+    near.network.send(at(0), far.node, &huge);
+    near.send(at(0), &far, "no room");
+    assert_eq!(near.network.status()[0].messages_dropped, 1);
+
+    let mut arrivals = Vec::new();
+    while arrivals.is_empty() {
+        near.flush(at(0));
+        far.network.wait(Duration::from_millis(1), &mut arrivals);
+    }
+    assert!(arrivals == [Arrival::Message { from: near.node, message: huge }]);
+}
+
+#[test]
+fn nonsense_closes_the_connection() {
+    let (mut near, far) = (End::new("A-1"), End::new("A-2"));
+    let (one, mut other) = socket_pair();
+    near.network.connected(far.node, one);
+    other.write_all(b"\x01\0\0\0nonsense").unwrap();
+    assert_eq!(near.wait_for_close(), []);
+}

@@ -1,0 +1,89 @@
+//! Copies a member's whole store over a connection of its own, on a thread of its own at each end.
+//!
+//! The source sends a checkpoint's chunks, one a frame, and then `None`. TCP paces it, so neither end holds more than
+//! a chunk. The store checks that the copy is whole.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use tidemark_base::NodeId;
+use tidemark_core::DiskError;
+use tidemark_store::{Chunk, StagedSnapshot};
+use tracing::info;
+
+use super::{Injector, frame};
+use crate::disk::Disk;
+
+/// How long to wait for the other end's disk: the source flushes before its first chunk, and the receiver syncs.
+const DISK_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long to wait between chunks before trying afresh, perhaps with another member.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Transfer<'a> {
+    pub stream: TcpStream,
+    pub peer: NodeId,
+    pub disk: &'a Disk,
+    pub injector: &'a Injector,
+}
+
+impl Transfer<'_> {
+    pub fn send(mut self) -> anyhow::Result<()> {
+        self.stream.set_nonblocking(false)?;
+        self.stream.set_write_timeout(Some(DISK_TIMEOUT))?;
+        self.wait_out_cuts()?;
+        let mut checkpoint = self.own(self.disk.folder().checkpoint())?;
+        info!(bytes = checkpoint.bytes(), "sending a snapshot");
+        let mut buffer = Vec::new();
+        loop {
+            let chunk = self.own(checkpoint.next_chunk())?;
+            buffer.clear();
+            frame::append(&chunk, &mut buffer);
+            self.wait_out_cuts()?;
+            self.stream.write_all(&buffer)?;
+            if chunk.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn receive(mut self) -> anyhow::Result<StagedSnapshot> {
+        self.stream.set_nonblocking(false)?;
+        let mut incoming = self.disk.folder().receive()?;
+        let mut timeout = DISK_TIMEOUT;
+        while let Some(chunk) = self.next_chunk(timeout)? {
+            incoming.write(&chunk)?;
+            timeout = CHUNK_TIMEOUT;
+        }
+        Ok(incoming.finish()?)
+    }
+
+    fn next_chunk(&mut self, timeout: Duration) -> anyhow::Result<Option<Chunk>> {
+        self.stream.set_read_timeout(Some(timeout))?;
+        let chunk = frame::read(&mut self.stream).context("the source stopped sending")?;
+        self.wait_out_cuts()?;
+        Ok(chunk)
+    }
+
+    /// A cut in either direction stalls a TCP connection, until it heals or somebody gives up.
+    fn wait_out_cuts(&self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        loop {
+            let links = self.injector.links();
+            if !links.cuts_to(self.peer) && !links.cuts_from(self.peer) {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < CHUNK_TIMEOUT, "an injected cut lies between the two nodes");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    /// Damage to this node's own data is its own problem, whoever it was reading for.
+    fn own<T>(&self, result: Result<T, DiskError>) -> Result<T, DiskError> {
+        match result {
+            Err(error @ DiskError::Corrupt(_)) => self.disk.fail(&error),
+            result => result,
+        }
+    }
+}

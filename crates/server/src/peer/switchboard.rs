@@ -1,0 +1,178 @@
+//! Dials and accepts connections, and hands each on once the other end has proved who it is.
+
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
+use tidemark_base::NodeId;
+use tidemark_core::Input;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tracing::{debug, info, warn};
+
+use super::Injector;
+use super::handshake::{Handshake, Purpose};
+use super::snapshot::Transfer;
+use crate::config::Config;
+use crate::disk::Disk;
+use crate::mailbox::{Event, Mailbox};
+
+/// With a few round trips on top: how long to try to connect, and how long what was sent may go unacknowledged by the
+/// peer's kernel before ours gives the connection up. That notices a lost machine with no pings of our own.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Until it has proved who it is, the distance to a caller is not known.
+const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKES_MAX: usize = 1024;
+const SNAPSHOTS_SENT_MAX: usize = 2;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A peer that is down, or a port scanner, must not fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Switchboard {
+    config: Arc<Config>,
+    handshake: Handshake,
+    runtime: Handle,
+    mailbox: Arc<Mailbox>,
+    disk: Arc<Disk>,
+    injector: Arc<Injector>,
+    snapshots_sent: Semaphore,
+    last_warning: Mutex<Option<Instant>>,
+}
+
+impl Switchboard {
+    pub fn new(
+        config: Arc<Config>,
+        runtime: Handle,
+        mailbox: Arc<Mailbox>,
+        disk: Arc<Disk>,
+        injector: Arc<Injector>,
+    ) -> Arc<Self> {
+        let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
+        let last_warning = Mutex::default();
+        Arc::new(Self { config, handshake, runtime, mailbox, disk, injector, snapshots_sent, last_warning })
+    }
+
+    /// Posts [`Event::Connected`] or [`Event::DialFailed`].
+    pub fn dial(self: &Arc<Self>, peer: NodeId) {
+        let own = self.clone();
+        self.runtime.spawn(async move {
+            let connected = own.connect(peer, Purpose::Messages).await;
+            if let Err(error) = connected.and_then(|stream| own.hand_to_core(peer, stream)) {
+                let address = &own.config.addresses[&peer].peer;
+                own.complain(&error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))));
+                own.mailbox.post(Event::DialFailed(peer));
+            }
+        });
+    }
+
+    /// Posts [`Event::SnapshotStaged`] or [`Input::SnapshotFailed`].
+    pub fn fetch_snapshot(self: &Arc<Self>, peer: NodeId) {
+        let own = self.clone();
+        self.runtime.spawn(async move {
+            let from = own.config.name_of(peer);
+            info!(from, "fetching a snapshot");
+            let fetch = async {
+                let stream = own.connect(peer, Purpose::Snapshot).await?;
+                own.transfer(peer, stream, |transfer| transfer.receive()).await
+            };
+            match fetch.await {
+                Ok(staged) => own.mailbox.post(Event::SnapshotStaged(staged)),
+                Err(error) => {
+                    warn!(from, "cannot fetch a snapshot: {error:#}");
+                    sleep(RETRY_PAUSE).await;
+                    own.mailbox.post(Event::Input(Input::SnapshotFailed));
+                }
+            }
+        });
+    }
+
+    pub async fn listen(self: Arc<Self>, listener: tokio::net::TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        loop {
+            let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    let own = self.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = own.answer(stream).await {
+                            own.complain(&error.context(format!("a call from {address} came to nothing")));
+                        }
+                        drop(permit);
+                    });
+                }
+                // Most likely there are no file descriptors left, for now.
+                Err(error) => {
+                    self.complain(&anyhow::Error::new(error).context("cannot accept a call"));
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<TcpStream> {
+        let address = &self.config.addresses[&peer].peer;
+        let connect = async {
+            let mut stream = tokio::net::TcpStream::connect((address.host.as_str(), address.port)).await?;
+            prepare(&stream)?;
+            self.handshake.dial(&mut stream, peer, purpose).await?;
+            Ok(stream.into_std()?)
+        };
+        timeout(self.patience(peer), connect).await.context("it does not answer")?
+    }
+
+    async fn answer(self: &Arc<Self>, mut stream: tokio::net::TcpStream) -> anyhow::Result<()> {
+        prepare(&stream)?;
+        let accepted = timeout(ACCEPT_TIMEOUT, self.handshake.accept(&mut stream)).await;
+        let (peer, purpose) = accepted.context("it does not say who it is")??;
+        match purpose {
+            Purpose::Messages => self.hand_to_core(peer, stream.into_std()?),
+            Purpose::Snapshot => {
+                let _permit = self.snapshots_sent.try_acquire().context("other snapshots are being sent")?;
+                self.transfer(peer, stream.into_std()?, |transfer| transfer.send()).await
+            }
+        }
+    }
+
+    fn hand_to_core(&self, peer: NodeId, stream: TcpStream) -> anyhow::Result<()> {
+        SockRef::from(&stream).set_tcp_user_timeout(Some(self.patience(peer)))?;
+        self.mailbox.post(Event::Connected { peer, stream });
+        Ok(())
+    }
+
+    async fn transfer<T: Send + 'static>(
+        self: &Arc<Self>,
+        peer: NodeId,
+        stream: TcpStream,
+        side: fn(Transfer) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let own = self.clone();
+        let work = move || side(Transfer { stream, peer, disk: &own.disk, injector: &own.injector });
+        tokio::task::spawn_blocking(work).await?
+    }
+
+    fn patience(&self, peer: NodeId) -> Duration {
+        PATIENCE + 4 * self.config.plan.round_trip(self.config.node.site, peer.site)
+    }
+
+    fn complain(&self, error: &anyhow::Error) {
+        let mut last_warning = self.last_warning.lock();
+        if last_warning.is_some_and(|last| last.elapsed() < WARNING_INTERVAL) {
+            debug!("{error:#}");
+        } else {
+            *last_warning = Some(Instant::now());
+            warn!("{error:#}");
+        }
+    }
+}
+
+fn prepare(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    // For connections on which this end has nothing to send.
+    let second = Duration::from_secs(1);
+    SockRef::from(stream)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second).with_retries(2))
+}

@@ -1,0 +1,67 @@
+//! Where the core thread sleeps: epoll, with a timeout in microseconds.
+//!
+//! Tokio and mio round timeouts up to a millisecond, which is the whole interval between two log entries.
+//! `epoll_pwait2` (Linux 5.11) takes an exact one, and unlike a timerfd costs no further system call.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::io::Errno;
+
+const WAKER: u64 = u64::MAX;
+const EVENTS_MAX: usize = 256;
+
+/// A socket is reported for as long as it is ready, and until it is closed.
+pub struct Poller {
+    epoll: OwnedFd,
+}
+
+/// Ends a [`Poller::wait`], or the next one, from any thread.
+pub struct Waker(OwnedFd);
+
+impl Poller {
+    pub fn new() -> io::Result<(Self, Waker)> {
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        let counter = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // Edge-triggered, so that it need never be read.
+        epoll::add(&epoll, &counter, EventData::new_u64(WAKER), EventFlags::IN | EventFlags::ET)?;
+        let poller = Self { epoll };
+        // An old kernel should be found out now.
+        poller.wait(Duration::ZERO, &mut Vec::new())?;
+        Ok((poller, Waker(counter)))
+    }
+
+    pub fn add(&self, socket: impl AsFd, token: u64) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token), EventFlags::IN)?)
+    }
+
+    /// Whether room to write in `socket` also ends a wait.
+    pub fn watch_for_room(&self, socket: impl AsFd, token: u64, watch: bool) -> io::Result<()> {
+        let flags = if watch { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+        Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(token), flags)?)
+    }
+
+    /// Sleeps, and then appends the tokens of the sockets that are ready.
+    pub fn wait(&self, timeout: Duration, ready: &mut Vec<u64>) -> io::Result<()> {
+        let timeout = Timespec::try_from(timeout).ok();
+        let mut events = [MaybeUninit::uninit(); EVENTS_MAX];
+        match epoll::wait(&self.epoll, &mut events, timeout.as_ref()) {
+            Ok((events, _)) => {
+                ready.extend(events.iter().map(|event| { event.data }.u64()).filter(|&token| token != WAKER));
+            }
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+impl Waker {
+    pub fn wake(&self) {
+        rustix::io::write(&self.0, &1u64.to_ne_bytes()).expect("a 64-bit count of wake-ups does not overflow");
+    }
+}

@@ -1,0 +1,60 @@
+//! The process itself: its log, its limits, its threads and the ways in which it ends.
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing::{error, warn};
+use tracing_subscriber::EnvFilter;
+
+use crate::LogFormat;
+
+/// SQL is compiled and run by recursion, on several of our threads. Only the pages that are touched cost memory.
+pub const STACK_BYTES: usize = 16 << 20;
+
+pub fn prepare(format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    // A log that cannot be written, as on a full disk, must not stop the node.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).with_target(false);
+    // If whoever called us has set up logging, theirs stays.
+    let _ = match format {
+        LogFormat::Text => logger.try_init(),
+        LogFormat::Json => logger.json().try_init(),
+    };
+
+    // With one thread gone, the rest could go on answering from a state that nobody maintains.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        exit(101);
+    }));
+
+    let files = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+        warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Starts a thread that nobody joins.
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(work).map(drop)
+}
+
+/// Ends the process without running exit handlers: the storage engine's would race with its own threads.
+pub fn exit(code: i32) -> ! {
+    signal_hook::low_level::exit(code)
+}
+
+/// Runs the same command afresh. The process id stays, so a supervisor sees no exit.
+pub fn restart() -> ! {
+    // The path is preferred because it keeps the process's name. The link works even if the file has been removed.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| PathBuf::from("/proc/self/exe")));
+    let mut arguments = std::env::args_os();
+    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    error!(%error, "cannot restart; start this node again");
+    exit(1)
+}

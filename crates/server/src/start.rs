@@ -1,0 +1,130 @@
+//! Starts a node: checks all that can be checked, opens the disk, and then puts the threads to work.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use tidemark_core::{Node, Setup, Tuning};
+use tidemark_front::{FrontConfig, SqlExecutor};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
+use tracing::{error, info};
+
+use crate::admin::Admin;
+use crate::aside::AsidePool;
+use crate::backend::NodeBackend;
+use crate::config::Config;
+use crate::disk::{Disk, Readers, Writers, watch_space};
+use crate::driver::{Driver, Surroundings};
+use crate::lifetime::Lifetime;
+use crate::listeners::Listeners;
+use crate::mailbox::Mailbox;
+use crate::peer::{Injector, Network, Switchboard};
+use crate::poller::Poller;
+use crate::secrets::random_bytes;
+use crate::{NodeArguments, clock, process};
+
+/// Runs one node, and ends the process when the node stops. It returns only to say why the node cannot start.
+///
+/// It makes its own threads and sets up logging: call it outside any runtime.
+pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
+    process::prepare(arguments.log_format);
+    let config = Arc::new(Config::read(&arguments)?);
+    let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
+    let mailbox = Arc::new(Mailbox::new(waker));
+    let injector = Arc::new(Injector::new(config.clone(), mailbox.clone(), arguments.inject_faults.clone())?);
+    let listeners = Listeners::bind(config.own_addresses(), arguments.allow_unencrypted_network)?;
+
+    let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
+    let mut clients = Builder::new_multi_thread();
+    clients.worker_threads(client_threads).thread_name("client").thread_stack_size(process::STACK_BYTES);
+    let clients = clients.enable_all().build()?;
+    let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
+
+    let disk = Disk::open(&arguments.data_dir, &config, (arguments.memory_mib << 20) as usize)?;
+    let parts = Parts { arguments, config, mailbox, injector, disk };
+    match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run().await }) {
+        Ok(()) => {
+            info!("stopped");
+            process::exit(0)
+        }
+        Err(error) => {
+            error!("{error:#}");
+            process::exit(1)
+        }
+    }
+}
+
+struct Parts {
+    arguments: NodeArguments,
+    config: Arc<Config>,
+    mailbox: Arc<Mailbox>,
+    injector: Arc<Injector>,
+    disk: Arc<Disk>,
+}
+
+impl Parts {
+    /// Must be called on the main thread's runtime.
+    fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
+        let executor = Arc::new(SqlExecutor::new());
+        let node = self.start_node(executor.clone());
+        let Self { arguments, config, mailbox, injector, disk } = self;
+        let readers = Arc::new(Readers::default());
+        let (publisher, views) = watch::channel(None);
+        let (stopping, mut told_to_stop) = watch::channel(false);
+        let switchboard =
+            Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
+        tokio::spawn(switchboard.clone().listen(TcpListener::from_std(listeners.peer)?));
+
+        let around = Surroundings {
+            mailbox: mailbox.clone(),
+            network: Network::new(config.clone(), poller, injector.links()),
+            switchboard,
+            disk: disk.clone(),
+            writers: Writers::start(&disk, &mailbox, readers.clone(), publisher)?,
+            aside: AsidePool::start(arguments.aside_threads.get(), &mailbox, readers.clone())?,
+        };
+        process::spawn("core", move || Driver::new(node, around).run())?;
+
+        let admin = Admin {
+            token: config.secrets.admin_token.clone(),
+            mailbox: mailbox.clone(),
+            injector: injector.clone(),
+            views: views.clone(),
+            disk: watch_space(disk.clone(), mailbox.clone(), arguments.disk_reserve_mib << 20)?,
+            client_connections: Box::new(|| 0),
+            stopping: stopping.subscribe(),
+            started: Instant::now(),
+        };
+        tokio::spawn(admin.serve(TcpListener::from_std(listeners.admin)?));
+
+        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, readers));
+        let front_config = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
+        let front = clients.spawn(async move {
+            let shutdown = async move { drop(told_to_stop.changed().await) };
+            let listener = TcpListener::from_std(listeners.client)?;
+            tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
+        });
+
+        let addresses = config.own_addresses();
+        info!(node = arguments.name, clients = %addresses.client, admin = %addresses.admin, "started");
+        Ok(Lifetime { mailbox, disk, injector, is_replicated: config.is_replicated(), stopping, front })
+    }
+
+    fn start_node(&self, executor: Arc<SqlExecutor>) -> Node {
+        let folder = self.disk.folder();
+        self.disk.expect(Node::start(Setup {
+            plan: self.config.plan.clone(),
+            node: self.config.node,
+            tuning: Tuning::default(),
+            seed: u64::from_ne_bytes(random_bytes()),
+            lost_members: self.config.lost_members.clone(),
+            executor,
+            store: self.disk.watch(folder.store()),
+            log: folder.log(),
+            now: clock::now(),
+            wall: clock::wall(),
+        }))
+    }
+}
