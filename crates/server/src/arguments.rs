@@ -29,6 +29,14 @@ pub struct NodeArguments {
     #[arg(long, value_name = "MIB", default_value_t = 256, value_parser = clap::value_parser!(u64).range(..1 << 40))]
     pub disk_reserve_mib: u64,
 
+    /// How much of the log is kept for a node of this site that is behind. One further behind copies the whole store
+    #[arg(long, value_name = "MIB", default_value_t = 512, value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    pub log_kept_mib: u64,
+
+    /// How much of this site's updates is kept for a site that is behind. One further behind is reseeded
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    pub stream_kept_mib: u64,
+
     /// The threads that serve clients [default: the cores, shared among the nodes on this host, and at most 8]
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,

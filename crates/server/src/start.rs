@@ -117,7 +117,7 @@ impl Parts {
         self.disk.expect(Node::start(Setup {
             plan: self.config.plan.clone(),
             node: self.config.node,
-            tuning: Tuning::default(),
+            tuning: tuning(&self.arguments),
             seed: u64::from_ne_bytes(random_bytes()),
             lost_members: self.config.lost_members.clone(),
             executor,
@@ -127,4 +127,12 @@ impl Parts {
             wall: clock::wall(),
         }))
     }
+}
+
+fn tuning(arguments: &NodeArguments) -> Tuning {
+    let default = Tuning::default();
+    let log_bytes_max = arguments.log_kept_mib << 20;
+    // The log is trimmed only after a flush.
+    let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
+    Tuning { log_bytes_max, flush_bytes, stream_bytes_max: arguments.stream_kept_mib << 20, ..default }
 }
