@@ -1,0 +1,37 @@
+//! Divides one memory budget. Nothing is taken until it is needed, so an idle node is small.
+
+use rocksdb::Cache;
+
+pub const MEMORY_BYTES_DEFAULT: usize = 512 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Budget {
+    /// Half. It holds indexes and filters too, and is shared by a store and the snapshot that replaces it.
+    pub block_cache: Cache,
+    /// A thirty-second each, for up to [`Budget::WRITE_BUFFERS_MAX`] in each of two column families.
+    pub write_buffer_bytes: usize,
+    /// A sixteenth.
+    pub recent_bytes: usize,
+    /// A thirty-second, for deletions that wait to be swept.
+    pub sweep_bytes: usize,
+    pub background_jobs: i32,
+    pub open_files_max: i32,
+    pub segment_bytes: u64,
+}
+
+impl Budget {
+    pub const WRITE_BUFFERS_MAX: i32 = 6;
+
+    pub fn new(memory_bytes: usize) -> Self {
+        let bytes = memory_bytes.max(4 << 20);
+        Self {
+            block_cache: Cache::new_hyper_clock_cache(bytes / 2, 0),
+            write_buffer_bytes: (bytes / 32).min(128 << 20),
+            recent_bytes: bytes / 16,
+            sweep_bytes: bytes / 32,
+            background_jobs: (bytes >> 28).clamp(2, 8) as i32,
+            open_files_max: (bytes >> 20).clamp(64, 8192) as i32,
+            segment_bytes: (bytes.next_power_of_two() / 64).min(8 << 20) as u64,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Sorts the errors of files and of RocksDB by what a node must do about them.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidemark_core::DiskError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("{0} is in use by another process; stop that one, or choose another folder")]
+    InUse(PathBuf),
+    /// The folder is not this node's. Nothing in it was changed.
+    #[error("{path} {reason}")]
+    Refused { path: PathBuf, reason: String },
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+impl OpenError {
+    /// Whether [`crate::DataFolder::discard`] is the cure.
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Self::Disk(DiskError::Corrupt(_)))
+    }
+}
+
+pub(crate) trait At<T> {
+    /// Names the file that an error was about.
+    fn at(self, path: &Path) -> Result<T, DiskError>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, DiskError> {
+        self.map_err(|error| {
+            let message = format!("{}: {error}", path.display());
+            match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::Full(message),
+                _ => DiskError::Failed(message),
+            }
+        })
+    }
+}
+
+pub(crate) fn corrupt(path: &Path, what: impl std::fmt::Display) -> DiskError {
+    DiskError::Corrupt(format!("{} {what}", path.display()))
+}
+
+/// RocksDB's C interface gives only the text of an error.
+pub(crate) fn from_rocks(error: rocksdb::Error) -> DiskError {
+    const FULL: [&str; 2] = ["No space left on device", "Disk quota exceeded"];
+    const MISSING: [&str; 3] = ["No such file or directory", "does not exist", "Column family not found"];
+    let is_corruption = error.kind() == rocksdb::ErrorKind::Corruption;
+    let message = error.into_string();
+    let says = |phrases: &[&str]| phrases.iter().any(|phrase| message.contains(phrase));
+    // RocksDB also calls it corruption when it cannot open a file that is sound.
+    if says(&["Too many open files", "Permission denied"]) {
+        DiskError::Failed(message)
+    } else if says(&FULL) {
+        DiskError::Full(message)
+    } else if is_corruption || says(&MISSING) {
+        DiskError::Corrupt(message)
+    } else {
+        DiskError::Failed(message)
+    }
+}

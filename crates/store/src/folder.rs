@@ -1,0 +1,202 @@
+//! A node's data folder.
+//!
+//! ```text
+//! tidemark-identity     whose data this is
+//! tidemark-unfinished   present while the folder is being made or emptied: all else is then rubbish
+//! tidemark-corrupt      says what damage a running node found
+//! raft-log/             segment files
+//! store-7/              RocksDB; the highest number is the node's store
+//! scratch-3/            a snapshot on its way in or out
+//! ```
+//!
+//! Other names are left alone.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tidemark_core::{DiskError, Log};
+
+use crate::budget::Budget;
+use crate::error::{At, corrupt};
+use crate::files::{self, FolderLock, Scratch};
+use crate::{Checkpoint, DiskLog, DiskStore, Identity, IncomingSnapshot, OpenError, StagedSnapshot};
+
+const IDENTITY: &str = "tidemark-identity";
+const UNFINISHED: &str = "tidemark-unfinished";
+const CORRUPT: &str = "tidemark-corrupt";
+const LOG: &str = "raft-log";
+const STORE: &str = "store-";
+const SCRATCH: &str = "scratch-";
+
+/// The folder stays locked until this, and every store and log that came from it, has been dropped.
+pub struct DataFolder {
+    path: PathBuf,
+    budget: Budget,
+    /// With its generation.
+    store: Mutex<(u64, Arc<DiskStore>)>,
+    log: Arc<DiskLog>,
+    scratch_count: AtomicU64,
+    lock: Arc<FolderLock>,
+}
+
+impl DataFolder {
+    /// Opens the folder, or makes it if it is missing or empty. All that it holds is then durable.
+    pub fn open(path: &Path, identity: &Identity, memory_bytes: usize) -> Result<Self, OpenError> {
+        files::create_durably(path)?;
+        let lock = Arc::new(FolderLock::take(path)?);
+        let budget = Budget::new(memory_bytes);
+        if inspect(path, identity)? == Contents::Nothing {
+            create(path, identity, &budget)?;
+        }
+        let names = files::names_in(path)?;
+        let newest = names.iter().filter_map(|name| number_after(STORE, name)).max();
+        let generation = newest.ok_or_else(|| corrupt(path, "has lost its store"))?;
+        // The last run may have died just after it renamed a snapshot into place.
+        files::sync(path)?;
+        let is_stale = |name: &&String| {
+            number_after(SCRATCH, name).is_some() || number_after(STORE, name).is_some_and(|old| old < generation)
+        };
+        names.iter().filter(is_stale).try_for_each(|name| files::remove(&path.join(name)))?;
+
+        let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
+        let store = DiskStore::open(&store_path(path, generation), &budget, lock.clone())?;
+        let (applied, trimmed) = (store.applied().0, log.state()?.trimmed.index.0);
+        if applied < trimmed {
+            let gap = format!("has a store that ends at entry {applied}, and a log that starts after {trimmed}");
+            return Err(corrupt(path, gap).into());
+        }
+        let (store, log) = (Mutex::new((generation, Arc::new(store))), Arc::new(log));
+        Ok(Self { path: path.into(), budget, store, log, scratch_count: AtomicU64::new(0), lock })
+    }
+
+    /// Empties a folder that is not open, unless it is someone else's. Open it again afterwards.
+    pub fn discard(path: &Path, identity: &Identity) -> Result<(), OpenError> {
+        let _lock = FolderLock::take(path)?;
+        match inspect(path, identity) {
+            Err(error) if !error.is_corrupt() => Err(error),
+            _ => Ok(empty(path)?),
+        }
+    }
+
+    /// Makes every later `open` report corruption, for damage that is found while running.
+    pub fn condemn(&self, reason: &str) -> Result<(), DiskError> {
+        files::write_durably(&self.path, CORRUPT, reason.as_bytes())
+    }
+
+    /// The current store. It changes at [`DataFolder::install`].
+    pub fn store(&self) -> Arc<DiskStore> {
+        self.store.lock().1.clone()
+    }
+
+    pub fn log(&self) -> Arc<DiskLog> {
+        self.log.clone()
+    }
+
+    /// The room that is left on the disk.
+    pub fn free_bytes(&self) -> Result<u64, DiskError> {
+        let disk = rustix::fs::statvfs(&self.path).map_err(Into::into).at(&self.path)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// Flushes the store and freezes a copy, which lasts until it is dropped.
+    pub fn checkpoint(&self) -> Result<Checkpoint, DiskError> {
+        let scratch = self.scratch();
+        self.store().link_into(&scratch.0)?;
+        Checkpoint::new(scratch)
+    }
+
+    /// Starts to receive another node's checkpoint. Dropping the result discards what has come.
+    pub fn receive(&self) -> Result<IncomingSnapshot, DiskError> {
+        IncomingSnapshot::new(self.scratch(), self.budget.clone(), self.lock.clone())
+    }
+
+    /// Makes the snapshot this node's store, durably. The old one stays readable until its last handle is dropped.
+    ///
+    /// A crash before the log is reset leaves a store that is ahead of the log.
+    pub fn install(&self, snapshot: StagedSnapshot) -> Result<Arc<DiskStore>, DiskError> {
+        let scratch = snapshot.close();
+        let mut current = self.store.lock();
+        let generation = current.0 + 1;
+        let path = store_path(&self.path, generation);
+        fs::rename(&scratch.0, &path).at(&path)?;
+        let opened = files::sync(&self.path).and_then(|()| DiskStore::open(&path, &self.budget, self.lock.clone()));
+        // After the rename there is no going on with the old store: the next run would not use it.
+        let store =
+            Arc::new(opened.map_err(|error| DiskError::Failed(format!("while installing a snapshot: {error}")))?);
+        let (_, old) = std::mem::replace(&mut *current, (generation, store.clone()));
+        drop(current);
+        old.retire();
+        Ok(store)
+    }
+
+    fn scratch(&self) -> Scratch {
+        Scratch(self.path.join(format!("{SCRATCH}{}", self.scratch_count.fetch_add(1, Ordering::Relaxed))))
+    }
+}
+
+#[derive(PartialEq)]
+enum Contents {
+    Nothing,
+    Data,
+}
+
+/// Changes nothing.
+fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
+    let names = files::names_in(path)?;
+    let has = |wanted: &str| names.iter().any(|name| name == wanted);
+    let read = |name: &str| fs::read(path.join(name)).at(&path.join(name));
+    if has(UNFINISHED) {
+        return Ok(Contents::Nothing);
+    }
+    if has(IDENTITY) {
+        identity.check(path, &read(IDENTITY)?)?;
+        if has(CORRUPT) {
+            let reason = String::from_utf8_lossy(&read(CORRUPT)?).into_owned();
+            return Err(corrupt(path, format!("was found to be damaged: {reason}")).into());
+        }
+        return Ok(Contents::Data);
+    }
+    if let Some(name) = names.iter().find(|&name| !is_ours(name) && name != "lost+found") {
+        let reason = format!("is not a Tidemark data folder, and holds {name:?}; choose an empty or new folder");
+        return Err(OpenError::Refused { path: path.into(), reason });
+    }
+    match names.iter().any(|name| is_ours(name)) {
+        true => Err(corrupt(path, "has lost its identity file").into()),
+        false => Ok(Contents::Nothing),
+    }
+}
+
+fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskError> {
+    empty(path)?;
+    DiskLog::create(&path.join(LOG))?;
+    DiskStore::create(&store_path(path, 1), budget)?;
+    files::write_durably(path, IDENTITY, identity.to_text().as_bytes())?;
+    files::remove(&path.join(UNFINISHED))?;
+    files::sync(path)
+}
+
+/// Leaves the folder marked as unfinished.
+fn empty(path: &Path) -> Result<(), DiskError> {
+    files::write_durably(path, UNFINISHED, b"")?;
+    let names = files::names_in(path)?;
+    let mut rubbish = names.iter().filter(|&name| is_ours(name) && name != UNFINISHED);
+    rubbish.try_for_each(|name| files::remove(&path.join(name)))?;
+    files::sync(path)
+}
+
+fn is_ours(name: &str) -> bool {
+    [IDENTITY, UNFINISHED, CORRUPT, LOG].contains(&name)
+        || [STORE, SCRATCH].iter().any(|prefix| number_after(prefix, name).is_some())
+}
+
+fn number_after(prefix: &str, name: &str) -> Option<u64> {
+    // RocksDB makes a checkpoint under this suffix, and then renames it.
+    name.strip_prefix(prefix)?.trim_end_matches(".tmp").parse().ok()
+}
+
+fn store_path(folder: &Path, generation: u64) -> PathBuf {
+    folder.join(format!("{STORE}{generation}"))
+}

@@ -1,0 +1,101 @@
+//! Whose data a folder holds.
+//!
+//! Keys are made of numbers that come from the placement, so under another placement they would name other rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::PlacementSpec;
+
+use crate::OpenError;
+use crate::error::corrupt;
+
+/// Rises whenever an older program could misread the folder.
+const FORMAT: u32 = 1;
+const DIFFERENCES_SHOWN_MAX: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub node: String,
+    pub placement: PlacementSpec,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    format: u32,
+    identity: T,
+}
+
+impl Identity {
+    /// JSON, and then a line with its checksum, which tells a damaged file from another node's.
+    pub(crate) fn to_text(&self) -> String {
+        let json = serde_json::to_string_pretty(&Stored { format: FORMAT, identity: self }).expect("keys are text");
+        format!("{json}\n{}", checksum_line(&json))
+    }
+
+    /// Checks that `stored`, found in `folder`, is this identity.
+    pub(crate) fn check(&self, folder: &Path, stored: &[u8]) -> Result<(), OpenError> {
+        let damaged = || corrupt(folder, "has a damaged identity file");
+        let refuse = |reason| Err(OpenError::Refused { path: folder.into(), reason });
+        let lines = str::from_utf8(stored).ok().and_then(|text| text.trim_end().rsplit_once('\n'));
+        let (json, _) = lines.filter(|(json, last)| *last == checksum_line(json).trim_end()).ok_or_else(damaged)?;
+        let Stored::<serde_json::Value> { format, identity } = serde_json::from_str(json).map_err(|_| damaged())?;
+        if format != FORMAT {
+            return refuse(format!(
+                "has data in format {format}, but this program knows format {FORMAT}; run the version that made it"
+            ));
+        }
+        let found: Self = serde_json::from_value(identity).map_err(|_| damaged())?;
+        if found.node != self.node {
+            return refuse(format!(
+                "belongs to node {}, not {}; give each node a folder of its own",
+                found.node, self.node
+            ));
+        }
+        if found.placement != self.placement {
+            return refuse(format!(
+                "was made with another placement: {}. Use the cluster file that made it, or start with empty folders",
+                differences(&found.placement, &self.placement)
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn checksum_line(json: &str) -> String {
+    format!("crc32 {:08x}\n", crc32fast::hash(json.as_bytes()))
+}
+
+fn differences(old: &PlacementSpec, new: &PlacementSpec) -> String {
+    let (old, new) = (facts(old), facts(new));
+    let subjects: BTreeSet<_> = old.keys().chain(new.keys()).collect();
+    let mut changes: Vec<_> = (subjects.into_iter().filter(|&subject| old.get(subject) != new.get(subject)))
+        .map(|subject| {
+            let [was, is] = [&old, &new].map(|facts| facts.get(subject).map_or("absent", String::as_str));
+            format!("{subject} was {was} and is now {is}")
+        })
+        .collect();
+    if changes.len() > DIFFERENCES_SHOWN_MAX {
+        let hidden = changes.split_off(DIFFERENCES_SHOWN_MAX).len();
+        changes.push(format!("and {hidden} more"));
+    }
+    changes.join("; ")
+}
+
+/// A placement as statements that can be compared one by one, named as in the cluster file.
+fn facts(spec: &PlacementSpec) -> BTreeMap<String, String> {
+    let order: Vec<_> = spec.sites.iter().map(|(name, _)| name).collect();
+    let mut facts = BTreeMap::from([("the order of sites".to_owned(), format!("{order:?}"))]);
+    facts.extend(spec.sites.iter().map(|(name, nodes)| (format!("site {name}"), format!("{nodes} nodes"))));
+    facts.extend(spec.groups.iter().map(|(name, members)| (format!("groups.{name}"), format!("{members:?}"))));
+    for (section, tables) in [("copies", &spec.copies), ("report_copies", &spec.report_copies)] {
+        for (table, owners) in tables {
+            facts.insert(format!("{section}.{table}"), "present".into());
+            for (owner, holders) in owners {
+                facts.insert(format!("{section}.{table}.{owner}"), format!("{holders:?}"));
+            }
+        }
+    }
+    facts
+}

@@ -1,0 +1,142 @@
+//! The Raft log, as frames appended to segment files.
+//!
+//! A group of writes is one frame and one system call. Frames are never changed: replacing, trimming and resetting are
+//! recorded in later ones. Readers share only the index with the writer, so they never wait for a sync.
+
+mod frame;
+mod index;
+mod recovery;
+mod segment;
+mod supply;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite};
+
+use self::frame::{Frame, Outline};
+use self::index::Index;
+use self::recovery::Recovered;
+use self::segment::{BLOCK_BYTES, Blocks, Segment};
+use self::supply::Supply;
+use crate::error::{At, corrupt};
+use crate::files::{self, FolderLock};
+
+pub struct DiskLog {
+    /// Holds only what is durable.
+    index: RwLock<Index>,
+    tail: Mutex<Tail>,
+    supply: Supply,
+    _lock: Arc<FolderLock>,
+}
+
+/// Where the next frame goes.
+struct Tail {
+    segment: Arc<Segment>,
+    offset: u64,
+    /// What the block at `offset` holds already.
+    partial_block: Vec<u8>,
+    /// Of the last frame.
+    checksum: u32,
+    blocks: Blocks,
+    /// Of the last write.
+    error: Option<DiskError>,
+}
+
+impl DiskLog {
+    /// Makes the writes in order, with one sync for them all.
+    ///
+    /// After `Full`, none was made. After any other error every later call fails too, since a sync that is tried again
+    /// may succeed without the data.
+    pub fn write(&self, writes: &[LogWrite]) -> Result<(), DiskError> {
+        let mut tail = self.tail.lock();
+        if let Some(error @ (DiskError::Failed(_) | DiskError::Corrupt(_))) = &tail.error {
+            return Err(error.clone());
+        }
+        let result = self.append(&mut tail, writes);
+        tail.error = result.clone().err();
+        result
+    }
+
+    /// A new log has one empty frame, which tells it from one that has lost everything.
+    pub(crate) fn create(folder: &Path) -> Result<(), DiskError> {
+        files::create_durably(folder)?;
+        Segment::format(&Segment::path(folder, 1), 1, BLOCK_BYTES as u64).at(folder)?;
+        let mut tail = Tail::new(Arc::new(Segment::open(folder, 1)?), BLOCK_BYTES as u64, 0)?;
+        tail.append(Outline::new(0, LogState::default(), &[]), &[])?;
+        files::sync(folder)
+    }
+
+    pub(crate) fn open(folder: &Path, segment_bytes: u64, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
+        let Recovered { index, offset, checksum, spare } = recovery::recover(folder)?;
+        let segment = index.segments.back().expect("a log has a frame").clone();
+        let supply = Supply::start(folder, segment_bytes, segment.number + 1, spare)?;
+        let tail = Mutex::new(Tail::new(segment, offset, checksum)?);
+        Ok(Self { index: RwLock::new(index), tail, supply, _lock: lock })
+    }
+
+    fn append(&self, tail: &mut Tail, writes: &[LogWrite]) -> Result<(), DiskError> {
+        let outline = Outline::new(tail.checksum, self.index.read().state, writes);
+        // A write that makes no sense must stop the node before it reaches the disk.
+        outline.changes.iter().fold(outline.before, index::state_after);
+        // With no spare, the segment just grows. And a frame that was refused for lack of room must be written over.
+        if tail.offset + outline.frame_bytes() as u64 > tail.segment.capacity
+            && tail.error.is_none()
+            && let Some(next) = self.supply.take()?
+        {
+            (tail.segment, tail.offset) = (Arc::new(next), BLOCK_BYTES as u64);
+            tail.partial_block.clear();
+            self.index.write().segments.push_back(tail.segment.clone());
+        }
+        let frame = tail.append(outline, writes)?;
+        let mut index = self.index.write();
+        index.apply(tail.segment.number, &frame);
+        while let Some(segment) = index.pop_unused() {
+            self.supply.give_back(segment);
+        }
+        Ok(())
+    }
+}
+
+impl Log for DiskLog {
+    fn state(&self) -> Result<LogState, DiskError> {
+        Ok(self.index.read().state)
+    }
+
+    fn entries(&self, from: LogIndex, to: LogIndex, bytes_max: usize) -> Result<Vec<LogEntry>, DiskError> {
+        let runs = self.index.read().locate(from, to, bytes_max)?;
+        let mut entries = Vec::new();
+        for (segment, run) in runs {
+            let start = run[0].offset;
+            let contents = segment.read(start..run[run.len() - 1].end())?;
+            for location in run {
+                let index = LogIndex(from.0 + entries.len() as u64);
+                let stored = contents.slice((location.offset - start) as usize..(location.end() - start) as usize);
+                let damaged = || corrupt(&segment.path, format!("has a damaged entry {}", index.0));
+                entries.push(frame::decode_entry(index, stored).ok_or_else(damaged)?);
+            }
+        }
+        Ok(entries)
+    }
+}
+
+impl Tail {
+    fn new(segment: Arc<Segment>, offset: u64, checksum: u32) -> Result<Self, DiskError> {
+        let partial_block = segment.read(offset - offset % BLOCK_BYTES as u64..offset)?.to_vec();
+        Ok(Self { segment, offset, partial_block, checksum, blocks: Blocks::default(), error: None })
+    }
+
+    fn append(&mut self, outline: Outline, writes: &[LogWrite]) -> Result<Frame, DiskError> {
+        let start = self.partial_block.len();
+        let end = start + outline.frame_bytes();
+        let blocks = self.blocks.take(end);
+        blocks[..start].copy_from_slice(&self.partial_block);
+        let frame = Frame::encode(outline, writes, self.segment.salt, self.offset, &mut blocks[start..end]);
+        blocks[end..].fill(0);
+        self.segment.write_durably(self.offset - start as u64, blocks)?;
+        blocks[end - end % BLOCK_BYTES..end].clone_into(&mut self.partial_block);
+        (self.offset, self.checksum) = (frame.end, frame.checksum);
+        Ok(frame)
+    }
+}

@@ -1,0 +1,135 @@
+//! One file of the log: a block that says which segment it is, and then frames.
+//!
+//! It is read and written in whole blocks, past the page cache, and a write returns once it is durable. An append
+//! writes the last block again, with the same bytes where it was already in use. That is safe on a disk that leaves
+//! each byte of a torn sector either old or new.
+
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rustix::fs::OFlags;
+use tidemark_core::DiskError;
+
+use crate::error::{At, corrupt};
+
+pub const BLOCK_BYTES: usize = 4096;
+const MAGIC: &[u8; 8] = b"tidelog1";
+
+pub struct Segment {
+    pub number: u64,
+    /// Drawn anew whenever the file is reused, and part of every frame's checksum. So neither an old frame nor a
+    /// client's data can pass for a frame.
+    pub salt: u32,
+    /// The file's length when it was opened. Writing below this changes none of the file system's own records.
+    pub capacity: u64,
+    pub path: PathBuf,
+    file: File,
+}
+
+/// Memory that starts at a block boundary, as direct I/O demands.
+#[derive(Default)]
+pub struct Blocks(Vec<u8>);
+
+impl Segment {
+    pub fn path(folder: &Path, number: u64) -> PathBuf {
+        folder.join(format!("{number:012}.segment"))
+    }
+
+    pub fn number_in(name: &str) -> Option<u64> {
+        name.strip_suffix(".segment")?.parse().ok()
+    }
+
+    /// Makes the file at `path`, new or used, into an empty segment of `bytes`, all of them written.
+    pub fn format(path: &Path, number: u64, bytes: u64) -> io::Result<()> {
+        const STEP_BYTES: u64 = 256 << 10;
+        File::options().append(true).create(true).open(path)?;
+        let file = open_direct(path)?;
+        let kept = (file.metadata()?.len() / BLOCK_BYTES as u64 * BLOCK_BYTES as u64).min(bytes);
+        file.set_len(kept)?;
+        let mut blocks = Blocks::default();
+        for offset in (kept..bytes).step_by(STEP_BYTES as usize) {
+            file.write_all_at(blocks.take(STEP_BYTES.min(bytes - offset) as usize), offset)?;
+        }
+        let header = header(number, RandomState::new().hash_one(number) as u32);
+        let block = blocks.take(BLOCK_BYTES);
+        block[..header.len()].copy_from_slice(&header);
+        file.write_all_at(block, 0)?;
+        file.sync_all()
+    }
+
+    pub fn open(folder: &Path, number: u64) -> Result<Self, DiskError> {
+        let path = Self::path(folder, number);
+        let file = open_direct(&path).at(&path)?;
+        let capacity = file.metadata().at(&path)?.len();
+        let mut segment = Self { number, salt: 0, capacity, path, file };
+        let block = segment.read(0..BLOCK_BYTES as u64)?;
+        segment.salt = u32::from_le_bytes(*block.first_chunk().expect("a whole block was read"));
+        match block.starts_with(&header(number, segment.salt)) {
+            true => Ok(segment),
+            false => Err(corrupt(&segment.path, "has a damaged header")),
+        }
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes, DiskError> {
+        let skipped = range.start as usize % BLOCK_BYTES;
+        let wanted = skipped + (range.end - range.start) as usize;
+        let mut blocks = Blocks::default();
+        let buffer = blocks.take(wanted);
+        let mut filled = 0;
+        while filled < wanted {
+            let offset = range.start - skipped as u64 + filled as u64;
+            let count = self.file.read_at(&mut buffer[filled..], offset).at(&self.path)?;
+            filled += count;
+            if filled < wanted && (count == 0 || filled % BLOCK_BYTES != 0) {
+                return Err(corrupt(&self.path, "has been cut short"));
+            }
+        }
+        let start = blocks.start();
+        Ok(Bytes::from(blocks.0).slice(start + skipped..start + wanted))
+    }
+
+    /// `blocks` must come from [`Blocks::take`].
+    pub fn write_durably(&self, offset: u64, blocks: &[u8]) -> Result<(), DiskError> {
+        self.file.write_all_at(blocks, offset).at(&self.path)
+    }
+}
+
+impl Blocks {
+    /// Enough whole blocks for `bytes`. They hold zeros, or what was last put there.
+    pub fn take(&mut self, bytes: usize) -> &mut [u8] {
+        const KEPT_BYTES_MAX: usize = 1 << 20;
+        let bytes = bytes.next_multiple_of(BLOCK_BYTES);
+        let needed = bytes + BLOCK_BYTES;
+        if !(needed..=needed.max(KEPT_BYTES_MAX)).contains(&self.0.len()) {
+            self.0 = vec![0; needed];
+        }
+        let start = self.start();
+        &mut self.0[start..start + bytes]
+    }
+
+    fn start(&self) -> usize {
+        self.0.as_ptr().addr().wrapping_neg() % BLOCK_BYTES
+    }
+}
+
+fn header(number: u64, salt: u32) -> Vec<u8> {
+    let mut header = [&salt.to_le_bytes()[..], MAGIC, &number.to_le_bytes()].concat();
+    header.extend(crc32fast::hash(&header).to_le_bytes());
+    header
+}
+
+/// Falls back on the page cache where there is no direct I/O. Writes are durable either way.
+fn open_direct(path: &Path) -> io::Result<File> {
+    let open = |flags: OFlags| File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(path);
+    #[cfg(target_os = "linux")]
+    match open(OFlags::DSYNC | OFlags::DIRECT) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+        result => return result,
+    }
+    open(OFlags::DSYNC)
+}

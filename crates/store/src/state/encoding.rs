@@ -1,0 +1,138 @@
+//! How rows and records lie in RocksDB.
+//!
+//! ```text
+//! a version's key     the row's key, escaped; 00 00; its position, inverted so that the newest comes first
+//! a version's value   postcard: its epoch, its number, whether it is a deletion; then the row
+//! a record's key      01; the key
+//! the progress        00
+//! ```
+//!
+//! Escaping turns each 00 after the fragment's eight bytes into 00 FF. Then a version sorts against any escaped bound
+//! just as its row's key sorts against the bound, even one that starts with that key. So RocksDB can enforce bounds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Position};
+use tidemark_core::{DiskError, LogIndex, Version};
+
+pub type Key = SmallVec<[u8; 96]>;
+
+pub const PROGRESS_KEY: &[u8] = &[0];
+const TERMINATOR: [u8; 2] = [0, 0];
+
+/// How many batches have dropped spans so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// The store's own record, which is written with every batch.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub applied: LogIndex,
+    pub epoch: Epoch,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ValueHeader {
+    pub epoch: Epoch,
+    number: u64,
+    pub is_deletion: bool,
+}
+
+/// Versions below this are just those of the rows below `bound`.
+pub fn bound(bound: &[u8]) -> Key {
+    let (fragment, rest) = bound.split_at(bound.len().min(Fragment::BYTES));
+    let mut escaped = Key::from_slice(fragment);
+    for &byte in rest {
+        escaped.push(byte);
+        if byte == 0 {
+            escaped.push(u8::MAX);
+        }
+    }
+    escaped
+}
+
+/// What all versions of a row start with.
+pub fn row(key: &[u8]) -> Key {
+    assert!(key.len() >= Fragment::BYTES, "a key starts with its fragment");
+    let mut row = bound(key);
+    row.extend_from_slice(&TERMINATOR);
+    row
+}
+
+/// Above every version of `row`, and below every later row.
+pub fn after_row(row: &[u8]) -> Key {
+    let mut after = Key::from_slice(row);
+    *after.last_mut().expect("it has a terminator") += 1;
+    after
+}
+
+/// Undoes [`row`].
+pub fn key_of(row: &[u8]) -> Key {
+    let (fragment, rest) = row[..row.len() - TERMINATOR.len()].split_at(Fragment::BYTES);
+    let (mut key, mut rest) = (Key::from_slice(fragment), rest.iter());
+    while let Some(&byte) = rest.next() {
+        key.push(byte);
+        if byte == 0 {
+            rest.next();
+        }
+    }
+    key
+}
+
+pub fn version_key(mut row: Key, position: Position) -> Key {
+    row.extend_from_slice(&position.to_bytes().map(|byte| !byte));
+    row
+}
+
+pub fn is_version_key(stored: &[u8]) -> bool {
+    stored.len() >= Fragment::BYTES + TERMINATOR.len() + Position::BYTES
+}
+
+pub fn row_of(version_key: &[u8]) -> &[u8] {
+    &version_key[..version_key.len() - Position::BYTES]
+}
+
+pub fn position_of(version_key: &[u8]) -> Position {
+    Position::from_bytes(version_key.last_chunk().expect("a version's key ends in its position").map(|byte| !byte))
+}
+
+pub fn encode_value(version: &Version, epoch: Epoch, output: &mut Vec<u8>) {
+    let header = ValueHeader { epoch, number: version.number, is_deletion: version.value.is_none() };
+    output.clear();
+    postcard::to_io(&header, &mut *output).expect("a vector takes all");
+    output.extend_from_slice(version.value.as_deref().unwrap_or_default());
+}
+
+pub fn decode_header(value: &[u8]) -> Result<(ValueHeader, &[u8]), DiskError> {
+    postcard::take_from_bytes(value).map_err(|error| DiskError::Corrupt(format!("a stored row is unreadable: {error}")))
+}
+
+pub fn decode_version(version_key: &[u8], value: &[u8]) -> Result<Version, DiskError> {
+    let (header, row) = decode_header(value)?;
+    let value = (!header.is_deletion).then(|| Bytes::copy_from_slice(row));
+    Ok(Version { position: position_of(version_key), number: header.number, value })
+}
+
+pub fn record_key(key: &[u8]) -> Key {
+    let mut stored = Key::from_slice(&[1]);
+    stored.extend_from_slice(key);
+    stored
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::{SiteId, Tick};
+
+    use super::*;
+
+    #[test]
+    fn the_format_on_disk_does_not_change() {
+        let position = Position { tick: Tick(1), site: SiteId(2), counter: 3 };
+        let stored = version_key(row(b"fragmenta\0b"), position);
+        assert_eq!(&stored[..], b"fragmenta\0\xffb\0\0\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xfd\xff\xff\xff\xfc");
+        let mut value = Vec::new();
+        encode_value(&Version { position, number: 300, value: Some("row".into()) }, Epoch(5), &mut value);
+        assert_eq!(value, b"\x05\xac\x02\0row");
+    }
+}

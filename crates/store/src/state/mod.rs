@@ -1,0 +1,99 @@
+//! Rows and records, on RocksDB.
+//!
+//! RocksDB's own write-ahead log is off, because the Raft log can make every batch again. Both column families are
+//! flushed together, so after a crash the store holds a prefix of the batches, and knows the last one's index.
+
+mod collection;
+mod database;
+mod encoding;
+mod options;
+mod read;
+mod recent;
+mod sweep;
+mod upkeep;
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{BottommostLevelCompaction, CompactOptions};
+use tidemark_core::{Batch, DiskError, LogIndex, Retention};
+
+use self::database::{Database, Mode};
+use self::upkeep::Upkeep;
+use crate::budget::Budget;
+use crate::error::{At, from_rocks};
+use crate::files::{FolderLock, Scratch};
+
+/// The fields are dropped in this order.
+pub struct DiskStore {
+    _upkeep: Option<Upkeep>,
+    database: Arc<Database>,
+    /// Set once a snapshot has replaced this store.
+    retired: OnceLock<Scratch>,
+    _lock: Arc<FolderLock>,
+}
+
+impl DiskStore {
+    /// Writes all of `batch` but its retention, which is for [`DiskStore::set_retention`].
+    ///
+    /// After `Full`, nothing was written, and RocksDB resumes by itself some seconds after there is room again.
+    pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        self.database.write(batch)
+    }
+
+    /// Call this after writing the batch that carried the retention, with the open snapshots pinned.
+    ///
+    /// It is cheap. The retention comes into force once that batch has been flushed.
+    pub fn set_retention(&self, retention: Retention) {
+        self.database.written.lock().retention = Some(retention);
+    }
+
+    /// Makes every batch so far durable, and returns the last one's index. May run beside `write`.
+    pub fn flush(&self) -> Result<LogIndex, DiskError> {
+        self.database.flush()
+    }
+
+    /// The index of the last batch that was written.
+    pub fn applied(&self) -> LogIndex {
+        self.database.written.lock().progress.applied
+    }
+
+    /// Collects now what would otherwise go in time. It rewrites every row.
+    pub fn collect(&self) -> Result<(), DiskError> {
+        self.flush()?;
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+        self.database.rocks.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        while self.database.sweep()? {}
+        Ok(())
+    }
+
+    /// A new store holds its progress, which tells it from one that has lost everything.
+    pub(crate) fn create(path: &Path, budget: &Budget) -> Result<(), DiskError> {
+        let database = Database::open(path, budget, Mode::Create)?;
+        database.write(&Batch::default())?;
+        database.flush().map(drop)
+    }
+
+    pub(crate) fn open(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
+        let database = Arc::new(Database::open(path, budget, Mode::Write)?);
+        let upkeep = Upkeep::start(database.clone()).at(path)?;
+        Ok(Self { _upkeep: Some(upkeep), database, retired: OnceLock::new(), _lock: lock })
+    }
+
+    pub(crate) fn open_read_only(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
+        let database = Arc::new(Database::open(path, budget, Mode::Read)?);
+        Ok(Self { _upkeep: None, database, retired: OnceLock::new(), _lock: lock })
+    }
+
+    /// Flushes, and makes a new folder at `path` that shares this store's files.
+    pub(crate) fn link_into(&self, path: &Path) -> Result<(), DiskError> {
+        Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(from_rocks)
+    }
+
+    /// Has the store's files deleted when it is dropped.
+    pub(crate) fn retire(&self) {
+        self.retired.get_or_init(|| Scratch(self.database.rocks.path().into()));
+    }
+}

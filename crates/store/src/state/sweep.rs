@@ -1,0 +1,62 @@
+//! Removes the deletions that compactions have noted, once no read and no holder can need them.
+
+use rocksdb::{ReadOptions, WriteBatch};
+use tidemark_core::DiskError;
+
+use super::database::Database;
+use super::encoding;
+use super::read::current;
+use crate::error::from_rocks;
+
+const VERSIONS_SEARCHED_MAX: usize = 500_000;
+
+impl Database {
+    /// Does a bounded amount of work, and says whether more could be done at once.
+    pub fn sweep(&self) -> Result<bool, DiskError> {
+        let _sweeping = self.sweeping.lock();
+        self.collector.take_obsolete_deletions().iter().try_for_each(|deletion| self.remove_through(deletion))?;
+        self.search_overflow()
+    }
+
+    /// Looks for the deletions that found no room among the notes. Returns whether it got any further.
+    fn search_overflow(&self) -> Result<bool, DiskError> {
+        let Some((first, last)) = self.collector.take_overflow() else { return Ok(false) };
+        let mut options = ReadOptions::default();
+        options.set_total_order_seek(true);
+        options.fill_cache(false);
+        let (mut iterator, mut count) = (self.rocks.raw_iterator_opt(options), 0);
+        iterator.seek(first);
+        while let Some((key, value)) = current(&iterator)?.filter(|&(key, _)| key <= &*last) {
+            if count == VERSIONS_SEARCHED_MAX || !self.collector.note(key, &encoding::decode_header(value)?.0) {
+                self.collector.add_overflow(key, &last);
+                break;
+            }
+            count += 1;
+            iterator.next();
+        }
+        Ok(count > 0)
+    }
+
+    /// Removes an obsolete deletion and every older version of its row, all at once.
+    fn remove_through(&self, deletion: &[u8]) -> Result<(), DiskError> {
+        let epoch = self.written.lock().progress.epoch;
+        let mut iterator = self.row_iterator();
+        iterator.seek(deletion);
+        match current(&iterator)? {
+            Some((key, value)) if key == deletion && encoding::decode_header(value)?.0.is_deletion => {}
+            _ => return Ok(()),
+        }
+        let mut changes = WriteBatch::default();
+        while let Some((key, _)) = current(&iterator)? {
+            changes.delete(key);
+            iterator.next();
+        }
+        // If the row was dropped meanwhile, these may be the keys of versions that were written since.
+        let written = self.written.lock();
+        if written.progress.epoch == epoch {
+            self.rocks.write_without_wal(changes).map_err(from_rocks)?;
+            self.recent.forget(&encoding::key_of(encoding::row_of(deletion)));
+        }
+        Ok(())
+    }
+}

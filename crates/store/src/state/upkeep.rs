@@ -1,0 +1,138 @@
+//! A thread that keeps collection going, however slowly the store is written.
+//!
+//! Only a compaction collects, only flushes start one, and only a flush brings a retention into force. Left to fill
+//! its write buffers, a quiet store might do none of that for hours.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use tidemark_core::DiskError;
+
+use super::database::Database;
+use super::options::LEVEL_ZERO_FILES;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEPS_A_ROUND: u64 = 15;
+/// Fewer new versions than this are not worth a compaction.
+const VERSIONS_MIN: u64 = 10_000;
+/// A retention waits no longer than this for its flush.
+const ROUNDS_UNFLUSHED_MAX: u32 = 20;
+
+/// Stops the thread when it is dropped.
+pub struct Upkeep(Option<(Sender<()>, JoinHandle<()>)>);
+
+/// Decides when to flush.
+#[derive(Default)]
+pub struct Rounds {
+    version_count: u64,
+    flushes_owed: i32,
+    unflushed: u32,
+}
+
+impl Upkeep {
+    pub fn start(database: Arc<Database>) -> std::io::Result<Self> {
+        let (stop, stopped) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("store-upkeep".into()).spawn(move || run(&database, &stopped))?;
+        Ok(Self(Some((stop, thread))))
+    }
+}
+
+impl Drop for Upkeep {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Rounds {
+    pub fn run_one(&mut self, database: &Database) -> Result<(), DiskError> {
+        let written = database.written.lock();
+        let (version_count, has_retention) = (written.version_count, written.retention.is_some());
+        drop(written);
+        if version_count - self.version_count >= VERSIONS_MIN {
+            // Enough that a compaction starts after these versions' retention has come into force.
+            (self.version_count, self.flushes_owed) = (version_count, LEVEL_ZERO_FILES + 2);
+        }
+        self.unflushed += 1;
+        if self.flushes_owed > 0 {
+            self.flushes_owed -= 1;
+            database.widen_next_file()?;
+        } else if !has_retention || self.unflushed < ROUNDS_UNFLUSHED_MAX {
+            return Ok(());
+        }
+        self.unflushed = 0;
+        database.flush().map(drop)
+    }
+}
+
+fn run(database: &Database, stopped: &Receiver<()>) {
+    let mut rounds = Rounds::default();
+    for count in (1..).take_while(|_| stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout)) {
+        let swept = database.sweep();
+        let flushed = if count % SWEEPS_A_ROUND == 0 { rounds.run_one(database) } else { Ok(()) };
+        // If it matters, the node's own next read or write meets the same error.
+        if let Err(error) = swept.and(flushed) {
+            tracing::warn!(%error, "could not collect old versions");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rocksdb::{IteratorMode, WaitForCompactOptions};
+    use tidemark_base::{Position, Tick};
+    use tidemark_core::{Batch, Retention, Version};
+
+    use super::*;
+    use crate::budget::{Budget, MEMORY_BYTES_DEFAULT};
+    use crate::state::database::Mode;
+
+    fn write_hot_row(database: &Database, ticks: std::ops::Range<u64>) {
+        let horizon = Position::end_of(Tick(ticks.end));
+        let version =
+            |tick| Version { position: Position::end_of(Tick(tick)), number: tick, value: Some("row".into()) };
+        let versions = ticks.map(|tick| ("a hot row".into(), version(tick))).collect();
+        database.write(&Batch { versions, ..Default::default() }).unwrap();
+        database.written.lock().retention = Some(Retention { horizon, ..Default::default() });
+    }
+
+    fn count_versions(database: &Database) -> usize {
+        database.rocks.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+        database.rocks.full_iterator(IteratorMode::Start).count()
+    }
+
+    #[test]
+    fn a_lone_hot_row_is_collected_though_no_write_buffer_fills() {
+        let path = tempfile::tempdir().unwrap();
+        let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
+        let mut rounds = Rounds::default();
+        for round in 0..20 {
+            if round < 10 {
+                write_hot_row(&database, round * VERSIONS_MIN..(round + 1) * VERSIONS_MIN);
+            }
+            rounds.run_one(&database).unwrap();
+            assert!(count_versions(&database) <= 5 * VERSIONS_MIN as usize);
+        }
+        assert_eq!(count_versions(&database), 1);
+    }
+
+    #[test]
+    fn a_retention_is_not_used_before_its_batch_is_flushed() {
+        let path = tempfile::tempdir().unwrap();
+        let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
+        write_hot_row(&database, 0..100);
+        let retention = database.written.lock().retention.take();
+        database.flush().unwrap();
+        database.written.lock().retention = retention;
+        let compact = || database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        compact();
+        assert_eq!(count_versions(&database), 100);
+        database.flush().unwrap();
+        compact();
+        assert_eq!(count_versions(&database), 1);
+    }
+}

@@ -1,0 +1,139 @@
+//! Whatever is done to its files, a folder gives a prefix of its history or says that it is corrupt.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidemark_core::{DiskError, LogWrite};
+use tidemark_store::{DataFolder, OpenError};
+
+use crate::support::*;
+
+const ENTRIES_AN_AGE: u64 = 50;
+
+/// The files of one folder at three ages.
+static AGES: LazyLock<[Files; 3]> = LazyLock::new(|| {
+    let path = tempfile::tempdir().unwrap();
+    [0, 1, 2].map(|age| {
+        let folder = open(path.path());
+        for index in (1..=ENTRIES_AN_AGE).map(|index| age * ENTRIES_AN_AGE + index) {
+            folder.log().write(&[LogWrite { trim: Some(id(1, age * 30)), ..numbered_entry(index) }]).unwrap();
+            folder.store().write(&numbered_batch(index)).unwrap();
+            if index % 20 == 0 {
+                folder.store().flush().unwrap();
+            }
+        }
+        drop(folder);
+        read_files(path.path())
+    })
+});
+
+#[derive(Clone, Debug)]
+enum Harm {
+    Remove,
+    Truncate(Index),
+    Flip(Index),
+    ZeroSector(Index),
+    /// Puts back one file from an earlier age, or all in the same folder as it.
+    Restore {
+        age: usize,
+        is_whole_folder: bool,
+    },
+}
+
+fn harm() -> impl Strategy<Value = Harm> {
+    prop_oneof![
+        Just(Harm::Remove),
+        any::<Index>().prop_map(Harm::Truncate),
+        any::<Index>().prop_map(Harm::Flip),
+        any::<Index>().prop_map(Harm::ZeroSector),
+        (0..2usize, any::<bool>()).prop_map(|(age, is_whole_folder)| Harm::Restore { age, is_whole_folder }),
+    ]
+}
+
+fn inflict(files: &mut Files, target: Index, harm: Harm) {
+    let pick = |files: &Files| files.keys().nth(target.index(files.len())).unwrap().clone();
+    let bytes = files.get_mut(&pick(files)).unwrap();
+    let length = bytes.len().max(1);
+    match harm {
+        Harm::Remove => drop(files.remove(&pick(files))),
+        Harm::Truncate(place) => bytes.truncate(place.index(length)),
+        Harm::Flip(place) => bytes.iter_mut().skip(place.index(length)).take(1).for_each(|byte| *byte ^= 4),
+        Harm::ZeroSector(place) => {
+            bytes.iter_mut().skip(place.index(length) & !511).take(512).for_each(|byte| *byte = 0)
+        }
+        Harm::Restore { age, is_whole_folder } => {
+            let chosen = pick(&AGES[age]);
+            let is_restored = |path: &PathBuf| *path == chosen || is_whole_folder && path.parent() == chosen.parent();
+            files.retain(|path, _| !is_restored(path));
+            files.extend(AGES[age].clone().into_iter().filter(|(path, _)| is_restored(path)));
+        }
+    }
+}
+
+/// The ends of the store and of the log, or `None` if the folder is corrupt.
+fn survey(files: &Files) -> Option<(u64, u64)> {
+    let path = write_files(files);
+    match try_open(path.path()).and_then(|folder| Ok(check_numbered(&folder)?)) {
+        Ok(ends) => Some(ends),
+        Err(OpenError::Disk(DiskError::Corrupt(_))) => {
+            DataFolder::discard(path.path(), &identity()).unwrap();
+            assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
+            None
+        }
+        Err(error) => panic!("neither data nor corruption: {error}"),
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 128, max_shrink_iters: 100, ..Default::default() })]
+
+    #[test]
+    fn damage_never_gives_wrong_data(harms in prop::collection::vec((any::<Index>(), harm()), 1..4)) {
+        let mut files = AGES[2].clone();
+        harms.into_iter().for_each(|(target, harm)| inflict(&mut files, target, harm));
+        survey(&files);
+    }
+}
+
+#[test]
+fn a_manifest_that_is_cut_anywhere_never_gives_wrong_data() {
+    let mut files = AGES[2].clone();
+    let manifest = files.keys().find(|path| path.to_str().unwrap().contains("MANIFEST")).unwrap().clone();
+    for length in (0..files[&manifest].len()).rev().step_by(41) {
+        files.get_mut(&manifest).unwrap().truncate(length);
+        survey(&files);
+    }
+}
+
+#[test]
+fn only_the_last_frame_of_the_log_may_be_torn() {
+    let last = 3 * ENTRIES_AN_AGE;
+    assert_eq!(survey(&AGES[2]), Some((last, last)));
+    for index in last - 30..=last {
+        let mut files = AGES[2].clone();
+        let data = &numbered_entry(index).entries[0].data;
+        let is_segment = |path: &PathBuf| path.starts_with("raft-log");
+        let mut segments = files.iter_mut().filter(|(path, _)| is_segment(path)).map(|(_, bytes)| bytes);
+        let byte = segments.find_map(|bytes| {
+            let start = bytes.windows(data.len()).position(|window| window == data)?;
+            bytes.get_mut(start + 100)
+        });
+        *byte.unwrap() ^= 1;
+        assert_eq!(survey(&files), (index == last).then_some((last, last - 1)), "entry {index}");
+        if index == last {
+            let path = write_files(&files);
+            open(path.path()).log().write(&[numbered_entry(last), numbered_entry(last + 1)]).unwrap();
+            assert_eq!(check_numbered(&open(path.path())), Ok((last, last + 1)));
+        }
+    }
+}
+
+#[test]
+fn a_store_that_is_older_than_the_start_of_the_log_is_corrupt() {
+    let mut files = AGES[0].clone();
+    files.retain(|path, _| !path.starts_with("raft-log"));
+    files.extend(AGES[2].clone().into_iter().filter(|(path, _)| path.starts_with("raft-log")));
+    assert_eq!(survey(&files), None);
+}

@@ -1,0 +1,70 @@
+//! A folder is opened only by its own node, and only once at a time.
+
+use std::path::Path;
+
+use tidemark_store::{DataFolder, Identity, OpenError};
+
+use crate::support::*;
+
+/// Why both opening and discarding are refused. Neither may change anything.
+fn refusal(path: &Path, identity: &Identity) -> String {
+    let before = read_files(path);
+    assert!(matches!(DataFolder::discard(path, identity), Err(OpenError::Refused { .. })));
+    let Err(OpenError::Refused { reason, .. }) = DataFolder::open(path, identity, MEMORY_BYTES) else { panic!() };
+    assert!(read_files(path) == before);
+    reason
+}
+
+#[test]
+fn a_folder_is_locked_while_any_handle_lives() {
+    let path = tempfile::tempdir().unwrap();
+    let path = path.path().join("made/on/demand");
+    let store = open(&path).store();
+    assert!(matches!(try_open(&path), Err(OpenError::InUse(_))));
+    assert!(matches!(DataFolder::discard(&path, &identity()), Err(OpenError::InUse(_))));
+    drop(store);
+    open(&path);
+}
+
+#[test]
+fn the_folder_of_another_node_or_placement_is_refused() {
+    let path = tempfile::tempdir().unwrap();
+    open(path.path());
+    let reason = refusal(path.path(), &Identity { node: "SGSIN-2".into(), ..identity() });
+    assert!(reason.starts_with("belongs to node SGSIN-1, not SGSIN-2"), "{reason}");
+    let mut other = identity();
+    other.placement.sites[1].1 = 5;
+    other.placement.groups.insert("pool".into(), ["SGSIN".into()].into());
+    let reason = refusal(path.path(), &other);
+    let expected = r#"groups.pool was absent and is now {"SGSIN"}; site NLRTM was 3 nodes and is now 5 nodes"#;
+    assert!(reason.contains(expected), "{reason}");
+}
+
+#[test]
+fn an_unrelated_folder_is_refused() {
+    let path = write_files(&[("thesis.tex".into(), vec![1]), ("store-1/receipt".into(), vec![2])].into());
+    assert!(refusal(path.path(), &identity()).contains("thesis.tex"));
+}
+
+#[test]
+fn a_condemned_folder_is_corrupt_until_it_is_discarded() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    assert!(folder.free_bytes().unwrap() > 0);
+    folder.store().write(&numbered_batch(1)).unwrap();
+    folder.condemn("a bad block").unwrap();
+    drop(folder);
+    std::fs::write(path.path().join("notes"), "an operator's").unwrap();
+    assert!(try_open(path.path()).is_err_and(|error| error.is_corrupt() && error.to_string().contains("a bad block")));
+    DataFolder::discard(path.path(), &identity()).unwrap();
+    assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
+    assert!(path.path().join("notes").exists());
+}
+
+#[test]
+fn a_discard_that_was_cut_short_is_finished_by_the_next_open() {
+    let path = tempfile::tempdir().unwrap();
+    open(path.path()).store().write(&numbered_batch(1)).unwrap();
+    std::fs::write(path.path().join("tidemark-unfinished"), "").unwrap();
+    assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
+}

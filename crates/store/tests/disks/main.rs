@@ -1,0 +1,9 @@
+//! Tests of a data folder through its public interface, against the disks in memory where they can say what is right.
+
+mod crash;
+mod damage;
+mod folder;
+mod log;
+mod snapshot;
+mod store;
+mod support;

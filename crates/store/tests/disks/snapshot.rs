@@ -1,0 +1,53 @@
+//! A snapshot replaces a store whole, or not at all.
+
+use tidemark_core::{DiskError, LogIndex, Store};
+use tidemark_store::Chunk;
+
+use crate::support::*;
+
+#[test]
+fn the_old_store_stays_readable_until_its_last_handle_goes() {
+    let paths = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [source, target] = paths.each_ref().map(|path| open(path.path()));
+    (1..=3).for_each(|index| source.store().write(&numbered_batch(index)).unwrap());
+    let old = target.store();
+    old.write(&rows([(key(9), version(9, Some("old")))])).unwrap();
+    old.flush().unwrap();
+
+    let staged = copy_snapshot(&source, &target);
+    assert_eq!(staged.applied(), LogIndex(3));
+    assert_eq!(staged.store().record(b"last").unwrap().unwrap(), "3");
+    target.install(staged).unwrap().write(&numbered_batch(4)).unwrap();
+    assert_eq!(all_versions(&*old).unwrap(), [(key(9), version(9, Some("old")))]);
+    assert_eq!(old.record(b"last").unwrap(), None);
+    drop((old, source, target));
+
+    assert_eq!(paths.each_ref().map(|path| path.path().read_dir().unwrap().count()), [3, 3], "nothing is left over");
+    assert_eq!(check_numbered(&open(paths[1].path())), Ok((4, 0)));
+}
+
+#[test]
+fn a_chunk_that_is_lost_repeated_or_damaged_spoils_only_the_snapshot() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    folder.store().write(&numbered_batch(1)).unwrap();
+    let mut checkpoint = folder.checkpoint().unwrap();
+    let chunks: Vec<_> = std::iter::from_fn(|| checkpoint.next_chunk().unwrap()).collect();
+    let receive = |chunks: &[Chunk]| {
+        let mut incoming = folder.receive()?;
+        chunks.iter().try_for_each(|chunk| incoming.write(chunk))?;
+        incoming.finish().map(|staged| staged.applied())
+    };
+    assert_eq!(receive(&chunks), Ok(LogIndex(1)));
+    for place in 0..chunks.len() {
+        let (before, after) = (&chunks[..place], &chunks[place + 1..]);
+        let mut bytes = postcard::to_stdvec(&chunks[place]).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        let damaged = vec![postcard::from_bytes(&bytes).unwrap()];
+        for instead in [vec![], vec![chunks[place].clone(); 2], damaged] {
+            assert!(matches!(receive(&[before, &instead, after].concat()), Err(DiskError::Failed(_))));
+        }
+    }
+    assert_eq!(check_numbered(&folder), Ok((1, 0)));
+}

@@ -1,0 +1,236 @@
+//! The store answers every allowed read as a `MemoryStore` that never collects would.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tidemark_base::{Direction, Fragment, OwnerId, Position, Span};
+use tidemark_core::{Batch, MemoryStore, RecordWrite, Retention, Store, Version};
+use tidemark_store::DataFolder;
+
+use crate::support::*;
+
+const FRAGMENTS: [Fragment; 3] = [Fragment::SCHEMA, TABLE, Fragment { owner: OwnerId(256), ..TABLE }];
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Each row gets a number of versions, from some ticks after what is settled.
+    Write {
+        rows: Vec<(Bytes, u64, u64, bool)>,
+        dropped: Option<Span>,
+        records: Vec<(Bytes, Option<Bytes>)>,
+    },
+    Retain {
+        horizon_step: u64,
+        settled_step: u64,
+        pin: Option<u64>,
+        unpin: bool,
+    },
+    Read {
+        span: Span,
+        ticks: u64,
+        limit: usize,
+    },
+    Flush,
+    Collect,
+    Reopen,
+    Snapshot,
+}
+
+/// Few bytes, and the ones that escaping must get right.
+fn awkward(lengths: std::ops::Range<usize>) -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(prop::sample::select(&[0, 1, u8::MAX]), lengths)
+}
+
+fn in_fragment(lengths: std::ops::Range<usize>) -> impl Strategy<Value = Bytes> {
+    (prop::sample::select(&FRAGMENTS), awkward(lengths)).prop_map(|(fragment, rest)| fragment.key(&rest))
+}
+
+fn span() -> impl Strategy<Value = Span> {
+    prop_oneof![
+        (in_fragment(0..5), in_fragment(0..5)).prop_map(|(start, end)| Span { start, end }),
+        in_fragment(0..3).prop_map(|prefix| Span::prefix(&prefix)),
+    ]
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    use prop::{collection::vec, option};
+    let row = (in_fragment(2..3), 0..40u64, prop_oneof![6 => Just(1u64), 1 => 1..150u64], prop::bool::weighted(0.3));
+    let record = (awkward(0..3).prop_map(Bytes::from), option::weighted(0.2, awkward(0..3).prop_map(Bytes::from)));
+    prop_oneof![
+        12 => (vec(row, 0..8), option::weighted(0.05, span()), vec(record, 0..4))
+            .prop_map(|(rows, dropped, records)| Step::Write { rows, dropped, records }),
+        5 => (0..40u64, 0..40u64, option::of(0..20u64), any::<bool>())
+            .prop_map(|(horizon_step, settled_step, pin, unpin)| Step::Retain { horizon_step, settled_step, pin, unpin }),
+        12 => (span(), 0..60u64, 1..30usize).prop_map(|(span, ticks, limit)| Step::Read { span, ticks, limit }),
+        2 => Just(Step::Flush),
+        2 => Just(Step::Collect),
+        1 => prop_oneof![Just(Step::Reopen), Just(Step::Snapshot)],
+    ]
+}
+
+#[derive(Default)]
+struct Model {
+    store: MemoryStore,
+    retention: Retention,
+    batch_count: u64,
+    has_dropped: bool,
+}
+
+impl Model {
+    fn run(&mut self, folder: &DataFolder, step: Step) {
+        let store = folder.store();
+        match step {
+            Step::Write { rows, dropped, records } => {
+                let batch = self.batch(rows, dropped, records);
+                self.store.write(&batch);
+                store.write(&batch).unwrap();
+            }
+            Step::Retain { horizon_step, settled_step, pin, unpin } => {
+                let retention = &mut self.retention;
+                retention.pins.drain(..usize::from(unpin).min(retention.pins.len()));
+                pin.into_iter().for_each(|ticks| retention.pin(at(retention.horizon.tick.0 + ticks)));
+                retention.horizon = at(retention.horizon.tick.0 + horizon_step);
+                retention.settled = at(retention.settled.tick.0 + settled_step);
+                store.set_retention(retention.clone());
+            }
+            Step::Read { span, ticks, limit } => {
+                for &position in self.retention.pins.iter().chain([&at(self.retention.horizon.tick.0 + ticks)]) {
+                    assert_eq!(
+                        self.read(&*store, &span, position, limit),
+                        self.read(&self.store, &span, position, limit)
+                    );
+                }
+            }
+            Step::Flush => assert_eq!(store.flush().unwrap().0, self.batch_count),
+            Step::Collect => {
+                store.set_retention(self.retention.clone());
+                store.collect().unwrap();
+                let least = self.store.clone();
+                least.collect(&self.retention);
+                // A version from before a drop is not trusted to hide one from after it.
+                assert!(self.has_dropped || all_versions(&*store) == all_versions(&least));
+            }
+            Step::Snapshot => drop(folder.install(copy_snapshot(folder, folder)).unwrap()),
+            Step::Reopen => unreachable!("the folder's owner does this"),
+        }
+    }
+
+    fn batch(
+        &mut self,
+        rows: Vec<(Bytes, u64, u64, bool)>,
+        dropped: Option<Span>,
+        records: Vec<(Bytes, Option<Bytes>)>,
+    ) -> Batch {
+        self.batch_count += 1;
+        self.has_dropped |= dropped.is_some();
+        let mut batch = Batch { dropped: dropped.into_iter().collect(), ..numbered_batch(self.batch_count) };
+        batch.versions.clear();
+        for (key, ticks, count, is_deletion) in rows {
+            let value = self.batch_count.to_string().repeat(if ticks == 0 { 2000 } else { ticks as usize - 1 });
+            let first = self.retention.settled.tick.0 + ticks;
+            let version = |tick| (key.clone(), version(tick, (!is_deletion).then_some(&value)));
+            batch.versions.extend((first..first + count).map(version));
+        }
+        batch.records.extend(records.into_iter().map(|(key, end)| match end {
+            Some(end) => RecordWrite::DeleteRange { start: key, end },
+            None => RecordWrite::Put { key, value: self.batch_count.to_string().into() },
+        }));
+        batch
+    }
+
+    /// Every kind of read, leaving out the deletions that a store is free to forget.
+    fn read(&self, store: &dyn Store, span: &Span, at: Position, limit: usize) -> String {
+        let matters = |key: &[u8], version: &Version| {
+            version.value.is_some() || !self.retention.is_deletion_obsolete(key, version.position)
+        };
+        let (start, end) = (&span.start[Fragment::BYTES..], span.end.get(Fragment::BYTES..).unwrap_or(b"z"));
+        let scans = [Direction::Forward, Direction::Backward].map(|direction| {
+            let rows = gather(limit, |visit| {
+                store.scan(span, at, direction, &mut |key, version| match matters(key, &version) {
+                    true => visit(key, version),
+                    false => std::ops::ControlFlow::Continue(()),
+                })
+            });
+            (rows.unwrap(), gather(limit, |visit| store.records(start, end, direction, visit)).unwrap())
+        });
+        let keys = [0, 1, 255].map(|first| [0, 1, 255].map(|second| span.fragment().key(&[first, second])));
+        let get = |key: &Bytes| store.get(key, at).unwrap().filter(|version| matters(key, version));
+        let gets: Vec<_> = keys.as_flattened().iter().map(get).collect();
+        format!("{scans:?} {gets:?} {:?}", store.record(start).unwrap())
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 300, ..Default::default() })]
+
+    #[test]
+    fn the_store_agrees_with_the_one_in_memory(steps in prop::collection::vec(step(), 1..120)) {
+        let (path, mut model) = (tempfile::tempdir().unwrap(), Model::default());
+        for life in steps.split(|step| matches!(step, Step::Reopen)) {
+            let folder = open(path.path());
+            assert_eq!(folder.store().applied().0, model.batch_count);
+            life.iter().for_each(|step| model.run(&folder, step.clone()));
+        }
+    }
+}
+
+#[test]
+fn a_version_that_was_dropped_hides_none_that_is_written_later() {
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    store.write(&rows([(key(1), version(20, Some("dropped")))])).unwrap();
+    store.flush().unwrap();
+    store.write(&Batch { dropped: vec![TABLE.span()], ..Default::default() }).unwrap();
+    store.write(&rows([(key(1), version(10, Some("kept")))])).unwrap();
+    store.set_retention(Retention { horizon: at(30), ..Default::default() });
+    store.collect().unwrap();
+    assert_eq!(all_versions(&*store).unwrap(), [(key(1), version(10, Some("kept")))]);
+}
+
+#[test]
+fn request_ids_expire() {
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    let request = |tick: u64| (Fragment::requests(OwnerId(0)).key(&tick.to_be_bytes()), version(tick, Some("answer")));
+    store.write(&rows([request(10), request(20)])).unwrap();
+    store.set_retention(Retention { requests_from: at(20), ..Default::default() });
+    store.collect().unwrap();
+    assert_eq!(all_versions(&*store).unwrap(), [request(20)]);
+}
+
+#[test]
+fn a_scan_gets_past_long_runs_of_tombstones() {
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    let is_kept = |row: &u64| row % 500 == 250;
+    store.write(&rows((0..2000).map(|row| (key(row), version(1, is_kept(&row).then_some("row")))))).unwrap();
+    store.set_retention(Retention { horizon: at(5), settled: at(5), ..Default::default() });
+    store.collect().unwrap();
+    let found = gather(usize::MAX, |visit| store.scan(&TABLE.span(), at(5), Direction::Forward, visit)).unwrap();
+    assert_eq!(found, (0..2000).filter(is_kept).map(|row| (key(row), version(1, Some("row")))).collect::<Vec<_>>());
+}
+
+#[test]
+fn readers_beside_a_writer_see_all_that_it_has_written() {
+    // More rows than the cache holds, so that readers keep filling it.
+    const ROWS: u64 = 3000;
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    let write = |index| {
+        store.write(&Batch { versions: vec![(key(index % ROWS), version(index, None))], ..numbered_batch(index) })
+    };
+    (1..=ROWS).try_for_each(write).unwrap();
+    std::thread::scope(|scope| {
+        let read = || {
+            while let applied @ ..60_000 = store.applied().0 {
+                // The rows that are about to be written, and the one that just was.
+                for index in applied - ROWS + 1..applied - ROWS + 4 {
+                    store.get(&key(index % ROWS), at(applied)).unwrap();
+                }
+                assert_eq!(store.get(&key(applied % ROWS), at(applied)).unwrap(), Some(version(applied, None)));
+            }
+        };
+        scope.spawn(read);
+        scope.spawn(read);
+        (ROWS + 1..=60_000).try_for_each(write).unwrap();
+    });
+}
