@@ -1,1 +1,63 @@
-fn main() {}
+//! The `tidemark` program. [`commands`] has a file for each command; [`local`] runs a whole cluster on one machine.
+
+mod commands;
+mod local;
+mod output;
+mod source;
+mod sql;
+mod survey;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::{demo, down, fault, guard, plan, status, up};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A replicated SQL store for sites that are far apart. Start with `tidemark demo`.
+#[derive(Parser)]
+#[command(name = "tidemark", version)]
+enum Command {
+    /// Take a tour: start 14 ports, book a slot, cut a port off and heal it
+    Demo(demo::Arguments),
+    /// Show the site order, the tree, the backedges and the waits to expect. Starts nothing
+    Plan(plan::Arguments),
+    /// Start every node on this machine, with the links' delays, or resume with the data in DIR
+    Up(up::Arguments),
+    /// Stop all that `up` started, and keep the data
+    Down(down::Arguments),
+    /// Show leaders, voters, the lag of every copy, routes, queues and open fences
+    Status(status::Arguments),
+    /// Kill, pause, cut off or slow down parts of a cluster that `up` started
+    Fault(fault::Arguments),
+    /// Run one node, for real machines
+    Node(tidemark_server::NodeArguments),
+    #[command(hide = true)]
+    Guard(guard::Arguments),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Demo(arguments) => block_on(demo::run(arguments)),
+        Command::Plan(arguments) => plan::run(arguments),
+        Command::Up(arguments) => block_on(up::run(arguments)),
+        Command::Down(arguments) => down::run(arguments),
+        Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Fault(arguments) => block_on(fault::run(arguments)),
+        Command::Node(arguments) => tidemark_server::run(arguments),
+        Command::Guard(arguments) => guard::run(arguments),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::note!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,20 @@
+//! `tidemark down`
+
+use crate::local::{Folder, FolderArgument, stop_all};
+use crate::output::say;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    folder: FolderArgument,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let folder = Folder::at(&arguments.folder.dir)?;
+    match stop_all(&folder, folder.lock().ok().as_ref())? {
+        0 if !folder.path.exists() => anyhow::bail!("there is no folder {folder}; give the --dir that `up` was given"),
+        0 => say!("Nothing is running in {folder}."),
+        count => say!("Stopped {count} nodes. Resume with `{}`.", folder.command("up")),
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! One file for each command: its arguments, and a `run`.
+
+pub mod demo;
+pub mod down;
+pub mod fault;
+pub mod guard;
+pub mod plan;
+pub mod status;
+pub mod up;

@@ -1,0 +1,26 @@
+//! `tidemark plan`
+
+use std::path::PathBuf;
+
+use crate::output::{note, say};
+use crate::source::Source;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster file; see docs/cluster-file.md
+    cluster: PathBuf,
+
+    /// Print JSON, which also has the eager peers and the wait for each table, owner and writing site
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let planned = tidemark_plan::plan(&Source::read(&arguments.cluster)?.cluster()?);
+    match arguments.json {
+        true => say!("{:#}", planned.to_json()),
+        false => say!("{}", planned.to_string().trim_end()),
+    }
+    planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+    Ok(())
+}

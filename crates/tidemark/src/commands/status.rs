@@ -1,0 +1,208 @@
+//! `tidemark status`
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use serde::Serialize;
+use serde_json::json;
+use tidemark_base::Mode;
+use tidemark_core::{Role, Status, StreamStatus};
+use tidemark_server::{Faults, NodeStatus, Secrets};
+
+use crate::local::{Condition, Folder, FolderArgument, Processes};
+use crate::output::say;
+use crate::source::Source;
+use crate::survey::{Member, Roster, ask_each, leader};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    folder: FolderArgument,
+
+    /// Print all that each node reports, as JSON
+    #[arg(long)]
+    json: bool,
+
+    /// Ask the nodes that this cluster file lists, in place of those in DIR. For real machines
+    #[arg(long, value_name = "FILE", requires = "secrets")]
+    cluster: Option<PathBuf>,
+
+    /// The secrets file that goes with --cluster
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
+    secrets: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Site {
+    leader: Option<String>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Serialize)]
+struct Node {
+    name: String,
+    /// Unknown on another machine.
+    process: Option<Condition>,
+    #[serde(flatten)]
+    status: Option<NodeStatus>,
+    /// Why there is no status.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (roster, processes, faults) = match arguments.cluster.zip(arguments.secrets) {
+        Some((cluster, secrets)) => {
+            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?)?, None, Faults::default())
+        }
+        None => {
+            let folder = Folder::at(&arguments.folder.dir)?;
+            let roster = folder.roster()?;
+            ensure!(folder.state()?.run.is_some(), "the cluster in {folder} is down; run `{}`", folder.command("up"));
+            (roster, Some(Processes::find(&folder)), Faults::load(&folder.faults_file())?)
+        }
+    };
+    let sites = survey(&roster, processes.as_ref()).await;
+    if arguments.json {
+        say!("{:#}", json!({ "sites": sites, "faults": faults }));
+        return Ok(());
+    }
+    for site in &roster.cluster.sites {
+        show_site(&site.name, &sites[&site.name]);
+    }
+    show_summary(&sites, &faults);
+    Ok(())
+}
+
+async fn survey(roster: &Roster, processes: Option<&Processes>) -> BTreeMap<String, Site> {
+    let ask = |member: Member| {
+        let process = processes.map(|processes| processes.condition(&member));
+        async move {
+            let answer = match process {
+                Some(Condition::Paused) => Err("paused".to_string()),
+                Some(Condition::Stopped) => Err("stopped".to_string()),
+                _ => member.admin.status().await.map_err(|error| error.root_cause().to_string()),
+            };
+            (
+                member.site,
+                Node { name: member.name, process, error: answer.as_ref().err().cloned(), status: answer.ok() },
+            )
+        }
+    };
+    let mut sites = BTreeMap::new();
+    for (site, node) in ask_each(&roster.members, ask).await {
+        sites.entry(site).or_insert(Site { leader: None, nodes: Vec::new() }).nodes.push(node);
+    }
+    for site in sites.values_mut() {
+        site.leader = leader(site.statuses()).map(|status| status.core.node.clone());
+    }
+    sites
+}
+
+impl Site {
+    fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
+        self.nodes.iter().filter_map(|node| node.status.as_ref())
+    }
+}
+
+fn show_site(name: &str, site: &Site) {
+    say!("{name}: {}", site.leader.as_ref().map_or("NO LEADER".into(), |leader| format!("led by {leader}")));
+    show_list("nodes", site.nodes.iter().map(describe_node));
+    let best = leader(site.statuses()).or_else(|| site.statuses().max_by_key(|status| status.core.applied));
+    if let Some(NodeStatus { core, .. }) = best {
+        let left_behind = core.left_behind.iter().map(|site| format!("has left {site} behind"));
+        show_list("clock", [format!("{} ms behind", core.clock_lag_ms)].into_iter().chain(left_behind));
+        show_list("copies", describe_copies(core));
+        show_list("streams", core.streams.iter().map(describe_stream));
+        let fences = core.fences.iter();
+        show_list(
+            "fences",
+            fences.map(|fence| format!("{} spans for {}, {} ms old", fence.spans, fence.writer, fence.age_ms)),
+        );
+        let queues = [
+            format!("{} requests", site.statuses().map(|status| status.core.requests_open).sum::<usize>()),
+            format!("{} set aside", core.transactions_waiting),
+            format!("{} fences asked", core.fences_asked),
+            format!("{} KiB of stream", core.stream_bytes >> 10),
+        ];
+        show_list("queues", queues.into_iter());
+    }
+    say!();
+}
+
+fn describe_node(node: &Node) -> String {
+    let Some(NodeStatus { core, disk, .. }) = &node.status else {
+        return format!("{} {}", node.name, node.error.as_deref().unwrap_or_default().to_uppercase());
+    };
+    let role = match core.role {
+        Role::Leader => "leader",
+        Role::Follower => "follower",
+        Role::Candidate => "candidate",
+        Role::Recovering => "recovering",
+    };
+    let remarks = [
+        (core.voter, ", voter"),
+        (!core.voter, ", NO VOTE YET"),
+        (!core.serving, ", NOT SERVING"),
+        (disk.full, ", DISK FULL"),
+    ];
+    format!(
+        "{} {role}{}",
+        node.name,
+        remarks.iter().filter(|remark| remark.0).map(|remark| remark.1).collect::<String>()
+    )
+}
+
+/// For each owner, the lag of its table that is furthest behind.
+fn describe_copies(status: &Status) -> impl Iterator<Item = String> {
+    let mut lags = BTreeMap::new();
+    for copy in status.copies.iter().filter(|copy| copy.mode != Mode::Own) {
+        let lag_ms = lags.entry((&copy.owner, format!("{:?}", copy.mode).to_lowercase())).or_insert(0);
+        *lag_ms = copy.lag_ms.max(*lag_ms);
+    }
+    lags.into_iter().map(|((owner, mode), lag_ms)| format!("{owner} {mode} {lag_ms} ms"))
+}
+
+fn describe_stream(stream: &StreamStatus) -> String {
+    let mut text = format!("to {}", stream.holder);
+    match stream.relays.as_slice() {
+        [] => {}
+        [first, _, _, .., last] => text += &format!(" via {first} and {} more to {last}", stream.relays.len() - 2),
+        relays => text += &format!(" via {}", relays.join(" ")),
+    }
+    text.extend(stream.round_trip_ms.map(|ms| format!(", ping {ms:.0} ms")));
+    text.extend((stream.unconfirmed > 0).then(|| format!(", {} unconfirmed", stream.unconfirmed)));
+    let remarks =
+        [(stream.bypassing, ", BYPASSING"), (!stream.reachable, ", UNREACHABLE"), (stream.reseeding, ", RESEEDING")];
+    text.extend(remarks.iter().filter(|remark| remark.0).map(|remark| remark.1));
+    text
+}
+
+fn show_summary(sites: &BTreeMap<String, Site>, faults: &Faults) {
+    let led = sites.values().filter(|site| site.leader.is_some()).count();
+    let serving = sites.values().flat_map(Site::statuses).filter(|status| status.core.serving).count();
+    let nodes: usize = sites.values().map(|site| site.nodes.len()).sum();
+    say!("{led} of {} sites have a leader, and {serving} of {nodes} nodes serve.", sites.len());
+    let list = |names: &std::collections::BTreeSet<String>| names.iter().cloned().collect::<Vec<_>>().join(",");
+    faults.cuts.iter().for_each(|cut| say!("Fault: nothing gets from {} to {}.", list(&cut.from), list(&cut.to)));
+    faults.slow_ms.iter().for_each(|(site, ms)| say!("Fault: {site} sends with {ms} ms of extra delay."));
+    if faults.jitter_ms > 0.0 {
+        say!("Fault: links have up to {} ms of jitter.", faults.jitter_ms);
+    }
+}
+
+/// A labelled list, wrapped between its items. An empty one is left out.
+fn show_list(label: &str, items: impl Iterator<Item = String>) {
+    const WIDTH: usize = 106;
+    let mut lines: Vec<String> = Vec::new();
+    for item in items {
+        match lines.last_mut() {
+            Some(line) if line.len() + item.len() <= WIDTH => *line += &format!(" | {item}"),
+            _ => lines.push(item),
+        }
+    }
+    for (index, line) in lines.iter().enumerate() {
+        say!("  {:8} {line}", if index == 0 { label } else { "" });
+    }
+}

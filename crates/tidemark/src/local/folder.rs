@@ -1,0 +1,140 @@
+//! The folder that `up` keeps a cluster in.
+
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tidemark_server::Secrets;
+
+use crate::local::Process;
+use crate::output::program;
+use crate::source::Source;
+use crate::survey::Roster;
+
+#[derive(clap::Args)]
+pub struct FolderArgument {
+    /// The folder that holds the cluster's data, logs and endpoints.json
+    #[arg(long, value_name = "DIR", default_value = "tidemark-data", env = "TIDEMARK_DIR", global = true)]
+    pub dir: PathBuf,
+}
+
+#[derive(Clone)]
+pub struct Folder {
+    /// Absolute and without links, because nodes are recognised by it.
+    pub path: PathBuf,
+    /// As the user gave it.
+    given: PathBuf,
+}
+
+/// While it is held, no other command starts, stops or signals this cluster's nodes, or writes its files.
+pub struct Lock {
+    _file: File,
+}
+
+/// What one command must tell the next.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct State {
+    /// The `up` that started the cluster, until `down`. It may have exited: this only tells one run from another.
+    pub run: Option<Process>,
+    pub memory_mib: Option<u64>,
+    /// The checksum of the schema file that has been applied.
+    pub schema: Option<u32>,
+}
+
+impl Folder {
+    /// The folder need not exist.
+    pub fn at(given: &Path) -> anyhow::Result<Self> {
+        let path = given.canonicalize().or_else(|_| std::path::absolute(given));
+        Ok(Self { path: path.with_context(|| format!("cannot find {}", given.display()))?, given: given.into() })
+    }
+
+    pub fn create(given: &Path) -> anyhow::Result<Self> {
+        std::fs::create_dir_all(given).with_context(|| format!("cannot make the folder {}", given.display()))?;
+        Self::at(given)
+    }
+
+    /// The cluster file with every address, and the order, filled in.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.path.join("resolved-cluster.toml")
+    }
+
+    pub fn secrets_file(&self) -> PathBuf {
+        self.path.join("secrets.toml")
+    }
+
+    pub fn faults_file(&self) -> PathBuf {
+        self.path.join("faults.json")
+    }
+
+    pub fn endpoints_file(&self) -> PathBuf {
+        self.path.join("endpoints.json")
+    }
+
+    pub fn state_file(&self) -> PathBuf {
+        self.path.join("state.json")
+    }
+
+    /// Holds each node's `data_dir`, by name.
+    pub fn nodes(&self) -> PathBuf {
+        self.path.join("nodes")
+    }
+
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.path.join("logs").join(format!("{name}.log"))
+    }
+
+    /// A command for this folder that the user can paste.
+    pub fn command(&self, words: &str) -> String {
+        format!("{} {words} --dir {self}", program())
+    }
+
+    pub fn has_cluster(&self) -> bool {
+        self.cluster_file().exists()
+    }
+
+    pub fn roster(&self) -> anyhow::Result<Roster> {
+        ensure!(self.has_cluster(), "there is no cluster in {self}; give --dir, or start one: {}", self.command("up"));
+        Roster::new(Source::read(&self.cluster_file())?.cluster()?, Secrets::load(&self.secrets_file())?)
+    }
+
+    /// Waits for the lock.
+    pub fn lock(&self) -> anyhow::Result<Lock> {
+        let locked = File::open(&self.path).and_then(|file| file.lock().map(|()| Lock { _file: file }));
+        locked.with_context(|| format!("cannot lock {self}"))
+    }
+
+    pub fn state(&self) -> anyhow::Result<State> {
+        let read = || match std::fs::read(self.state_file()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(State::default()),
+            text => Ok(serde_json::from_slice(&text?)?),
+        };
+        read().with_context(|| format!("cannot read {}", self.state_file().display()))
+    }
+
+    pub fn change_state(&self, lock: &Lock, change: impl FnOnce(&mut State)) -> anyhow::Result<()> {
+        let mut state = self.state()?;
+        change(&mut state);
+        self.replace(lock, &self.state_file(), &serde_json::to_string_pretty(&state)?)
+    }
+
+    /// A reader sees the old file or the new, also after a power cut. Only its owner may read it.
+    pub fn replace(&self, _: &Lock, path: &Path, text: &str) -> anyhow::Result<()> {
+        let write = || {
+            let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+            file.write_all(text.as_bytes())?;
+            file.as_file().sync_data()?;
+            file.persist(path)?;
+            anyhow::Ok(File::open(&self.path)?.sync_all()?)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl std::fmt::Display for Folder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.given.display().fmt(formatter)
+    }
+}

@@ -1,0 +1,155 @@
+//! Starts, finds and stops the processes of a folder's cluster.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::local::{Condition, Folder, Lock, Process, wait_until_gone};
+use crate::survey::{Member, Roster};
+
+/// How long nodes may take to stop by themselves. Killing them then loses nothing, but makes their next start slower.
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The nodes that run on a folder's data, by name.
+pub struct Processes(pub BTreeMap<String, Process>);
+
+impl Processes {
+    pub fn find(folder: &Folder) -> Self {
+        Self(Process::find(|arguments| node_name(folder, arguments)).into_iter().collect())
+    }
+
+    pub fn of(&self, member: &Member) -> Option<Process> {
+        self.0.get(&member.name).copied()
+    }
+
+    pub fn condition(&self, member: &Member) -> Condition {
+        self.of(member).map_or(Condition::Stopped, Process::condition)
+    }
+}
+
+/// A process that this command started. It may outlive the command.
+pub struct Child {
+    pub name: String,
+    pub process: Process,
+    handle: std::process::Child,
+    log_file: PathBuf,
+    /// Where its own part of the log begins.
+    log_start: u64,
+}
+
+impl Child {
+    pub fn node(folder: &Folder, _: &Lock, name: &str, memory_mib: u64) -> anyhow::Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("node").arg(folder.cluster_file()).args(["--name", name]);
+        command.arg("--data-dir").arg(folder.nodes().join(name));
+        command.arg("--secrets").arg(folder.secrets_file()).arg("--inject-faults").arg(folder.faults_file());
+        command.args(["--memory-mib", &memory_mib.to_string()]);
+        Self::spawn(folder, name, command)
+    }
+
+    /// A process that stops the cluster when `owner` exits, however it does.
+    pub fn guard(folder: &Folder, _: &Lock, owner: Process, run: Process) -> anyhow::Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["guard", "--dir"]).arg(&folder.path);
+        command.args([serde_json::to_string(&owner)?, serde_json::to_string(&run)?]);
+        Self::spawn(folder, "guard", command)
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.handle.try_wait().ok().flatten()
+    }
+
+    pub fn kill(&mut self) -> anyhow::Result<()> {
+        self.handle.kill()?;
+        Ok(self.handle.wait().map(drop)?)
+    }
+
+    /// Its last words.
+    pub fn failure(&self, status: ExitStatus) -> anyhow::Error {
+        let read = || -> std::io::Result<Vec<u8>> {
+            let (mut file, mut bytes) = (File::open(&self.log_file)?, Vec::new());
+            file.seek(SeekFrom::Start(self.log_start.max(file.metadata()?.len().saturating_sub(4096))))?;
+            file.read_to_end(&mut bytes).map(|_| bytes)
+        };
+        let text = String::from_utf8_lossy(&read().unwrap_or_default()).into_owned();
+        let lines: Vec<_> = text.lines().collect();
+        let last = lines[lines.len().saturating_sub(5)..].join("\n  ");
+        anyhow!("{} stopped ({status}). {} ends with:\n  {last}", self.name, self.log_file.display())
+    }
+
+    fn spawn(folder: &Folder, name: &str, mut command: Command) -> anyhow::Result<Self> {
+        let log_file = folder.log_file(name);
+        let mut start = || {
+            std::fs::create_dir_all(log_file.parent().expect("logs have a folder"))?;
+            let log = File::options().create(true).append(true).open(&log_file)?;
+            let log_start = log.metadata()?.len();
+            // In a group of its own, so that Ctrl-C in some later command's terminal cannot reach it.
+            let handle = command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+            let process = Process::with_pid(handle.id()).context("it is not in /proc")?;
+            process.wait_until_findable();
+            anyhow::Ok(Self { name: name.into(), process, handle, log_file: log_file.clone(), log_start })
+        };
+        start().with_context(|| format!("cannot start {name}"))
+    }
+}
+
+/// Stops every node and any other guard, even if the folder has been deleted. Returns how many nodes ran.
+pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
+    let nodes: Vec<_> = Process::find(|words| node_name(folder, words)).into_iter().map(|found| found.1).collect();
+    for node in &nodes {
+        node.signal(Signal::TERM)?;
+        node.signal(Signal::CONT)?;
+    }
+    wait_until_gone(&nodes, STOP_PATIENCE);
+    let guards = Process::find(|arguments| is_guard(folder, arguments).then_some(()));
+    let guards = guards.into_iter().map(|found| found.1).filter(|guard| guard.pid != std::process::id());
+    let all: Vec<_> = nodes.iter().copied().chain(guards).collect();
+    all.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+    ensure!(wait_until_gone(&all, 6 * STOP_PATIENCE), "some nodes outlive SIGKILL; see whether a disk hangs");
+    if let Some(lock) = lock.filter(|_| folder.has_cluster()) {
+        folder.change_state(lock, |state| state.run = None)?;
+        if folder.endpoints_file().exists() {
+            write_endpoints(folder, lock, &folder.roster()?)?;
+        }
+    }
+    Ok(nodes.len())
+}
+
+pub fn write_endpoints(folder: &Folder, lock: &Lock, roster: &Roster) -> anyhow::Result<()> {
+    let processes = Processes::find(folder);
+    let node = |member: &Member| {
+        json!({
+            "name": member.name,
+            "host": member.addresses.client.host,
+            "port": member.addresses.client.port,
+            "admin": member.addresses.admin.to_string(),
+            "pid": processes.of(member).map(|process| process.pid),
+            "data_dir": folder.nodes().join(&member.name).to_string_lossy(),
+            "log": folder.log_file(&member.name).to_string_lossy(),
+        })
+    };
+    let site =
+        |name: &str| json!({ "dsn": roster.dsn(name), "nodes": roster.members_of(name).map(node).collect::<Vec<_>>() });
+    let sites: BTreeMap<_, _> = roster.cluster.sites.iter().map(|one| (&one.name, site(&one.name))).collect();
+    let endpoints = json!({ "sites": sites, "cluster_file": folder.cluster_file().to_string_lossy() });
+    folder.replace(lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
+}
+
+fn node_name(folder: &Folder, arguments: &[OsString]) -> Option<String> {
+    let ("node", options) = (arguments.first()?.to_str()?, &arguments[1..]) else { return None };
+    let data_dir = Path::new(&options.windows(2).find(|pair| pair[0] == "--data-dir")?[1]);
+    Some(data_dir.file_name().filter(|_| data_dir.parent() == Some(&folder.nodes()))?.to_str()?.into())
+}
+
+fn is_guard(folder: &Folder, arguments: &[OsString]) -> bool {
+    matches!(arguments, [command, flag, path, ..] if command == "guard" && flag == "--dir" && *path == folder.path)
+}

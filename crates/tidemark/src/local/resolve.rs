@@ -1,0 +1,102 @@
+//! Turns the user's cluster file into the one that the nodes read, which has every address and a fixed order.
+//!
+//! Fixing the order spares each node the search, and keeps the data usable if a later planner would choose another.
+
+use std::net::IpAddr;
+
+use anyhow::bail;
+use tidemark_base::PlacementSpec;
+use tidemark_plan::{Address, Cluster, NodeAddresses, Nodes, plan};
+
+use crate::local::Folder;
+use crate::local::ports::{Reservation, reserve};
+use crate::output::note;
+use crate::source::Source;
+
+/// A cluster file that has been read and planned. Nothing has been written yet.
+pub struct Wanted {
+    name: String,
+    cluster: Cluster,
+    placement: PlacementSpec,
+}
+
+impl Wanted {
+    pub fn new(source: &Source) -> anyhow::Result<Self> {
+        let mut cluster = source.cluster()?;
+        let planned = plan(&cluster);
+        planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
+        let placement = planned.plan.placement.spec().clone();
+        cluster.order = Some(placement.sites.iter().map(|(name, _)| name.clone()).collect());
+        Ok(Self { name: source.name.clone(), cluster, placement })
+    }
+
+    /// Keeps the ports that the folder's cluster already has, unless the file lists others on loopback.
+    pub fn resolve(mut self, folder: &Folder) -> anyhow::Result<(Cluster, Reservation)> {
+        let old = folder.has_cluster().then(|| Source::read(&folder.cluster_file())?.cluster()).transpose()?;
+        if let Some(old) = &old {
+            self.check_placement(old, folder)?;
+        }
+        for site in &mut self.cluster.sites {
+            if matches!(&site.nodes, Nodes::Listed(nodes) if nodes.iter().flat_map(NodeAddresses::all).all(is_loopback))
+            {
+                continue;
+            }
+            if let Nodes::Listed(_) = site.nodes {
+                note!("note: {}'s addresses are not on loopback, so its nodes get other ones here.", site.name);
+            }
+            let kept = old.as_ref().and_then(|old| old.site(&site.name));
+            site.nodes = kept.map_or(Nodes::Count(site.nodes.count()), |kept| kept.nodes.clone());
+        }
+        let reservation = fill_in_ports(&mut self.cluster, folder)?;
+        Ok((self.cluster, reservation))
+    }
+
+    fn check_placement(&self, old: &Cluster, folder: &Folder) -> anyhow::Result<()> {
+        let old_plan = plan(old).plan;
+        let (old, new) = (old_plan.placement.spec(), &self.placement);
+        let sorted = |spec: &PlacementSpec| spec.sites.iter().cloned().collect::<std::collections::BTreeSet<_>>();
+        let differences = [
+            (sorted(old) != sorted(new), "sites or node counts"),
+            (old.groups != new.groups, "groups"),
+            (old.copies != new.copies || old.report_copies != new.report_copies, "copies"),
+            (old != new, "order of sites, which follows from the links, the load and the plan setting"),
+        ];
+        let Some((_, what)) = differences.iter().find(|(differs, _)| *differs) else { return Ok(()) };
+        bail!(
+            "the data in {folder} was made with a different placement: {} changes the {what}.\n\
+             Resume it as it was with `{}`, or give another --dir.",
+            self.name,
+            folder.command("up"),
+        )
+    }
+}
+
+/// The client ports come first, so that they are easy to tell.
+fn fill_in_ports(cluster: &mut Cluster, folder: &Folder) -> anyhow::Result<Reservation> {
+    let (mut count, mut listed) = (0, Vec::new());
+    for site in &cluster.sites {
+        match &site.nodes {
+            Nodes::Count(nodes) => count += usize::from(*nodes),
+            Nodes::Listed(nodes) => {
+                listed.extend(nodes.iter().flat_map(NodeAddresses::all).map(|address| address.port))
+            }
+        }
+    }
+    let reservation = reserve(3 * count, &folder.cluster_file(), &listed)?;
+    let address = |kind: usize, node: usize| Address::loopback(reservation.ports[kind * count + node]);
+    let mut fresh = (0..count).map(|node| NodeAddresses {
+        client: address(0, node),
+        peer: address(1, node),
+        admin: address(2, node),
+    });
+    for site in &mut cluster.sites {
+        if let Nodes::Count(nodes) = site.nodes {
+            site.nodes = Nodes::Listed(fresh.by_ref().take(nodes.into()).collect());
+        }
+    }
+    Ok(reservation)
+}
+
+fn is_loopback(address: &Address) -> bool {
+    address.host == "localhost" || address.host.parse().is_ok_and(|host: IpAddr| host.is_loopback())
+}

@@ -1,0 +1,74 @@
+//! The little SQL that `up` and `demo` send, as any client would.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use tokio_postgres::error::ErrorPosition;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use crate::source::Source;
+
+/// How long to repeat a refused transaction. Many nodes on few cores can miss each other's heartbeats for a while.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub type Rows = Vec<Vec<String>>;
+
+pub struct Connection(Client);
+
+impl Connection {
+    pub async fn open(dsn: &str) -> anyhow::Result<Self> {
+        let connecting = tokio::time::timeout(PATIENCE, tokio_postgres::connect(dsn, NoTls));
+        let (client, connection) = connecting.await.context("cannot connect")?.context("cannot connect")?;
+        tokio::spawn(connection);
+        Ok(Self(client))
+    }
+
+    /// Sends one query string, once.
+    pub async fn attempt(&self, sql: &str) -> Result<Rows, tokio_postgres::Error> {
+        let rows = self.0.simple_query(sql).await?.into_iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("").into()).collect()),
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    /// Sends it again for as long as it is refused with no effect.
+    pub async fn run(&self, sql: &str) -> Result<Rows, tokio_postgres::Error> {
+        let start = Instant::now();
+        loop {
+            match self.attempt(sql).await {
+                Err(error) if is_refusal(&error) && start.elapsed() < PATIENCE => {
+                    tokio::time::sleep(Duration::from_millis(200)).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The first column of the first row.
+    pub async fn value(&self, sql: &str) -> anyhow::Result<String> {
+        let rows = self.run(sql).await.with_context(|| format!("running `{sql}`"))?;
+        rows.into_iter().flatten().next().with_context(|| format!("`{sql}` gave no row"))
+    }
+
+    /// Runs a whole file as one transaction.
+    pub async fn apply(&self, file: &Source) -> anyhow::Result<()> {
+        self.run(&format!("SET statement_timeout = {}", PATIENCE.as_millis())).await?;
+        let Err(error) = self.run(&file.text).await else { return Ok(()) };
+        let Some(refusal) = error.as_db_error() else { return Err(error).context(file.name.clone()) };
+        let hint = refusal.hint().map_or(String::new(), |hint| format!(" {hint}"));
+        let message = format!("{} ({}).{hint}", refusal.message(), refusal.code().code());
+        Err(match refusal.position() {
+            Some(&ErrorPosition::Original(place)) => {
+                let before = file.text.chars().take((place as usize).saturating_sub(1));
+                file.error_at(1 + before.filter(|&letter| letter == '\n').count(), &message)
+            }
+            _ => anyhow!("{}: {message}", file.name),
+        })
+    }
+}
+
+/// Whether the transaction had no effect, and may succeed later.
+pub fn is_refusal(error: &tokio_postgres::Error) -> bool {
+    error.code().is_some_and(|state| ["55T01", "55T02", "53T01", "57014", "57P03"].contains(&state.code()))
+}
