@@ -61,7 +61,7 @@ fn search(weights: &[Vec<i64>], sweeps: usize) -> Vec<usize> {
     let count = weights.len();
     let steps = (sweeps * count).min(sweeps * 40_000 / count);
     let mut random = Random::new();
-    let mut order: Vec<usize> = (0..count).collect();
+    let mut order = breadth_first(weights);
     let (mut cost, mut best) = (0, (0, order.clone()));
     let mut costs = vec![0; count];
     for step in 0..steps {
@@ -81,4 +81,14 @@ fn search(weights: &[Vec<i64>], sweeps: usize) -> Vec<usize> {
         }
     }
     best.1
+}
+
+/// A start that goes round a long cycle once. From one that goes round twice, no single move leads to a better order.
+fn breadth_first(weights: &[Vec<i64>]) -> Vec<usize> {
+    let (mut order, mut unseen) = (vec![0], (1..weights.len()).collect::<Vec<_>>());
+    for next in 0..weights.len() {
+        let writer = order[next];
+        order.extend(unseen.extract_if(.., |holder| weights[writer][*holder] > 0));
+    }
+    order
 }

@@ -1,0 +1,88 @@
+//! Reading and writing cluster files.
+
+use std::time::Duration;
+
+use tidemark_plan::{Cluster, Goal};
+
+const TWO_SITES: &str = "[sites]\nA = 3\nB = 1\n[links]\nA = { B = 20 }\n";
+
+fn documented_example() -> &'static str {
+    include_str!("../../../docs/cluster-file.md").split("```").nth(1).unwrap().strip_prefix("toml").unwrap()
+}
+
+#[track_caller]
+fn check_error(text: &str, line: usize, words: &str) {
+    let error = Cluster::parse(text).unwrap_err();
+    assert!(error.line == line && error.message.contains(words), "{error}");
+}
+
+/// The mistake is on the last line.
+#[track_caller]
+fn check_added_error(added: &str, words: &str) {
+    check_error(&format!("{TWO_SITES}{added}"), 5 + added.lines().count(), words);
+}
+
+#[test]
+fn the_documented_example_means_what_the_page_says() {
+    let cluster = Cluster::parse(documented_example()).unwrap();
+    let shown = |site, member| cluster.addresses(site, member).unwrap().all().map(ToString::to_string);
+    assert_eq!(shown("NLRTM", 1), ["10.1.0.2:5601", "10.1.0.2:6601", "10.1.0.2:7601"]);
+    assert_eq!(shown("USLAX", 0), ["lax.example:5432", "10.2.0.1:7000", "10.2.0.1:8080"]);
+    assert_eq!(cluster.addresses("SGSIN", 0), None);
+    assert_eq!(cluster.round_trips[2][0], Duration::from_millis(118));
+    assert_eq!(cluster.goal, Goal::ShortWaits);
+}
+
+#[test]
+fn a_written_file_reads_back_the_same() {
+    let awkward = "[sites]\nB = ['[::1]:9']\nA = 1\n[load]\nA = 0.25\n[links]\nA = { B = 0.125 }\n\
+                   [copies.'a.\"b']\nA = ['B']\n[settings]\nleave_behind = false\norder = ['A', 'B']";
+    for text in [documented_example(), awkward, include_str!("../../../workloads/freight/cluster.toml")] {
+        let cluster = Cluster::parse(text).unwrap();
+        assert_eq!(Cluster::parse(&cluster.to_toml()).unwrap(), cluster);
+    }
+}
+
+#[test]
+fn mistakes_in_sites_and_links_name_their_line() {
+    check_error("", 1, "there are no sites");
+    check_error("[sites]\nA = 3\nB = ", 3, "");
+    check_error("[sites]\nA = 3\nA = 3", 3, "duplicate");
+    check_error("[sites]\nA = 0", 2, "1 to 9 nodes");
+    check_error("[sites]\nA = 259", 2, "1 to 9 nodes");
+    check_error("[sites]\nA = 'three'", 2, "whole number");
+    check_error("[sites]\nA = ['host']", 2, "not an address");
+    check_error("[sites]\nA = ['host:65000']", 2, "no room");
+    check_error("[sites]\nA = [{ client = 'host:1' }]", 2, "missing field `peer`");
+    check_error("[sites]\nA = ['host:1', 'host:1001']", 2, "host:1001 is used twice");
+    check_error("[sites]\n'../A' = 1", 2, "cannot be a name");
+    check_error("[sites]\nrest = 1", 2, "choose another name");
+    check_error("[sites]\nA = 3\nA-2 = 1", 3, "a node of A");
+    check_error("[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 1, C = 1 }", 3, "no link between B and C");
+    check_added_error("B = { A = 30 }", "already has another round trip");
+    check_added_error("B = { B = 30 }", "link to itself");
+    check_added_error("B = { C = 30 }", "`C` is not a site");
+    check_added_error("B = { A = -1 }", "0 to 10000 ms");
+    check_added_error("B = { A = nan }", "0 to 10000 ms");
+}
+
+#[test]
+fn mistakes_in_the_other_sections_name_their_line() {
+    check_added_error("[copys.t]", "unknown field `copys`");
+    check_added_error("[load]\nC = 1", "`C` is not a site");
+    check_added_error("[load]\nA = -1", "0 or more");
+    check_added_error("[groups]\nA = ['A', 'B']", "both a site and a group");
+    check_added_error("[groups]\nG = []", "no members");
+    check_added_error("[groups]\nG = ['A',\n'A']", "twice");
+    check_added_error("[copies.t]\nC = ['A']", "not a site or a group");
+    check_added_error("[copies.t]\nA = ['B',\n'C']", "`C` is not a site");
+    check_added_error("[copies.t]\nA = ['A']", "already holds");
+    check_added_error("[groups]\nG = ['A']\n[copies.t]\nG = ['A']", "already holds");
+    check_added_error("[copies.t]\nA = ['B']\n[report_copies.t]\nA = ['B']", "already holds");
+    check_added_error("[settings]\nplans = 'paper'", "no setting `plans`");
+    check_added_error("[settings]\nplan = 'best'", "`short-waits`");
+    check_added_error("[settings]\nfences = 'none'", "`exclusive`");
+    check_added_error("[settings]\nleave_behind = 1", "boolean");
+    check_added_error("[settings]\norder = ['A', 'A']", "every site once");
+    check_added_error("[copies.t]\nA = ['B']\n[settings]\norder = ['B', 'A']", "put A before B");
+}

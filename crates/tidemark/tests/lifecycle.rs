@@ -1,0 +1,96 @@
+//! `up`, `down` and `demo`: the data stays, and no process does.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use support::{Cluster, NOTES, THREE_SITES, eventually, up};
+
+/// Returns once it says that it serves.
+fn up_in_the_foreground(cluster: &Cluster) -> Child {
+    let mut child = cluster.command("up cluster.toml --memory 32").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
+    child
+}
+
+/// Leaves a node that `up` did not start itself, and one that cannot act on SIGTERM.
+fn disturb(cluster: &Cluster) {
+    for fault in ["kill A-1", "start A-1", "pause B"] {
+        cluster.run(&format!("fault {fault}"));
+    }
+}
+
+#[test]
+fn a_cluster_resumes_with_its_data_and_its_ports() {
+    let cluster = Cluster::start(THREE_SITES, NOTES);
+    let dsn = cluster.dsn("A");
+    cluster.save_note("A", 1);
+    cluster.check_fails(&up(), "already running");
+    disturb(&cluster);
+
+    cluster.run("down");
+    assert_eq!(cluster.processes(), [""; 0]);
+    assert!(cluster.node("A-1")["pid"].is_null());
+    cluster.check_fails("status", "is down");
+    cluster.check_fails("fault start A", "is down");
+
+    // The schema would fail if it were run again.
+    assert!(cluster.run(&up()).contains(&dsn));
+    cluster.await_notes("B", "A", &[1]);
+    cluster.run("down");
+    assert!(cluster.run(&up().replace("cluster.toml", "")).contains(&dsn));
+    cluster.await_notes("A", "A", &[1]);
+}
+
+#[test]
+fn ctrl_c_leaves_no_process() {
+    let cluster = Cluster::new(THREE_SITES, NOTES);
+    let mut up = up_in_the_foreground(&cluster);
+    disturb(&cluster);
+    kill_process(Pid::from_child(&up), Signal::INT).unwrap();
+    assert!(up.wait().unwrap().success());
+    assert_eq!(cluster.processes(), [""; 0]);
+}
+
+#[test]
+fn killing_up_leaves_no_process() {
+    let cluster = Cluster::new(THREE_SITES, NOTES);
+    let mut up = up_in_the_foreground(&cluster);
+    disturb(&cluster);
+    up.kill().unwrap();
+    up.wait().unwrap();
+    eventually(|| cluster.processes(), Vec::is_empty);
+}
+
+#[test]
+fn down_ends_an_up_in_the_foreground() {
+    let cluster = Cluster::new(THREE_SITES, NOTES);
+    let mut up = up_in_the_foreground(&cluster);
+    cluster.run("down");
+    assert!(up.wait().unwrap().success());
+    assert_eq!(cluster.processes(), [""; 0]);
+}
+
+#[test]
+fn clusters_that_start_together_or_are_down_share_no_port() {
+    let start = || Cluster::start("[sites]\nA = 1", NOTES);
+    let down = start();
+    down.run("down");
+    let others = std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(start)).map(|thread| thread.join().unwrap()));
+    let ports: BTreeSet<_> = others.iter().chain([&down]).map(|cluster| cluster.node("A-1")["port"].as_u64()).collect();
+    assert_eq!(ports.len(), 5);
+}
+
+#[test]
+fn the_demo_leaves_a_cluster_to_try() {
+    let cluster = Cluster::new("", "");
+    let tour = cluster.run("demo --dir data");
+    for words in ["booked", "slot taken", "ERROR 55T0", &format!("psql {}", cluster.dsn("SGSIN"))] {
+        assert!(tour.contains(words), "no `{words}` in:\n{tour}");
+    }
+    cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN'", "2");
+}
