@@ -25,6 +25,9 @@ use crate::poller::Poller;
 use crate::secrets::random_bytes;
 use crate::{NodeArguments, clock, process};
 
+/// For handshakes, admin requests, the log and snapshots.
+const SPARE_FILES: usize = 384;
+
 /// Runs one node, and ends the process when the node stops. It returns only to say why the node cannot start.
 ///
 /// It makes its own threads and sets up logging: call it outside any runtime.
@@ -100,7 +103,7 @@ impl Parts {
         tokio::spawn(admin.serve(TcpListener::from_std(listeners.admin)?));
 
         let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, readers));
-        let front_config = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
+        let front_config = front_config(&arguments, &config);
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             let listener = TcpListener::from_std(listeners.client)?;
@@ -135,4 +138,15 @@ fn tuning(arguments: &NodeArguments) -> Tuning {
     // The log is trimmed only after a flush.
     let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
     Tuning { log_bytes_max, flush_bytes, stream_bytes_max: arguments.stream_kept_mib << 20, ..default }
+}
+
+/// Clients may not take the file descriptors that the store and the peers need: a store that cannot open a file
+/// stops the node.
+fn front_config(arguments: &NodeArguments, config: &Config) -> FrontConfig {
+    let for_store = tidemark_store::open_files_max((arguments.memory_mib << 20) as usize);
+    let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
+    let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
+    let mut front = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
+    front.limits.connections_max = front.limits.connections_max.min(for_clients);
+    front
 }

@@ -4,6 +4,11 @@ use rocksdb::Cache;
 
 pub const MEMORY_BYTES_DEFAULT: usize = 512 << 20;
 
+/// How many files a store with this much memory may keep open.
+pub fn open_files_max(memory_bytes: usize) -> usize {
+    (memory_bytes >> 20).clamp(64, 8192)
+}
+
 #[derive(Clone)]
 pub(crate) struct Budget {
     /// Half. It holds indexes and filters too, and is shared by a store and the snapshot that replaces it.
@@ -30,7 +35,7 @@ impl Budget {
             recent_bytes: bytes / 16,
             sweep_bytes: bytes / 32,
             background_jobs: (bytes >> 28).clamp(2, 8) as i32,
-            open_files_max: (bytes >> 20).clamp(64, 8192) as i32,
+            open_files_max: open_files_max(bytes) as i32,
             segment_bytes: (bytes.next_power_of_two() / 64).min(8 << 20) as u64,
         }
     }

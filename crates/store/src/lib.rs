@@ -15,7 +15,7 @@ mod log;
 mod snapshot;
 mod state;
 
-pub use budget::MEMORY_BYTES_DEFAULT;
+pub use budget::{MEMORY_BYTES_DEFAULT, open_files_max};
 pub use error::OpenError;
 pub use folder::DataFolder;
 pub use identity::Identity;

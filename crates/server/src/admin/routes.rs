@@ -1,22 +1,29 @@
 //! The node's side of the admin interface.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
+use axum::serve::Listener;
 use axum::{Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use subtle::ConstantTimeEq;
 use tidemark_core::View;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::mailbox::Mailbox;
 use crate::peer::Injector;
 use crate::{DiskStatus, Faults, NodeStatus};
+
+const CONNECTIONS_MAX: usize = 64;
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admin {
     pub token: String,
@@ -32,7 +39,7 @@ pub struct Admin {
 type Rejection = (StatusCode, String);
 
 impl Admin {
-    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+    pub async fn serve(self, mut listener: TcpListener) {
         let admin = Arc::new(self);
         let router = Router::new()
             .route("/status", get(status))
@@ -40,7 +47,19 @@ impl Admin {
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
             .route("/ready", get(ready));
-        axum::serve(listener, router.with_state(admin)).await
+        let service = TowerToHyperService::new(router.with_state(admin));
+        // `axum::serve` takes any number of connections, and keeps them for ever.
+        let connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        loop {
+            let permit = connections.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let (stream, _) = Listener::accept(&mut listener).await;
+            let mut http = http1::Builder::new();
+            let connection = http.keep_alive(false).serve_connection(TokioIo::new(stream), service.clone());
+            tokio::spawn(async move {
+                let _ = tokio::time::timeout(REQUEST_TIME_MAX, connection).await;
+                drop(permit);
+            });
+        }
     }
 }
 

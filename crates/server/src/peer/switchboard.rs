@@ -26,7 +26,7 @@ use crate::mailbox::{Event, Mailbox};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Until it has proved who it is, the distance to a caller is not known.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
-const HANDSHAKES_MAX: usize = 1024;
+const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A peer that is down, or a port scanner, must not fill the log.
