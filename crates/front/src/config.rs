@@ -49,7 +49,7 @@ impl Default for Limits {
         Self {
             connections_max: 50_000,
             memory_bytes_max: 1 << 30,
-            message_bytes_max: 64 << 20,
+            message_bytes_max: 128 << 20,
             transaction_bytes_max: 128 << 20,
             answer_bytes_max: 256 << 20,
             statements_max: 10_000,

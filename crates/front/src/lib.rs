@@ -1,40 +1,24 @@
 //! The front door: the PostgreSQL protocol and client sessions.
+//!
+//! A session gathers a client's statements into a program, and runs nothing until the client needs an answer. If that
+//! moment is the transaction's end, the program runs in one piece: on this node's view if it cannot write, and else at
+//! the leader, through [`SqlExecutor`]. If the moment comes earlier, the statements run on a snapshot, and at COMMIT
+//! the leader runs them again and compares their answers with those that the client saw.
 
 mod backend;
 mod config;
-
-use std::sync::Arc;
+mod copy;
+mod errors;
+mod listener;
+mod memory;
+mod program;
+mod protocol;
+mod registry;
+mod session;
+mod settings;
 
 pub use backend::{Backend, PinGuard, Submitted};
 pub use config::{FrontConfig, Limits};
-use tidemark_base::{Access, Executor, Stop, Verdict};
+pub use listener::serve;
+pub use program::SqlExecutor;
 pub use tokio_rustls::rustls;
-
-/// Runs the programs that sessions submit. Give the same one to the node and to [`serve`].
-#[derive(Default)]
-pub struct SqlExecutor {}
-
-impl SqlExecutor {
-    pub fn new() -> Self {
-        Self::default()
-    }
-}
-
-impl Executor for SqlExecutor {
-    fn run(&self, _program: &[u8], _access: &mut dyn Access) -> Result<Verdict, Stop> {
-        Ok(Verdict { commit: false, answer: bytes::Bytes::new() })
-    }
-}
-
-/// Serves clients until `shutdown` completes. It then stops accepting, lets the statements under way finish for a
-/// moment, closes every connection and returns. Keep the node running until then.
-pub async fn serve(
-    _listener: tokio::net::TcpListener,
-    _backend: Arc<dyn Backend>,
-    _executor: Arc<SqlExecutor>,
-    _config: FrontConfig,
-    shutdown: impl Future<Output = ()> + Send,
-) -> std::io::Result<()> {
-    shutdown.await;
-    Ok(())
-}

@@ -66,7 +66,7 @@ pub enum Discard {
 }
 
 /// The options of `COPY`, checked against each other and with the format's defaults filled in.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct CopyOptions {
     pub format: CopyFormat,
     pub delimiter: u8,
@@ -76,7 +76,7 @@ pub struct CopyOptions {
     pub escape: u8,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum CopyFormat {
     Text,
     Csv,

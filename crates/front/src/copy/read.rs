@@ -1,0 +1,172 @@
+//! Rows from the data of a `COPY ... FROM STDIN`.
+
+use bytes::Buf;
+use tidemark_sql::{CopyFormat, CopyOptions};
+use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
+
+use super::BINARY_SIGNATURE;
+
+/// Yields rows until the data ends. It must not be asked again after an error.
+pub struct Reader<'a> {
+    table: &'a str,
+    options: &'a CopyOptions,
+    types: &'a [Type],
+    rest: &'a [u8],
+    line: usize,
+    /// The field last read, without its quotes and escapes.
+    field: Vec<u8>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(table: &'a str, options: &'a CopyOptions, types: &'a [Type], data: &'a [u8]) -> Self {
+        Self { table, options, types, rest: data, line: 0, field: Vec::new() }
+    }
+
+    fn row(&mut self) -> Result<Option<Vec<Value>>> {
+        self.line += 1;
+        if self.options.format == CopyFormat::Binary {
+            return self.binary_row();
+        }
+        if self.options.header && self.line == 1 {
+            while self.read_field().map(|_| self.take_delimiter())? {}
+            self.line += 1;
+        }
+        if let [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..] = self.rest {
+            return Ok(None);
+        }
+        let mut row = Vec::with_capacity(self.types.len());
+        let mut more = true;
+        for &of in self.types {
+            if !more {
+                return Err(bad_format(format!("missing data for column {}", row.len() + 1)));
+            }
+            let is_null = self.read_field()?;
+            row.push(if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? });
+            more = self.take_delimiter();
+        }
+        if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
+    }
+
+    /// Reads up to the next delimiter or line end, and tells whether the field stands for NULL.
+    fn read_field(&mut self) -> Result<bool> {
+        let start = self.rest;
+        self.field.clear();
+        while let Some((&byte, rest)) = self.rest.split_first() {
+            if byte == self.options.delimiter || byte == b'\n' || byte == b'\r' {
+                break;
+            }
+            self.rest = rest;
+            match self.options.format {
+                CopyFormat::Text if byte == b'\\' => self.read_escape(),
+                CopyFormat::Csv if byte == self.options.quote => self.read_quoted()?,
+                _ => self.field.push(byte),
+            }
+        }
+        Ok(&start[..start.len() - self.rest.len()] == self.options.null.as_bytes())
+    }
+
+    /// Passes what ended a field, and tells whether the line goes on.
+    fn take_delimiter(&mut self) -> bool {
+        let more = self.rest.first() == Some(&self.options.delimiter);
+        self.rest = match self.rest {
+            [b'\r', b'\n', rest @ ..] | [_, rest @ ..] => rest,
+            [] => &[],
+        };
+        more
+    }
+
+    fn read_escape(&mut self) {
+        let byte = match *self.rest {
+            [] => return,
+            [b'0'..=b'7', ..] => self.read_digits(8, 3),
+            [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+                self.rest.advance(1);
+                self.read_digits(16, 2)
+            }
+            _ => match self.rest.get_u8() {
+                b'b' => 0x08,
+                b'f' => 0x0c,
+                b'n' => b'\n',
+                b'r' => b'\r',
+                b't' => b'\t',
+                b'v' => 0x0b,
+                other => other,
+            },
+        };
+        self.field.push(byte);
+    }
+
+    fn read_digits(&mut self, radix: u32, count_max: usize) -> u8 {
+        let digits = self.rest.iter().take(count_max).map_while(|&byte| char::from(byte).to_digit(radix));
+        let (count, number) = digits.fold((0, 0), |(count, number), digit| (count + 1, number * radix + digit));
+        self.rest.advance(count);
+        number as u8
+    }
+
+    fn read_quoted(&mut self) -> Result<()> {
+        let CopyOptions { quote, escape, .. } = *self.options;
+        loop {
+            match *self.rest {
+                [] => return Err(bad_format("unterminated CSV quoted field")),
+                [first, second, ..] if first == escape && (second == quote || second == escape) => self.rest.advance(1),
+                [first, ..] if first == quote => {
+                    self.rest.advance(1);
+                    return Ok(());
+                }
+                _ => {}
+            }
+            self.field.push(self.rest.get_u8());
+        }
+    }
+
+    fn binary_row(&mut self) -> Result<Option<Vec<Value>>> {
+        if self.line == 1 {
+            self.binary_header()?;
+        }
+        if self.rest.is_empty() {
+            return Ok(None);
+        }
+        let count = self.take(2)?.get_i16();
+        if count == -1 {
+            return self
+                .rest
+                .is_empty()
+                .then_some(None)
+                .ok_or_else(|| bad_format("received copy data after EOF marker"));
+        }
+        if usize::try_from(count) != Ok(self.types.len()) {
+            return Err(bad_format(format!("row field count is {count}, expected {}", self.types.len())));
+        }
+        let fields = self.types.iter().map(|&of| match self.take(4)?.get_u32() {
+            u32::MAX => Ok(Value::Null),
+            length => wire::read_binary(of, self.take(length as usize)?),
+        });
+        fields.collect::<Result<_>>().map(Some)
+    }
+
+    fn binary_header(&mut self) -> Result<()> {
+        let rest = self.rest.strip_prefix(BINARY_SIGNATURE);
+        self.rest = rest.ok_or_else(|| bad_format("COPY file signature not recognized"))?;
+        if self.take(4)?.get_u32() >> 16 != 0 {
+            return Err(bad_format("unrecognized critical flags in COPY file header"));
+        }
+        let extension_bytes = self.take(4)?.get_u32();
+        self.take(extension_bytes as usize).map(drop)
+    }
+
+    fn take(&mut self, count: usize) -> Result<&'a [u8]> {
+        self.rest.split_off(..count).ok_or_else(|| bad_format("unexpected EOF in COPY data"))
+    }
+}
+
+impl Iterator for Reader<'_> {
+    type Item = Result<Vec<Value>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.row().map_err(|error| error.with_context(format!("COPY {}, line {}", self.table, self.line))).transpose()
+    }
+}
+
+fn bad_format(message: impl Into<String>) -> SqlError {
+    SqlError::new(sqlstate::BAD_COPY_FILE_FORMAT, message)
+}

@@ -1,0 +1,133 @@
+//! What clients are told when the protocol, rather than SQL, stands in their way.
+
+use std::time::Duration;
+
+use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
+use tidemark_core::Refusal;
+use tidemark_value::{SqlError, SqlState, sqlstate};
+
+/// `here` is this node's site.
+pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
+    let name = |site: &SiteId| placement.site_name(*site);
+    match refusal {
+        Refusal::Unreachable(site) if *site == here => {
+            let message = format!("the majority of site {} is unreachable from this node", name(site));
+            SqlError::new(sqlstate::SITE_UNREACHABLE, message)
+                .with_hint("Nothing was written. Retry, on another node of the site if you can.")
+        }
+        Refusal::Unreachable(site) => {
+            let message = format!("site {}, an eager peer of this write, is unreachable", name(site));
+            SqlError::new(sqlstate::SITE_UNREACHABLE, message)
+                .with_hint("Nothing was written. Retry when that site is back; `tidemark status` shows it.")
+        }
+        Refusal::Behind { owner, site, lag } => {
+            let subject = match owner {
+                Some(owner) => format!("the copy of {}'s rows at {}", placement.owner_name(*owner), name(&here)),
+                None => format!("the view at {}", name(&here)),
+            };
+            let message = format!("{subject} is {} ms behind, waiting for site {}", milliseconds(*lag), name(site));
+            SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint(
+                "Nothing was written. Retry later. A read-only transaction without tidemark.max_lag or \
+                 tidemark.after can read the older rows.",
+            )
+        }
+        Refusal::Overloaded => SqlError::new(sqlstate::OVERLOADED, format!("site {} is overloaded", name(&here)))
+            .with_hint("The transaction did not run. Retry later."),
+        Refusal::DiskFull => SqlError::new(code("53100"), format!("a disk at site {} is full", name(&here)))
+            .with_hint("Nothing was written. Writes resume when space is freed."),
+        Refusal::TimedOut => timed_out(),
+        Refusal::Stopped(stop) => stopped(stop, placement, name(&here), table),
+    }
+}
+
+pub fn timed_out() -> SqlError {
+    SqlError::new(sqlstate::QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
+pub fn cancelled() -> SqlError {
+    SqlError::new(sqlstate::QUERY_CANCELED, "canceling statement due to user request")
+}
+
+pub fn catching_up() -> SqlError {
+    SqlError::new(sqlstate::CANNOT_CONNECT_NOW, "this node is catching up with its site")
+        .with_hint("Use another node of the site, or retry in a moment.")
+}
+
+pub fn outcome_unknown() -> SqlError {
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, "the outcome is unknown, because of a failure in this site")
+        .with_detail("The transaction took effect entirely or not at all.")
+        .with_hint("If it had a tidemark.request_id, repeat it with the same one.")
+}
+
+pub fn already_committed(position: Position) -> SqlError {
+    let message = format!("a transaction with this request id has already committed at position {position}");
+    SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())
+}
+
+/// `number` counts the transaction's statements from 1.
+pub fn answer_changed(number: usize, row: Option<String>) -> SqlError {
+    let culprit = row.map_or_else(String::new, |row| format!(" of {row}"));
+    SqlError::new(
+        sqlstate::SERIALIZATION_FAILURE,
+        format!("could not serialize access due to concurrent update{culprit}"),
+    )
+    .with_detail(format!("The answer to statement {number} of this transaction no longer holds."))
+    .with_hint("Retry the transaction. One that is sent in one piece never gets this error.")
+}
+
+pub fn read_only(what: &str) -> SqlError {
+    SqlError::new(sqlstate::READ_ONLY_SQL_TRANSACTION, format!("cannot execute {what} in a read-only transaction"))
+}
+
+pub fn in_failed_transaction() -> SqlError {
+    let message = "current transaction is aborted, commands ignored until end of transaction block";
+    SqlError::new(sqlstate::IN_FAILED_SQL_TRANSACTION, message)
+}
+
+pub fn too_large(what: &str, bytes_max: usize) -> SqlError {
+    SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("{what} exceed {} MiB", bytes_max >> 20))
+        .with_hint("Split the work into smaller transactions.")
+}
+
+pub fn internal(what: &str) -> SqlError {
+    SqlError::new(sqlstate::INTERNAL_ERROR, format!("internal error: {what}"))
+        .with_hint("This is a bug in Tidemark. Please report it, with the node's log.")
+}
+
+/// Rounded up, because a lag must never be understated.
+pub fn milliseconds(lag: Duration) -> u128 {
+    lag.as_micros().div_ceil(1000)
+}
+
+fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragment) -> String) -> SqlError {
+    let rows = |fragment: &Fragment| format!("{}'s rows of {}", placement.owner_name(fragment.owner), table(*fragment));
+    let writers = |fragment: &Fragment| {
+        let names: Vec<_> = placement.writers(fragment.owner).iter().map(|&site| placement.site_name(site)).collect();
+        names.join(" or ")
+    };
+    match stop {
+        Stop::NotHeld(fragment) => {
+            let message = format!("site {here} holds no copy of {} that this transaction may use", rows(fragment));
+            SqlError::new(sqlstate::NO_COPY_HELD, message).with_hint(format!(
+                "Connect to {}. tidemark.copies lists what is held here; report copies serve only read-only transactions.",
+                writers(fragment)
+            ))
+        }
+        Stop::NotOwned(fragment) => {
+            let message = format!("permission denied: site {here} may not write {}", rows(fragment));
+            let owner = placement.owner_name(fragment.owner);
+            SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint(format!("The owner is {owner}. Connect to {} to write them.", writers(fragment)))
+        }
+        Stop::ReadOnly => read_only("a write"),
+        Stop::TooLarge => SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the transaction writes too much")
+            .with_hint("Split the work into smaller transactions."),
+        Stop::OutOfTime => timed_out(),
+        Stop::Incomplete => SqlError::new(sqlstate::COPY_TOO_STALE, format!("a copy at site {here} is too far behind")),
+        Stop::Disk(error) => SqlError::new(code("58030"), format!("could not read the disk: {error}")),
+    }
+}
+
+fn code(code: &str) -> SqlState {
+    SqlState::parse(code).expect("the code is well formed")
+}

@@ -1,0 +1,56 @@
+//! Runs programs for the leader, and makes request ids work.
+//!
+//! A request id is an ordinary row, read and written inside the transaction that it names and holding its answers. So
+//! the id is used up exactly when the transaction commits, survives whatever the transaction survives, and two attempts
+//! that race are put in order like any two writers of one row.
+
+use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
+use tidemark_sql::Engine;
+
+use super::{End, Program, Report, Run, encode};
+use crate::errors;
+
+/// Answers travel in the site's log.
+const ANSWER_BYTES_MAX: usize = 64 << 20;
+
+/// Runs the programs that sessions submit. Give the same one to the node and to [`crate::serve`], so that they share
+/// compiled statements.
+#[derive(Default)]
+pub struct SqlExecutor {
+    pub(crate) engine: Engine,
+}
+
+impl SqlExecutor {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
+        let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_reads: false };
+        let Some(request_id) = &program.request_id else { return run.program(program, 0, access) };
+        // An id has no zero byte, so with one at its end no key is a prefix of another.
+        let requests = Fragment::requests(access.placement().owner_of(access.site()));
+        let key = requests.key(&[request_id.as_bytes(), &[0]].concat());
+        if let Some(first) = access.get(&key)? {
+            let answers = program.repeatable.then(|| postcard::from_bytes(&first.value).ok()).flatten();
+            return Ok(Report { answers: answers.unwrap_or_default(), end: End::Repeat(first.position) });
+        }
+        let report = run.program(program, 0, access)?;
+        if program.commit && matches!(report.end, End::Done) {
+            let answers = if program.repeatable { &report.answers[..] } else { &[] };
+            access.put(key, encode(&answers))?;
+        }
+        Ok(report)
+    }
+}
+
+impl Executor for SqlExecutor {
+    fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
+        let Ok(program) = postcard::from_bytes::<Program>(program) else {
+            let report = Report::failed(errors::internal("the leader cannot read this node's program"));
+            return Ok(Verdict { commit: false, answer: encode(&report) });
+        };
+        let report = self.run_once(&program, access)?;
+        Ok(Verdict { commit: program.commit && matches!(report.end, End::Done), answer: encode(&report) })
+    }
+}

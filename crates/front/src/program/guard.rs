@@ -1,0 +1,102 @@
+//! Stands between one call and the store: enforces READ ONLY, and notes which rows were read.
+//!
+//! The notes only serve to name the row in a `40001`. Whether a transaction commits never depends on them.
+
+use bytes::Bytes;
+use tidemark_base::{
+    Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, Position, Row, SiteId, Span, Stop, TableId,
+};
+
+const READS_MAX: usize = 256;
+
+/// Keys of users' rows, each with the position of the version that was seen, if there was one.
+pub type Reads = Vec<(Bytes, Option<Position>)>;
+
+pub struct Guard<'a> {
+    inner: &'a mut dyn Access,
+    read_only: bool,
+    reads: Option<Reads>,
+}
+
+/// The first row that two runs of one call saw differently, or else the first that they read at all: a row that the
+/// transaction wrote itself looks the same in both.
+pub fn first_difference<'a>(before: &'a Reads, after: &'a Reads) -> Option<&'a Bytes> {
+    let same = before.iter().zip(after).take_while(|(before, after)| before == after).count();
+    let in_both = |read: &&(Bytes, Option<Position>)| before.contains(read) && after.contains(read);
+    let differing = before.get(same).into_iter().chain(after.get(same)).filter(|read| !in_both(read));
+    let own = after.iter().find(|(_, position)| *position == Some(Position::MAX));
+    differing.min().or(own).or(after.first()).map(|(key, _)| key)
+}
+
+impl<'a> Guard<'a> {
+    pub fn new(inner: &'a mut dyn Access, read_only: bool, keep_reads: bool) -> Self {
+        Self { inner, read_only, reads: keep_reads.then(Vec::new) }
+    }
+
+    pub fn into_reads(self) -> Reads {
+        self.reads.unwrap_or_default()
+    }
+
+    fn note(&mut self, key: &[u8], row: Option<&Row>) {
+        if let Some(reads) = &mut self.reads
+            && reads.len() < READS_MAX
+            && !Fragment::of(key).is_schema()
+        {
+            reads.push((Bytes::copy_from_slice(key), row.map(|row| row.position)));
+        }
+    }
+
+    fn writable(&mut self) -> Result<&mut dyn Access, Stop> {
+        if self.read_only { Err(Stop::ReadOnly) } else { Ok(self.inner) }
+    }
+}
+
+impl Access for Guard<'_> {
+    fn placement(&self) -> &Placement {
+        self.inner.placement()
+    }
+
+    fn site(&self) -> SiteId {
+        self.inner.site()
+    }
+
+    fn owners(&self, table: TableId) -> Vec<OwnerId> {
+        self.inner.owners(table)
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        let row = self.inner.get(key)?;
+        self.note(key, row.as_ref());
+        Ok(row)
+    }
+
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+        let rows = self.inner.scan(span, direction, limit)?;
+        rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
+        Ok(rows)
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        self.writable()?.put(key, value)
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        self.writable()?.delete(key)
+    }
+
+    fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
+        self.writable()?.drop_table(table)
+    }
+
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
+        self.inner.changes(fragment, after_seq, limit)
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        self.inner.copy_state(fragment)
+    }
+
+    fn spend(&mut self, units: u32) -> Result<(), Stop> {
+        self.inner.spend(units)
+    }
+}

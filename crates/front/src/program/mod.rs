@@ -1,0 +1,155 @@
+//! A transaction as data: what a session sends to the leader, and the report that comes back.
+//!
+//! A run of a program depends on nothing but the program and what it reads, so the same code serves a read on a view,
+//! a statement on a snapshot, a replay, and the run that commits. Answers hold values rather than protocol messages,
+//! so a repeated request may ask for other formats than the first did.
+
+mod executor;
+mod guard;
+mod run;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use executor::SqlExecutor;
+pub use guard::{Reads, first_difference};
+pub use run::{Run, catch_panic};
+use serde::{Deserialize, Serialize};
+use tidemark_base::Position;
+use tidemark_sql::{Column, CopyOptions, Notice, Tag};
+use tidemark_value::{SqlError, Timestamp, Type, Value};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub now: Timestamp,
+    pub seed: u64,
+    pub calls: Vec<Call>,
+    pub request_id: Option<String>,
+    /// Whether a repeat of the request id gets the answers, rather than `55T05`.
+    pub repeatable: bool,
+    /// False if the client wants the answers but not the effects.
+    pub commit: bool,
+}
+
+/// One execution of a statement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub statement: Arc<Statement>,
+    pub input: Input,
+    pub read_only: bool,
+    /// The answer that the client has been given, which every later run must give too.
+    pub seen: Option<Digest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub text: String,
+    pub parameters: Vec<Type>,
+    /// The types of the columns, if the client has been promised them.
+    pub results: Option<Vec<Type>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Input {
+    Parameters(Vec<Value>),
+    Copy(Box<CopyData>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyData {
+    pub table: String,
+    pub options: CopyOptions,
+    pub data: Bytes,
+}
+
+pub type Digest = [u8; 16];
+
+/// What came of a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// For the calls that the client has not seen, as far as the run got.
+    pub answers: Vec<Answer>,
+    pub end: End,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum End {
+    Done,
+    /// The call after the last answer failed.
+    Failed(SqlError),
+    /// This call did not give the answer that the client saw.
+    Changed {
+        call: usize,
+        reads: Reads,
+    },
+    /// The request id was used by the transaction at this position. The answers, if any, are its own.
+    Repeat(Position),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub columns: Option<Vec<Column>>,
+    pub rows: Vec<Vec<Value>>,
+    pub tag: Tag,
+    pub notices: Vec<Notice>,
+    #[serde(skip)]
+    pub locks_rows: bool,
+    /// Only kept on a snapshot.
+    #[serde(skip)]
+    pub reads: Reads,
+}
+
+impl Statement {
+    /// A statement with no parameters, of which the client has been told nothing.
+    pub fn plain(text: &str) -> Arc<Self> {
+        Arc::new(Self { text: text.to_owned(), parameters: Vec::new(), results: None })
+    }
+
+    pub fn changes_schema(&self) -> bool {
+        self.starts_with(&["CREATE", "DROP", "ALTER"]).is_some()
+    }
+
+    /// Whether `columns` are what the client was promised.
+    pub fn fits(&self, columns: Option<&[Column]>) -> bool {
+        let types = columns.unwrap_or_default().iter().map(|column| &column.of);
+        self.results.as_ref().is_none_or(|results| results.iter().eq(types))
+    }
+
+    fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
+        let first = self.text.split(|character: char| !character.is_ascii_alphabetic()).next()?;
+        words.iter().copied().find(|word| word.eq_ignore_ascii_case(first))
+    }
+}
+
+impl Call {
+    /// Roughly how much there is to read before any row is touched.
+    pub fn bytes(&self) -> usize {
+        self.statement.text.len()
+            + match &self.input {
+                Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
+                Input::Copy(copy) => copy.data.len(),
+            }
+    }
+}
+
+impl Report {
+    pub fn failed(error: SqlError) -> Self {
+        Self { answers: Vec::new(), end: End::Failed(error) }
+    }
+}
+
+impl Answer {
+    /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
+    pub fn digest(&self) -> Digest {
+        let digest = ring::digest::digest(&ring::digest::SHA256, &encode(self));
+        *digest.as_ref().first_chunk().expect("a digest has 32 bytes")
+    }
+}
+
+pub fn footprint(rows: &[Vec<Value>]) -> usize {
+    size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, Vec::with_capacity(64)).expect("these types always serialize").into()
+}

@@ -1,0 +1,136 @@
+//! From the first byte to a proven password.
+//!
+//! The costly half of SCRAM, stretching the password, is done once when the node starts. A login then costs the node
+//! a few hashes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Buf;
+use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth, gen_salted_password};
+use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
+use tidemark_value::{SqlError, sqlstate};
+use tokio_rustls::TlsAcceptor;
+
+use super::{Frame, Hangup, Socket, reply};
+use crate::FrontConfig;
+
+/// Nobody who has not logged in may make the node hold more than this.
+const MESSAGE_BYTES_MAX: usize = 10_000;
+const CANCEL_REQUEST: i32 = 80_877_102;
+const AUTHENTICATION_OK: u32 = 0;
+const AUTHENTICATION_SASL: u32 = 10;
+const AUTHENTICATION_SASL_CONTINUE: u32 = 11;
+const AUTHENTICATION_SASL_FINAL: u32 = 12;
+
+pub struct Gate {
+    user: String,
+    salt: Vec<u8>,
+    /// As good as the password itself.
+    salted_password: Vec<u8>,
+    tls: Option<TlsAcceptor>,
+    patience: Duration,
+}
+
+/// What a new connection is for.
+pub enum Greeting {
+    /// The parameters of the startup message.
+    Startup(BTreeMap<String, String>),
+    /// The key of the connection whose statement should be cancelled.
+    Cancel(u64),
+}
+
+impl Gate {
+    pub fn new(config: &FrontConfig) -> Self {
+        let salt = rand::random::<[u8; 16]>().to_vec();
+        let salted = gen_salted_password(&config.password, &salt, SCRAM_ITERATIONS).expect("the count is in range");
+        Self {
+            user: config.user.clone(),
+            salt,
+            salted_password: salted,
+            tls: config.tls.clone().map(TlsAcceptor::from),
+            patience: config.limits.login_time_max,
+        }
+    }
+
+    /// Settles encryption, and reads the client's first real message.
+    pub async fn greet(&self, socket: &mut Socket) -> Result<Greeting, Hangup> {
+        let (mut asked_tls, mut asked_gss) = (false, false);
+        loop {
+            let mut body = socket.untagged_body(MESSAGE_BYTES_MAX).await?;
+            let code = body.get(..4).map(|mut code| code.get_i32());
+            match code.ok_or_else(|| Hangup::violation("invalid length of startup packet"))? {
+                SslRequest::BODY_MAGIC_NUMBER if !asked_tls => {
+                    asked_tls = true;
+                    socket.output.push(if self.tls.is_some() { b'S' } else { b'N' });
+                    socket.flush(self.patience).await?;
+                    if let Some(acceptor) = &self.tls {
+                        Box::pin(socket.accept_tls(acceptor)).await?;
+                    }
+                }
+                GssEncRequest::BODY_MAGIC_NUMBER if !asked_gss => {
+                    asked_gss = true;
+                    socket.output.push(b'N');
+                    socket.flush(self.patience).await?;
+                }
+                CANCEL_REQUEST if body.len() == 12 => return Ok(Greeting::Cancel(body.split_off(4).get_u64())),
+                version if version >> 16 != 3 => {
+                    let protocol = format!("frontend protocol {}.{}", version >> 16, version & 0xffff);
+                    return Err(SqlError::unsupported(protocol, "Use protocol 3.0.").into());
+                }
+                _ if self.tls.is_some() && !asked_tls => {
+                    let error = SqlError::new(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
+                    return Err(error.with_hint("Connect with sslmode=verify-full.").into());
+                }
+                _ => return Ok(Greeting::Startup(negotiate(socket, Frame { tag: 0, body }.decode()?))),
+            }
+        }
+    }
+
+    /// An unknown user goes through the same steps as a wrong password, and gets the same answer.
+    pub async fn authenticate(&self, socket: &mut Socket, user: &str) -> Result<(), Hangup> {
+        let mechanisms = [SCRAM_SHA_256_METHOD.as_bytes(), b"\0\0"].concat();
+        let first: SASLInitialResponse = self.ask(socket, AUTHENTICATION_SASL, &mechanisms).await?.decode()?;
+        if first.auth_method != SCRAM_SHA_256_METHOD {
+            return Err(Hangup::violation("client selected an invalid SASL authentication mechanism"));
+        }
+        let secret = ScramSecret::verifier_from_salted_password(
+            self.salt.clone(),
+            self.salted_password.clone(),
+            SCRAM_ITERATIONS,
+        );
+        let (challenge, waiting) = ScramServerAuth::new()
+            .on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret)
+            .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
+        let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes()).await?;
+        let Some(signature) = waiting.on_client_final_message(&proof.body).ok().filter(|_| user == self.user) else {
+            let message = format!("password authentication failed for user \"{user}\"");
+            return Err(SqlError::new(sqlstate::INVALID_PASSWORD, message).into());
+        };
+        reply::authentication(&mut socket.output, AUTHENTICATION_SASL_FINAL, signature.as_bytes());
+        reply::authentication(&mut socket.output, AUTHENTICATION_OK, &[]);
+        Ok(())
+    }
+
+    async fn ask(&self, socket: &mut Socket, code: u32, data: &[u8]) -> Result<Frame, Hangup> {
+        reply::authentication(&mut socket.output, code, data);
+        socket.flush(self.patience).await?;
+        let frame = socket.frame(MESSAGE_BYTES_MAX).await?;
+        match frame.tag {
+            b'p' => Ok(frame),
+            b'X' => Err(Hangup::Quiet),
+            tag => Err(Hangup::violation(format!("expected SASL response, got message type {tag}"))),
+        }
+    }
+}
+
+/// Turns down later minor versions and protocol extensions, and returns the ordinary parameters.
+fn negotiate(socket: &mut Socket, startup: Startup) -> BTreeMap<String, String> {
+    let (extensions, parameters): (BTreeMap<_, _>, _) =
+        startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        reply::negotiate_version(&mut socket.output, &extensions.keys().map(String::as_str).collect::<Vec<_>>());
+    }
+    parameters
+}

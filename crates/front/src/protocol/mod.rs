@@ -1,0 +1,7 @@
+//! The PostgreSQL protocol, version 3.0: bytes in and out, and the login. Nothing here knows of transactions.
+
+pub mod login;
+pub mod reply;
+mod socket;
+
+pub use socket::{Frame, Hangup, Socket};

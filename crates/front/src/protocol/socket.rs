@@ -1,0 +1,195 @@
+//! A client's connection, cut into messages.
+//!
+//! Both buffers are small while the client is idle, and count against the node's memory when they are not. Nothing is
+//! written until [`Socket::flush`], so a transaction's replies leave in one system call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, BytesMut};
+use pgwire::messages::{DecodeContext, Message};
+use tidemark_value::{SqlError, sqlstate};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+
+use super::reply::{self, Severity};
+use crate::memory::{Memory, Share};
+
+const IDLE_BUFFER_BYTES: usize = 1 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+/// How far to read ahead, while a statement runs, in order to notice that the client has gone.
+const READ_AHEAD_BYTES_MAX: usize = 8 << 10;
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);
+
+pub struct Socket {
+    pub output: Vec<u8>,
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    /// Doubles while reads fill it, and starts again when the input has been used up.
+    read_bytes: usize,
+    at_end: bool,
+    /// A write has failed, perhaps in the middle of a message.
+    broken: bool,
+    input_share: Share,
+    output_share: Share,
+}
+
+/// One message, without its length.
+pub struct Frame {
+    pub tag: u8,
+    pub body: BytesMut,
+}
+
+/// Why a connection ends.
+#[derive(Debug)]
+pub enum Hangup {
+    /// There is nothing to say, or nobody to say it to.
+    Quiet,
+    Fatal(SqlError),
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
+
+impl Socket {
+    pub fn new(stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static, memory: &Arc<Memory>) -> Self {
+        Self {
+            output: Vec::new(),
+            stream: Box::new(stream),
+            input: BytesMut::new(),
+            read_bytes: IDLE_BUFFER_BYTES,
+            at_end: false,
+            broken: false,
+            input_share: memory.share(),
+            output_share: memory.share(),
+        }
+    }
+
+    /// The next message, if all of it has arrived.
+    pub fn buffered_frame(&mut self, bytes_max: usize) -> Result<Option<Frame>, Hangup> {
+        let Some(&tag) = self.input.first() else { return Ok(None) };
+        Ok(self.buffered_body(1, bytes_max)?.map(|body| Frame { tag, body }))
+    }
+
+    pub async fn frame(&mut self, bytes_max: usize) -> Result<Frame, Hangup> {
+        loop {
+            if let Some(frame) = self.buffered_frame(bytes_max)? {
+                return Ok(frame);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// The body of one of the first messages of a connection, which have no tag.
+    pub async fn untagged_body(&mut self, bytes_max: usize) -> Result<BytesMut, Hangup> {
+        loop {
+            if let Some(body) = self.buffered_body(0, bytes_max)? {
+                return Ok(body);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// Reads once. Nothing is lost if the future is dropped.
+    pub async fn fill(&mut self) -> Result<(), Hangup> {
+        if self.input.is_empty() && self.read_bytes > IDLE_BUFFER_BYTES {
+            (self.input, self.read_bytes) = (BytesMut::new(), IDLE_BUFFER_BYTES);
+        }
+        self.input_share.shrink(self.input_share.bytes().saturating_sub(self.input.len()));
+        self.input_share.grow(self.input.len() - self.input_share.bytes())?;
+        self.input.reserve(self.read_bytes);
+        let count = self.stream.read_buf(&mut (&mut self.input).limit(self.read_bytes)).await.unwrap_or(0);
+        if count == self.read_bytes {
+            self.read_bytes = (4 * count).min(READ_BYTES_MAX);
+        }
+        self.at_end = count == 0;
+        if self.at_end { Err(Hangup::Quiet) } else { Ok(()) }
+    }
+
+    /// Completes if the client closes the connection. What it sends meanwhile is kept.
+    pub async fn closed(&mut self) {
+        while !self.at_end {
+            if self.input.len() >= READ_AHEAD_BYTES_MAX || (self.fill().await.is_err() && !self.at_end) {
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+
+    /// Sends the output. A client that leaves it unread for `patience` is dropped.
+    pub async fn flush(&mut self, patience: Duration) -> Result<(), Hangup> {
+        if self.output.is_empty() {
+            return Ok(());
+        }
+        self.output_share.set(self.output.len());
+        let write = async {
+            self.stream.write_all(&self.output).await?;
+            self.stream.flush().await
+        };
+        self.broken = self.broken || !matches!(tokio::time::timeout(patience, write).await, Ok(Ok(())));
+        self.output.clear();
+        self.output.shrink_to(IDLE_BUFFER_BYTES);
+        self.output_share.set(0);
+        if self.broken { Err(Hangup::Quiet) } else { Ok(()) }
+    }
+
+    pub async fn accept_tls(&mut self, acceptor: &TlsAcceptor) -> Result<(), Hangup> {
+        // Bytes sent ahead of the handshake could be anyone's, and must not pass for the client's.
+        if !self.input.is_empty() {
+            return Err(Hangup::violation("received unencrypted data after SSL request"));
+        }
+        let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        self.stream = Box::new(acceptor.accept(plain).await.map_err(|_| Hangup::Quiet)?);
+        Ok(())
+    }
+
+    pub async fn hang_up(&mut self, hangup: Hangup) {
+        if let Hangup::Fatal(error) = hangup {
+            reply::report(&mut self.output, Severity::Fatal, &error);
+            let _ = self.flush(FAREWELL_TIME_MAX).await;
+        }
+        let _ = tokio::time::timeout(FAREWELL_TIME_MAX, self.stream.shutdown()).await;
+    }
+
+    fn buffered_body(&mut self, offset: usize, bytes_max: usize) -> Result<Option<BytesMut>, Hangup> {
+        let Some(mut header) = self.input.get(offset..offset + 4) else { return Ok(None) };
+        let length = header.get_u32() as usize;
+        if length < 4 {
+            return Err(Hangup::violation("invalid message length"));
+        }
+        if length > bytes_max {
+            return Err(Hangup::violation(format!("a message of {length} bytes is over the limit of {bytes_max}")));
+        }
+        if self.input.len() < offset + length {
+            return Ok(None);
+        }
+        self.input.advance(offset + 4);
+        Ok(Some(self.input.split_to(length - 4)))
+    }
+}
+
+impl Frame {
+    pub fn decode<M: Message>(mut self) -> Result<M, SqlError> {
+        let length = self.body.len() + 4;
+        let message = M::decode_body(&mut self.body, length, &DecodeContext::default()).ok();
+        let invalid = || SqlError::new(sqlstate::PROTOCOL_VIOLATION, "invalid message format");
+        message.filter(|_| self.body.is_empty()).ok_or_else(invalid)
+    }
+
+    /// Checks the first `count` strings of the body, because decoding would quietly replace what is not UTF-8.
+    pub fn check_strings(&self, count: usize) -> Result<(), SqlError> {
+        let mut strings = self.body[..].split(|&byte| byte == 0).take(count);
+        strings.try_for_each(|string| tidemark_value::wire::read_utf8(string).map(drop))
+    }
+}
+
+impl Hangup {
+    pub fn violation(message: impl Into<String>) -> Self {
+        Self::Fatal(SqlError::new(sqlstate::PROTOCOL_VIOLATION, message))
+    }
+}
+
+impl From<SqlError> for Hangup {
+    fn from(error: SqlError) -> Self {
+        Self::Fatal(error)
+    }
+}

@@ -1,0 +1,111 @@
+//! Learns what a statement takes, returns and may do, without running it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Access, Position, Stop};
+use tidemark_core::{Attempt, ReadRequest, Snapshot, Step};
+use tidemark_sql::{Description, Error};
+use tidemark_value::{Result, sqlstate};
+
+use super::Session;
+use super::compute::{Look, Patience, Try};
+use crate::program::{Call, Program, Statement, catch_panic};
+
+/// How long to wait for the present, before saying that a table or function does not exist.
+const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct Question {
+    /// Described in order, up to the first that fails or can write.
+    statements: Vec<Arc<Statement>>,
+    /// The open transaction's own DDL, which they must see.
+    schema_changes: Option<Program>,
+    request: ReadRequest,
+}
+
+/// The description of the last statement that was looked at, and where.
+type Finding = (Result<Arc<Description>>, Position);
+
+impl Session {
+    pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
+        let patience = Patience { began: self.front.backend.now(), timeout: self.settings.statement_timeout };
+        let schema_changes = self.work.as_ref().and_then(|work| {
+            let calls = work.program.calls.iter().filter(|call| call.statement.changes_schema());
+            let calls: Vec<_> = calls.map(|call| Call { seen: None, ..call.clone() }).collect();
+            (!calls.is_empty()).then_some(Program { calls, request_id: None, ..work.program })
+        });
+        self.ask(Question { statements: vec![statement], schema_changes, request: self.read_request() }, patience)
+            .await?
+    }
+
+    /// A statement that cannot be described does not count: it will fail in its turn, and none will run after it.
+    pub(super) async fn any_can_write(&mut self, statements: Vec<Arc<Statement>>, patience: Patience) -> Result<bool> {
+        if statements.is_empty() {
+            return Ok(false);
+        }
+        let question = Question { statements, schema_changes: None, request: self.read_request() };
+        Ok(Box::pin(self.ask(question, patience)).await?.is_ok_and(|description| description.can_write))
+    }
+
+    /// The inner error is the statement's own.
+    async fn ask(&mut self, question: Question, patience: Patience) -> Result<Result<Arc<Description>>> {
+        let is_long =
+            question.statements.iter().map(|statement| statement.text.len()).sum::<usize>() > Look::INLINE_BYTES_MAX;
+        let (mut question, (found, _)) = self.compute(question, is_long, patience, answer).await?;
+        let missing = [sqlstate::UNDEFINED_TABLE, sqlstate::UNDEFINED_FUNCTION, sqlstate::UNDEFINED_COLUMN];
+        if !found.as_ref().is_err_and(|error| missing.contains(&error.code)) {
+            return Ok(found);
+        }
+        // It may have been created a moment ago, through another node or site. Scripts count on finding it.
+        question.request.freshness.max_lag = Some(Duration::ZERO);
+        let timeout = Some(patience.timeout.map_or(SECOND_LOOK_TIME_MAX, |timeout| timeout.min(SECOND_LOOK_TIME_MAX)));
+        match self.compute(question, is_long, Patience { timeout, ..patience }, answer).await {
+            Ok((_, (Ok(description), position))) => {
+                self.floor = self.floor.max(position);
+                Ok(Ok(description))
+            }
+            _ => Ok(found),
+        }
+    }
+}
+
+fn answer(question: &mut Question, look: &Look) -> Try<Finding> {
+    let mut describe = |access: &mut dyn Access| question.describe(look, access);
+    if question.schema_changes.is_none() {
+        return match look.view.read(look.now, question.request, look.budget, &mut describe) {
+            Attempt::Answered(answer) => Try::Done((answer.value, answer.position)),
+            Attempt::Wait(refusal) => Try::Wait(refusal),
+            Attempt::Refused(refusal) => Try::Refused(refusal),
+        };
+    }
+    // A snapshot of its own, so that a transaction that is still in one piece stays so.
+    let mut scratch = Snapshot::new(question.request, true);
+    loop {
+        return match scratch.run(look.view, look.now, false, look.budget, &mut describe) {
+            Step::Done(found) => Try::Done((found, scratch.position().unwrap_or_default())),
+            Step::Replay => continue,
+            Step::Wait(refusal) => Try::Wait(refusal),
+            Step::Refused(refusal) => Try::Refused(refusal),
+        };
+    }
+}
+
+impl Question {
+    fn describe(&self, look: &Look, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
+        let run = look.run(false);
+        if let Some(schema_changes) = &self.schema_changes {
+            run.program(schema_changes, 0, access)?;
+        }
+        let mut last = None;
+        for statement in &self.statements {
+            match catch_panic(|| run.engine.describe(&statement.text, &statement.parameters, access)) {
+                Ok(description) if description.can_write => return Ok(Ok(description)),
+                Ok(description) => last = Some(description),
+                Err(Error::Sql(error)) => return Ok(Err(error)),
+                Err(Error::Stop(stop)) => return Err(stop),
+            }
+        }
+        Ok(Ok(last.expect("a question has a statement")))
+    }
+}

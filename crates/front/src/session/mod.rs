@@ -1,0 +1,314 @@
+//! One client, from its login to its last message.
+//!
+//! The session answers at once whatever it can: parsing, binding, BEGIN, SET. A statement that reads or writes is only
+//! noted, in the transaction's [`Work`] and as a gap in the output ([`Pending`]). [`Session::settle`] runs the noted
+//! statements when the client needs an answer, and fills the gaps. If one fails, all that followed it is taken back, so
+//! the client sees what a server that ran each statement at once would have sent.
+//!
+//! The output is never flushed while it has gaps.
+
+mod command;
+mod compute;
+mod copy_in;
+mod describe;
+mod extended;
+mod pending;
+mod scope;
+mod settle;
+mod show;
+mod simple;
+mod snapshot;
+mod submit;
+mod work;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tidemark_base::{Plan, Position, SiteId};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use self::extended::{Portal, Prepared};
+use self::pending::Pending;
+use self::scope::ScopedSettings;
+use self::settle::Ending;
+use self::work::Work;
+use crate::errors;
+use crate::listener::Front;
+use crate::memory::Share;
+use crate::program::Program;
+use crate::protocol::reply::{self, Severity};
+use crate::protocol::{Frame, Hangup, Socket};
+use crate::registry::Registration;
+use crate::settings::Settings;
+
+/// Output beyond this is sent without waiting for a Sync.
+const OUTPUT_BYTES_MAX: usize = 64 << 10;
+/// What keeping track of a message costs, beyond its own bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+
+pub struct Login {
+    pub user: String,
+    pub settings: Settings,
+    pub plan: Arc<Plan>,
+    pub site: SiteId,
+}
+
+pub struct Session {
+    front: Arc<Front>,
+    socket: Socket,
+    registration: Registration,
+    user: String,
+    plan: Arc<Plan>,
+    site: SiteId,
+    settings: ScopedSettings,
+    statements: FxHashMap<String, Arc<Prepared>>,
+    prepared_share: Share,
+    portals: FxHashMap<String, Portal>,
+    block: Block,
+    /// The open transaction's own READ ONLY or READ WRITE.
+    read_only: Option<bool>,
+    /// The open transaction's statements, once it has any.
+    work: Option<Box<Work>>,
+    pending: Vec<Pending>,
+    /// The memory of the open transaction.
+    held: Share,
+    /// The last transaction that committed.
+    last: Option<Standing>,
+    /// The highest position that this client has seen anything of. No read goes below it unless a copy has stalled.
+    floor: Position,
+    /// The statements that sent the last read-only transaction back to an older prefix. Its retry runs them first, so
+    /// as to start from there.
+    setback: Option<Box<Program>>,
+    /// After an error in the extended protocol, until the next Sync.
+    skipping: bool,
+    flush_wanted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Block {
+    None,
+    /// Several statements in one query string.
+    Implicit,
+    Explicit,
+    Failed,
+}
+
+/// Where a transaction stands.
+#[derive(Clone, Debug)]
+struct Standing {
+    position: Position,
+    lag: Duration,
+    waited_for: Vec<SiteId>,
+    went_back_for: Option<SiteId>,
+}
+
+/// Why a message was not carried out.
+enum Failure {
+    Error(SqlError),
+    Hangup(Hangup),
+}
+
+impl Session {
+    pub fn new(front: Arc<Front>, socket: Socket, registration: Registration, login: Login) -> Self {
+        Self {
+            held: front.memory.share(),
+            prepared_share: front.memory.share(),
+            front,
+            socket,
+            registration,
+            user: login.user,
+            plan: login.plan,
+            site: login.site,
+            settings: ScopedSettings::new(login.settings),
+            statements: FxHashMap::default(),
+            portals: FxHashMap::default(),
+            block: Block::None,
+            read_only: None,
+            work: None,
+            pending: Vec::new(),
+            last: None,
+            floor: Position::MIN,
+            setback: None,
+            skipping: false,
+            flush_wanted: false,
+        }
+    }
+
+    pub async fn run(&mut self) {
+        reply::backend_key(&mut self.socket.output, self.registration.key);
+        self.report_settings(None);
+        let mut step = self.ready().await;
+        let hangup = loop {
+            match step {
+                Ok(()) => step = self.step().await,
+                Err(hangup) => break hangup,
+            }
+        };
+        self.take_back(0);
+        self.work = None;
+        self.socket.hang_up(hangup).await;
+    }
+
+    async fn step(&mut self) -> Result<(), Hangup> {
+        // A long pipeline needs no waiting, and must not keep the thread from other clients.
+        tokio::task::coop::consume_budget().await;
+        let Some(frame) = self.socket.buffered_frame(self.front.limits.message_bytes_max)? else {
+            return self.await_input().await;
+        };
+        let ends_exchange = match frame.tag {
+            b'X' => return Err(Hangup::Quiet),
+            b'S' => true,
+            _ if self.skipping => return Ok(()),
+            tag => matches!(tag, b'Q' | b'F'),
+        };
+        match self.handle(frame).await {
+            Ok(()) => {}
+            Err(Failure::Hangup(hangup)) => return Err(hangup),
+            Err(Failure::Error(error)) => self.fail(error).await,
+        }
+        if ends_exchange {
+            self.ready().await
+        } else if self.pending.is_empty() && self.socket.output.len() > OUTPUT_BYTES_MAX {
+            self.flush().await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn handle(&mut self, frame: Frame) -> Result<(), Failure> {
+        match frame.tag {
+            b'S' if self.skipping => {}
+            b'S' => self.end_exchange().await?,
+            b'H' => self.flush_wanted = true,
+            // What a client still sends of a COPY that has failed.
+            b'd' | b'c' | b'f' => {}
+            b'F' => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
+            b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' => {
+                self.hold(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
+                let written = self.socket.output.len();
+                match frame.tag {
+                    b'Q' => self.query(frame).await?,
+                    b'P' => Box::pin(self.parse(frame)).await?,
+                    b'B' => self.bind(frame)?,
+                    b'D' => self.describe_message(frame)?,
+                    b'E' => self.execute(frame).await?,
+                    _ => self.close(frame)?,
+                }
+                if !self.pending.is_empty() {
+                    self.hold(self.socket.output.len().saturating_sub(written))?;
+                }
+            }
+            tag => return Err(Hangup::violation(format!("invalid frontend message type {tag}")).into()),
+        }
+        Ok(())
+    }
+
+    /// A Flush is honoured only here, once nothing more has arrived. If the rest of the transaction came with it, the
+    /// client was not waiting, and the transaction is still in one piece.
+    async fn await_input(&mut self) -> Result<(), Hangup> {
+        if std::mem::take(&mut self.flush_wanted) {
+            if let Err(error) = Box::pin(self.settle(Ending::Open)).await {
+                self.fail(error).await;
+            }
+            self.flush().await?;
+        }
+        self.read().await?;
+        // A cancel request that came while nothing ran means nothing.
+        self.registration.signals.take_cancel();
+        Ok(())
+    }
+
+    async fn read(&mut self) -> Result<(), Hangup> {
+        // An open transaction keeps old versions on the disk, so it may not sit for ever.
+        let is_open = self.work.is_some() || matches!(self.block, Block::Explicit | Block::Failed);
+        let idle_max = self.settings.idle_in_transaction_timeout.unwrap_or(self.front.limits.stall_max);
+        tokio::select! {
+            biased;
+            () = self.registration.signals.closing() => {
+                Err(SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into())
+            }
+            filled = self.socket.fill() => filled,
+            () = async { tokio::time::sleep(idle_max).await }, if is_open => {
+                let message = "terminating connection due to idle-in-transaction timeout";
+                Err(SqlError::new(sqlstate::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message).into())
+            }
+        }
+    }
+
+    async fn ready(&mut self) -> Result<(), Hangup> {
+        (self.skipping, self.flush_wanted) = (false, false);
+        if let Some(before) = self.settings.take_unreported() {
+            self.report_settings(Some(&before));
+        }
+        let status = match self.block {
+            Block::None | Block::Implicit => b'I',
+            Block::Explicit => b'T',
+            Block::Failed => b'E',
+        };
+        reply::ready_for_query(&mut self.socket.output, status);
+        self.flush().await
+    }
+
+    async fn flush(&mut self) -> Result<(), Hangup> {
+        assert!(self.pending.is_empty(), "the output has gaps");
+        self.socket.flush(self.front.limits.stall_max).await
+    }
+
+    /// At a Sync or the end of a query string, a transaction commits unless it began with BEGIN.
+    async fn end_exchange(&mut self) -> Result<()> {
+        match self.block {
+            Block::Explicit | Block::Failed => self.settle(Ending::Open).await,
+            Block::None | Block::Implicit => self.end_transaction(Ending::Commit).await,
+        }
+    }
+
+    async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
+        self.settle(ending).await?;
+        self.leave_transaction(ending == Ending::Commit, Block::None);
+        Ok(())
+    }
+
+    /// Reports an error and fails the transaction. The statements before it still run, and may fail first.
+    async fn fail(&mut self, error: SqlError) {
+        let error = Box::pin(self.settle(Ending::Rollback)).await.err().unwrap_or(error);
+        reply::report(&mut self.socket.output, Severity::Error, &error);
+        let in_block = matches!(self.block, Block::Explicit | Block::Failed);
+        self.leave_transaction(false, if in_block { Block::Failed } else { Block::None });
+        // Some drivers wait for an error without having sent a Flush.
+        (self.skipping, self.flush_wanted) = (true, true);
+    }
+
+    fn leave_transaction(&mut self, committed: bool, block: Block) {
+        self.settings.end_transaction(committed);
+        (self.block, self.read_only, self.work) = (block, None, None);
+        self.portals.clear();
+        self.portals.shrink_to(1);
+        self.held.set(0);
+    }
+
+    /// Counts memory that the transaction keeps until it ends.
+    fn hold(&mut self, bytes: usize) -> Result<()> {
+        let bytes_max = self.front.limits.transaction_bytes_max;
+        if self.held.bytes() + bytes > bytes_max {
+            return Err(errors::too_large("the statements and data of this transaction", bytes_max));
+        }
+        self.held.grow(bytes)
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.read_only.unwrap_or(self.settings.default_read_only)
+    }
+}
+
+impl From<SqlError> for Failure {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl From<Hangup> for Failure {
+    fn from(hangup: Hangup) -> Self {
+        Self::Hangup(hangup)
+    }
+}

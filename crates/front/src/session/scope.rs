@@ -1,0 +1,86 @@
+//! Settings inside transactions: a rollback undoes SET, and any end undoes SET LOCAL.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use tidemark_value::Result;
+
+use crate::settings::Settings;
+
+/// Derefs to the settings in force.
+pub struct ScopedSettings {
+    current: Arc<Settings>,
+    /// What RESET goes back to.
+    initial: Arc<Settings>,
+    on_rollback: Option<Arc<Settings>>,
+    on_commit: Option<Arc<Settings>>,
+    /// What the client was last told, if anything has changed since.
+    unreported: Option<Arc<Settings>>,
+}
+
+impl ScopedSettings {
+    pub fn new(settings: Settings) -> Self {
+        let current = Arc::new(settings);
+        Self { initial: current.clone(), current, on_rollback: None, on_commit: None, unreported: None }
+    }
+
+    /// No value means the one at login.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let initial = self.initial.clone();
+        self.change(local, |settings| match value {
+            Some(value) => settings.set(name, value),
+            None => settings.reset(name, &initial),
+        })
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        let initial = self.initial.clone();
+        self.change(false, |settings| {
+            settings.clone_from(&initial);
+            Ok(())
+        })
+    }
+
+    /// No rollback or RESET may bring the id back, or it would name a second transaction.
+    pub fn take_request_id(&mut self) -> Option<String> {
+        let request_id = self.current.request_id.clone()?;
+        let saved = self.on_rollback.iter_mut().chain(&mut self.on_commit);
+        for settings in saved.chain([&mut self.current, &mut self.initial]) {
+            if settings.request_id.is_some() {
+                Arc::make_mut(settings).request_id = None;
+            }
+        }
+        Some(request_id)
+    }
+
+    pub fn end_transaction(&mut self, committed: bool) {
+        let (on_commit, on_rollback) = (self.on_commit.take(), self.on_rollback.take());
+        if let Some(restored) = if committed { on_commit } else { on_rollback } {
+            let replaced = std::mem::replace(&mut self.current, restored);
+            self.unreported.get_or_insert(replaced);
+        }
+    }
+
+    pub fn take_unreported(&mut self) -> Option<Arc<Settings>> {
+        self.unreported.take()
+    }
+
+    fn change(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        self.on_rollback.get_or_insert_with(|| self.current.clone());
+        self.unreported.get_or_insert_with(|| self.current.clone());
+        if local {
+            self.on_commit.get_or_insert_with(|| self.current.clone());
+        } else if let Some(on_commit) = &mut self.on_commit {
+            change(Arc::make_mut(on_commit))?;
+        }
+        change(Arc::make_mut(&mut self.current))
+    }
+}
+
+impl Deref for ScopedSettings {
+    type Target = Settings;
+
+    fn deref(&self) -> &Settings {
+        &self.current
+    }
+}

@@ -1,0 +1,169 @@
+//! Decides where the noted calls run, and turns the report into replies.
+
+use std::time::Duration;
+
+use tidemark_base::Stop;
+use tidemark_core::{Attempt, Refusal};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use super::compute::{Look, Patience, Try};
+use super::work::Work;
+use super::{Block, Session, Standing};
+use crate::errors;
+use crate::program::{Answer, End, Report, first_difference, footprint};
+
+/// An older view comes with a warning, unless the client has set a limit of its own.
+const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
+
+/// What follows the noted calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Open,
+    Commit,
+    Rollback,
+}
+
+pub struct Ran {
+    pub report: Report,
+    pub standing: Standing,
+}
+
+impl Session {
+    /// Runs the noted calls and fills the gaps. After an error the caller must fail the transaction.
+    pub(super) async fn settle(&mut self, ending: Ending) -> Result<()> {
+        let Some(work) = self.work.take() else { return Ok(()) };
+        if work.unanswered().is_empty() && ending != Ending::Commit {
+            self.work = Some(work);
+            return Ok(());
+        }
+        let patience = Patience { began: self.front.backend.now(), timeout: work.timeout };
+        let (answers, error) = match self.run_work(work, ending, patience).await {
+            Ok((work, ran)) => self.conclude(work, ran, ending),
+            Err(error) => (Vec::new(), Some(error)),
+        };
+        let ends_block = ending == Ending::Commit && error.as_ref().is_some_and(|error| self.fails_commit(error));
+        let (held, answer_bytes) = (self.held.bytes(), bytes_of(&answers));
+        self.held.set(held + answer_bytes);
+        let result = self.fill_gaps(answers, error).await;
+        self.held.set(held);
+        if ends_block {
+            self.block = Block::None;
+        }
+        result
+    }
+
+    async fn run_work(&mut self, mut work: Box<Work>, ending: Ending, patience: Patience) -> Result<(Box<Work>, Ran)> {
+        work.program.commit = ending == Ending::Commit;
+        work.program.repeatable = work.open.is_none() && self.block != Block::Explicit;
+        if ending == Ending::Open || (ending == Ending::Rollback && work.open.is_some()) {
+            return Box::pin(self.run_on_snapshot(work, patience)).await;
+        }
+        let needs_leader = work.program.request_id.is_some()
+            || work.can_write
+            || work.open.as_ref().is_some_and(|open| open.needs_leader)
+            || self.any_can_write(std::mem::take(&mut work.undescribed), patience).await?;
+        if !needs_leader {
+            work.request.previous = self.floor;
+            // A function may have been replaced since it was described, so the calls may turn out to write after all.
+            let ran;
+            (work, ran) = if work.open.is_some() {
+                let (work, ran) = Box::pin(self.run_on_snapshot(work, patience)).await?;
+                let is_final = !work.open.as_ref().is_some_and(|open| open.needs_leader);
+                (work, is_final.then_some(ran))
+            } else {
+                let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX;
+                self.compute(work, is_long, patience, |work, look| read(work, look)).await?
+            };
+            if let Some(ran) = ran {
+                // A read can still be refused for the size of its answer, unlike a commit.
+                self.held.check_room(bytes_of(&ran.report.answers))?;
+                return Ok((work, ran));
+            }
+        }
+        let ran = self.submit(&work.program, work.request.freshness, patience).await?;
+        Ok((work, ran))
+    }
+
+    /// The answers to give, and the error that follows them.
+    fn conclude(&mut self, mut work: Box<Work>, ran: Ran, ending: Ending) -> (Vec<Answer>, Option<SqlError>) {
+        let Ran { report: Report { mut answers, end }, mut standing } = ran;
+        self.floor = self.floor.max(standing.position);
+        if !work.unanswered().is_empty() {
+            self.warn_of_age(&work, &standing);
+        }
+        match end {
+            End::Done if ending == Ending::Open => {
+                work.mark_answered(&mut answers);
+                self.work = Some(work);
+            }
+            End::Done if ending == Ending::Commit => self.last = Some(standing),
+            End::Done => {}
+            End::Failed(error) => return (answers, Some(error)),
+            End::Changed { call, reads } => {
+                let before = work.open.as_ref().and_then(|open| open.reads.get(call));
+                let key = first_difference(before.unwrap_or(&reads), &reads);
+                let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(key, access)));
+                if self.is_read_only() {
+                    work.program.calls.drain(..work.answered);
+                    self.setback = Some(Box::new(work.program));
+                }
+                return (Vec::new(), Some(errors::answer_changed(call + 1, row)));
+            }
+            End::Repeat(position) => {
+                standing.position = position;
+                self.last = Some(standing);
+                let calls = work.unanswered();
+                let fit =
+                    calls.iter().zip(&answers).all(|(call, answer)| call.statement.fits(answer.columns.as_deref()));
+                if answers.is_empty() || answers.len() != calls.len() || !fit || ending != Ending::Commit {
+                    return (Vec::new(), Some(errors::already_committed(position)));
+                }
+            }
+        }
+        (answers, None)
+    }
+
+    /// Whether an error is the COMMIT's own, which ends the block, rather than a statement's, which leaves it failed.
+    fn fails_commit(&self, error: &SqlError) -> bool {
+        let of_commit = ["40001", "40003", "53100", "53T01", "55T01", "55T02", "55T05"];
+        self.pending.is_empty() || (error.context.is_none() && of_commit.contains(&error.code.as_str()))
+    }
+
+    fn warn_of_age(&mut self, work: &Work, standing: &Standing) {
+        let lag_ms = errors::milliseconds(standing.lag);
+        let message = match standing.went_back_for {
+            Some(site) => format!(
+                "reading an older prefix than this connection has seen, {lag_ms} ms behind, because site {} has stalled",
+                self.plan.placement.site_name(site)
+            ),
+            None if standing.lag > LAG_WITHOUT_WARNING_MAX && work.request.freshness.max_lag.is_none() => {
+                format!("this transaction's view is {lag_ms} ms behind")
+            }
+            None => return,
+        };
+        let hint =
+            "tidemark.copies shows each copy's lag. Set tidemark.max_lag or tidemark.after to be refused instead.";
+        self.warn_first(&SqlError::new(sqlstate::WARNING, message).with_hint(hint));
+    }
+}
+
+/// Runs a whole transaction on the view. Gives nothing if it tries to write.
+fn read(work: &Work, look: &Look) -> Try<Option<Ran>> {
+    let run = look.run(false);
+    match look.view.read(look.now, work.request, look.budget, &mut |access| run.program(&work.program, 0, access)) {
+        Attempt::Answered(answer) => Try::Done(Some(Ran { standing: Standing::of(&answer), report: answer.value })),
+        Attempt::Refused(Refusal::Stopped(Stop::ReadOnly)) => Try::Done(None),
+        Attempt::Wait(refusal) => Try::Wait(refusal),
+        Attempt::Refused(refusal) => Try::Refused(refusal),
+    }
+}
+
+fn bytes_of(answers: &[Answer]) -> usize {
+    answers.iter().map(|answer| footprint(&answer.rows)).sum()
+}
+
+impl Standing {
+    pub fn of<T>(answer: &tidemark_core::Answer<T>) -> Self {
+        Self { position: answer.position, lag: answer.lag, waited_for: Vec::new(), went_back_for: answer.went_back_for }
+    }
+}

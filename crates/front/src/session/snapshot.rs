@@ -1,0 +1,97 @@
+//! Answers before a transaction's end. They come from a snapshot, and are remembered so that COMMIT can check them.
+
+use tidemark_base::Stop;
+use tidemark_core::{Refusal, Snapshot, Step};
+use tidemark_value::Result;
+
+use super::compute::{Look, Patience, Try};
+use super::settle::Ran;
+use super::work::{Open, Work};
+use super::{Session, Standing};
+use crate::program::{Answer, End, Program};
+
+/// How many calls keep a note of the rows that they read.
+const CALLS_WITH_READS_MAX: usize = 64;
+
+impl Session {
+    pub(super) async fn run_on_snapshot(
+        &mut self,
+        mut work: Box<Work>,
+        patience: Patience,
+    ) -> Result<(Box<Work>, Ran)> {
+        if work.open.is_none() {
+            if work.program.request_id.is_some() {
+                // Only the leader knows for sure whether the id has been used.
+                let request_id = work.program.request_id.clone();
+                let question = Program { calls: Vec::new(), request_id, repeatable: false, ..work.program };
+                let ran = self.submit(&question, Default::default(), patience).await?;
+                if !matches!(ran.report.end, End::Done) {
+                    return Ok((work, ran));
+                }
+            }
+            let read_only = work.program.calls.iter().all(|call| call.read_only);
+            work.open = Some(Box::new(Open {
+                snapshot: Snapshot::new(work.request, !read_only),
+                pin: None,
+                must_replay: true,
+                is_long: false,
+                needs_leader: false,
+                reads: Vec::new(),
+                setback: self.setback.take().filter(|_| read_only),
+            }));
+        }
+        let is_long =
+            work.unanswered_bytes > Look::INLINE_BYTES_MAX || work.open.as_ref().is_some_and(|open| open.is_long);
+        self.compute(work, is_long, patience, |work, look| work.advance(look)).await
+    }
+}
+
+impl Work {
+    /// Records that the client is being given these answers to the remaining calls.
+    pub fn mark_answered(&mut self, answers: &mut [Answer]) {
+        let open = self.open.as_mut().expect("answers before the end come from a snapshot");
+        for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+            call.seen = Some(answer.digest());
+            if open.reads.len() < CALLS_WITH_READS_MAX {
+                open.reads.push(std::mem::take(&mut answer.reads));
+            }
+        }
+        self.answered = self.program.calls.len();
+        (self.can_write, self.unanswered_bytes) = (false, 0);
+        self.undescribed.clear();
+    }
+
+    /// Runs the unanswered calls, after the answered ones if the snapshot has lost them.
+    fn advance(&mut self, look: &Look) -> Try<Ran> {
+        let open = &mut **self.open.as_mut().expect("the snapshot has been made");
+        let run = look.run(true);
+        loop {
+            let from = if open.must_replay { 0 } else { self.answered };
+            let step = open.snapshot.run(look.view, look.now, open.pin.is_some(), look.budget, &mut |access| {
+                if let Some(setback) = open.setback.as_ref().filter(|_| from == 0) {
+                    run.program(setback, 0, access)?;
+                }
+                run.program(&self.program, from, access)
+            });
+            open.must_replay = !matches!(step, Step::Done(_));
+            let position = open.snapshot.position();
+            if open.pin.as_ref().map(|pin| pin.0) != position {
+                open.pin = position.map(|position| (position, look.front.backend.pin(position)));
+            }
+            return match step {
+                Step::Done(report) => {
+                    let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);
+                    open.needs_leader |= locks_rows || open.snapshot.has_writes();
+                    Try::Done(Ran { report, standing: Standing::of(&open.snapshot.answer(look.view)) })
+                }
+                Step::Replay if (look.budget.interrupted)() => Try::Refused(Refusal::TimedOut),
+                Step::Replay => continue,
+                Step::Wait(refusal) => Try::Wait(refusal),
+                Step::Refused(refusal) => {
+                    open.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
+                    Try::Refused(refusal)
+                }
+            };
+        }
+    }
+}

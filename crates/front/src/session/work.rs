@@ -1,0 +1,107 @@
+//! The statements of an open transaction.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tidemark_base::Position;
+use tidemark_core::{ReadRequest, Snapshot};
+use tidemark_value::{Result, Timestamp};
+
+use super::Session;
+use super::pending::{Pending, Style};
+use crate::PinGuard;
+use crate::program::{Call, Input, Program, Reads, Statement};
+
+/// What noting a call costs, beyond the messages that made it.
+const CALL_OVERHEAD_BYTES: usize = 192;
+
+pub struct Work {
+    pub program: Program,
+    pub request: ReadRequest,
+    /// The `statement_timeout` at the latest call.
+    pub timeout: Option<Duration>,
+    /// The calls before this one have been answered from the snapshot.
+    pub answered: usize,
+    /// Whether a later call is known to be able to write.
+    pub can_write: bool,
+    /// Those later calls that have not been described, so that nobody knows yet.
+    pub undescribed: Vec<Arc<Statement>>,
+    /// The size of the later calls.
+    pub unanswered_bytes: usize,
+    pub open: Option<Box<Open>>,
+}
+
+/// What a transaction needs once the client has asked for an answer before its end.
+pub struct Open {
+    pub snapshot: Snapshot,
+    pub pin: Option<(Position, PinGuard)>,
+    /// The snapshot has been emptied, so the answered calls must run again.
+    pub must_replay: bool,
+    /// Some run was too long for the session's own thread, so a replay would be too.
+    pub is_long: bool,
+    /// It has written or used FOR UPDATE, so only the leader can commit it.
+    pub needs_leader: bool,
+    /// By answered call, for the first few.
+    pub reads: Vec<Reads>,
+    /// See [`Session::setback`].
+    pub setback: Option<Box<Program>>,
+}
+
+impl Work {
+    pub fn unanswered(&self) -> &[Call] {
+        &self.program.calls[self.answered..]
+    }
+}
+
+impl Session {
+    /// Notes a call, and leaves a gap for its answer. `can_write` is known if the statement has been described.
+    pub(super) fn note_call(
+        &mut self,
+        statement: Arc<Statement>,
+        input: Input,
+        can_write: Option<bool>,
+        style: Style,
+    ) -> Result<()> {
+        self.hold(CALL_OVERHEAD_BYTES)?;
+        let read_only = *self.read_only.insert(self.is_read_only());
+        let mut work = self.work.take().unwrap_or_else(|| self.begin_work());
+        (work.request.freshness, work.timeout) = (self.settings.freshness, self.settings.statement_timeout);
+        match can_write {
+            _ if read_only => {}
+            Some(can_write) => work.can_write |= can_write,
+            None => work.undescribed.push(statement.clone()),
+        }
+        let call = Call { statement, input, read_only, seen: None };
+        work.unanswered_bytes += call.bytes();
+        work.program.calls.push(call);
+        self.work = Some(work);
+        self.leave_gap(Pending::answer(style));
+        Ok(())
+    }
+
+    pub(super) fn read_request(&self) -> ReadRequest {
+        ReadRequest { began: self.front.backend.now(), freshness: Default::default(), previous: self.floor }
+    }
+
+    fn begin_work(&mut self) -> Box<Work> {
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let program = Program {
+            now: Timestamp::from_unix_micros(wall.as_micros() as i64),
+            seed: rand::random(),
+            calls: Vec::with_capacity(1),
+            request_id: self.settings.take_request_id(),
+            repeatable: false,
+            commit: false,
+        };
+        Box::new(Work {
+            program,
+            request: self.read_request(),
+            timeout: None,
+            answered: 0,
+            can_write: false,
+            undescribed: Vec::new(),
+            unanswered_bytes: 0,
+            open: None,
+        })
+    }
+}
