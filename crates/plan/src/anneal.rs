@@ -67,7 +67,7 @@ fn budget(graph: &Graph, goal: Goal, effort: Effort, movable_count: usize) -> (u
         (Effort::Low, _) => (2, 100_000),
         // It starts with the fewest backedges, and only has ties to break.
         (Effort::Full, Goal::Paper) => (40, 20_000_000),
-        (Effort::Full, Goal::ShortWaits) => (600, 200_000_000),
+        (Effort::Full, Goal::ShortWaits) => (400, 200_000_000),
     };
     let moves = movable_count * movable_count;
     let steps = (steps_per_move * moves).min(visits_max / (graph.site_count() + graph.edge_count()));

@@ -80,7 +80,7 @@ impl<'a> Scorer<'a> {
         Score {
             backedges: if self.goal == Goal::Paper { weights } else { 0 },
             waits_on_everyone: self.last_waits_on_everyone(order),
-            cost: worst + busy_mean / 4 + quiet_mean / 16 + slope / 8 + upward + outage,
+            cost: worst + busy_mean / 4 + quiet_mean / 16 + slope / 32 + upward + outage,
         }
     }
 

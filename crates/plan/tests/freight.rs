@@ -22,7 +22,7 @@ fn the_papers_plan_has_six_backedges_of_copies_and_no_shortcut() {
 #[test]
 fn short_waits_are_as_short_as_the_journal_says() {
     for (name, wait_ms_max, warns) in
-        [("acyclic", 0, false), ("cluster", 104, false), ("mutual", 168, false), ("dense", 341, true)]
+        [("acyclic", 0, false), ("cluster", 104, false), ("mutual", 164, false), ("dense", 341, true)]
     {
         let Planned { explanation, .. } = plan(&freight(name, Goal::ShortWaits));
         assert!(explanation.wait_max() <= Duration::from_millis(wait_ms_max), "{name}: {:?}", explanation.wait_max());
