@@ -77,11 +77,13 @@ impl Child {
     pub fn failure(&self, status: ExitStatus) -> anyhow::Error {
         let read = || -> std::io::Result<Vec<u8>> {
             let (mut file, mut bytes) = (File::open(&self.log_file)?, Vec::new());
-            file.seek(SeekFrom::Start(self.log_start.max(file.metadata()?.len().saturating_sub(4096))))?;
+            file.seek(SeekFrom::Start(self.log_start.max(file.metadata()?.len().saturating_sub(64 << 10))))?;
             file.read_to_end(&mut bytes).map(|_| bytes)
         };
         let text = String::from_utf8_lossy(&read().unwrap_or_default()).into_owned();
-        let lines: Vec<_> = text.lines().collect();
+        let is_backtrace =
+            |line: &str| ["  ", "stack backtrace:", "note: "].iter().any(|start| line.starts_with(start));
+        let lines: Vec<_> = text.lines().filter(|line| !is_backtrace(line)).collect();
         let last = lines[lines.len().saturating_sub(5)..].join("\n  ");
         anyhow!("{} stopped ({status}). {} ends with:\n  {last}", self.name, self.log_file.display())
     }
