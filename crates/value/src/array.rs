@@ -1,21 +1,61 @@
-//! The array operations that have syntax of their own. All take NULLs.
-use crate::*;
-/// ARRAY[...], with the size limit checked.
-pub fn build(_elements: Vec<Value>) -> Result<Value> {
-    unimplemented!()
+//! The array operations that have syntax of their own. All take NULLs. Arrays have one dimension, numbered from 1.
+
+use crate::value::check_size;
+use crate::{Result, SqlError, Value, sqlstate};
+
+/// `ARRAY[...]`, with the size limit checked.
+pub fn build(elements: Vec<Value>) -> Result<Value> {
+    check_size(elements.iter().map(Value::footprint).sum())?;
+    Ok(elements.into())
 }
-/// array[index]
-pub fn subscript(_array: &Value, _index: &Value) -> Value {
-    unimplemented!()
+
+/// `array[index]`
+#[inline]
+pub fn subscript(array: &Value, index: &Value) -> Value {
+    let offset = index.as_int().and_then(|index| usize::try_from(index).ok()?.checked_sub(1));
+    array.as_array().zip(offset).and_then(|(elements, offset)| elements.get(offset)).cloned().unwrap_or_default()
 }
-/// array[lower:upper]; None is a bound left out.
-pub fn slice(_array: &Value, _lower: Option<&Value>, _upper: Option<&Value>) -> Value {
-    unimplemented!()
+
+/// `array[lower:upper]`, where `None` is a bound left out.
+pub fn slice(array: &Value, lower: Option<&Value>, upper: Option<&Value>) -> Value {
+    let bounds = (lower.map_or(Some(1), Value::as_int), upper.map_or(Some(i64::MAX), Value::as_int));
+    let (Some(elements), (Some(lower), Some(upper))) = (array.as_array(), bounds) else { return Value::Null };
+    let end = upper.clamp(0, elements.len() as i64);
+    Value::Array(elements[(lower.max(1) - 1).min(end) as usize..end as usize].into())
 }
-/// The array after array[index] := element.
-pub fn assign(_array: &Value, _index: &Value, _element: Value) -> Result<Value> {
-    unimplemented!()
+
+/// The array after `array[index] := element`. A gap past the end fills with NULLs.
+pub fn assign(array: &Value, index: &Value, element: Value) -> Result<Value> {
+    let Some(index) = index.as_int() else {
+        return Err(SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null"));
+    };
+    let mut elements = array.as_array().unwrap_or_default().to_vec();
+    if index < 1 || (elements.is_empty() && index > 1) {
+        return Err(bounds_not_from_one());
+    }
+    let index = index as usize;
+    check_size(index.saturating_mul(size_of::<Value>()))?;
+    elements.resize(elements.len().max(index), Value::Null);
+    elements[index - 1] = element;
+    build(elements)
 }
+
+/// Like [`build`], but stops as soon as the limit is passed.
+pub(crate) fn collect(elements: impl IntoIterator<Item = Result<Value>>) -> Result<Value> {
+    let (mut collected, mut bytes) = (Vec::new(), 0);
+    for element in elements {
+        let element = element?;
+        bytes += element.footprint();
+        check_size(bytes)?;
+        collected.push(element);
+    }
+    Ok(collected.into())
+}
+
 pub(crate) fn too_many_dimensions() -> SqlError {
-    unimplemented!()
+    SqlError::unsupported("an array of more than one dimension", "Use one array for each column.")
+}
+
+pub(crate) fn bounds_not_from_one() -> SqlError {
+    SqlError::unsupported("an array with bounds of its own", "Number the elements from 1.")
 }

@@ -98,6 +98,11 @@ impl SqlError {
     }
 
     #[cold]
+    pub(crate) fn corrupt(what: &str) -> Self {
+        Self::new(sqlstate::DATA_CORRUPTED, format!("a stored {what} is malformed"))
+    }
+
+    #[cold]
     pub fn division_by_zero() -> Self {
         Self::new(sqlstate::DIVISION_BY_ZERO, "division by zero")
     }

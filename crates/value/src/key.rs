@@ -1,21 +1,206 @@
-//! Order-preserving keys. A tuple is its columns' encodings end to end; no encoding is a prefix of another, and none
-//! starts with 0xff. NULL sorts last. Integers of all widths encode alike.
-use crate::*;
-pub fn encode(_value: &Value, _out: &mut Vec<u8>) {
-    unimplemented!()
+//! Order-preserving keys. This is a disk format: its bytes never change.
+//!
+//! A tuple is its columns' encodings end to end. For values of one type, the encodings compare as bytes just as the
+//! values do, equal values encode alike, and no encoding is a prefix of another. So the same holds for tuples, and the
+//! encoding of some leading columns is a prefix of exactly the keys that have them. No encoding starts with `0xff`.
+//!
+//! | type | after a tag byte |
+//! | --- | --- |
+//! | boolean, NULL | nothing; NULL's tag is the highest |
+//! | integers of any width | the significant bytes, big-endian; the tag gives their sign and number |
+//! | text, bytea | the bytes, with `00` as `01 01` and `01` as `01 02`, then `00` |
+//! | numeric | exponent, pairs of significant digits plus one, `00`; all inverted if negative |
+//! | uuid, timestamp, float, interval | a fixed number of bytes, big-endian, with the sign flipped |
+//! | array | each element, then `00` |
+
+use crate::value::ordered_bits;
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value};
+
+const END: u8 = 0x00;
+const ESCAPE: u8 = 0x01;
+const FALSE: u8 = 0x02;
+const TRUE: u8 = 0x03;
+const INTEGER_LOWEST: u8 = 0x10;
+const INTEGER_ZERO: u8 = 0x18;
+const INTEGER_HIGHEST: u8 = 0x20;
+const NUMERIC_NEGATIVE_INFINITY: u8 = 0x28;
+const NUMERIC_NEGATIVE: u8 = 0x29;
+const NUMERIC_ZERO: u8 = 0x2a;
+const NUMERIC_POSITIVE: u8 = 0x2b;
+const NUMERIC_INFINITY: u8 = 0x2c;
+const NUMERIC_NAN: u8 = 0x2d;
+const FLOAT: u8 = 0x30;
+const TEXT: u8 = 0x31;
+const UUID: u8 = 0x32;
+const TIMESTAMP: u8 = 0x33;
+const INTERVAL: u8 = 0x34;
+const BYTEA: u8 = 0x35;
+const ARRAY: u8 = 0x36;
+const NULL: u8 = 0xfe;
+
+/// Appends one column.
+pub fn encode(value: &Value, out: &mut Vec<u8>) {
+    let mut tagged = |tag: u8, bytes: &[u8]| {
+        out.push(tag);
+        out.extend_from_slice(bytes);
+    };
+    match value {
+        Value::Null => out.push(NULL),
+        Value::Bool(truth) => out.push(if *truth { TRUE } else { FALSE }),
+        Value::Int(number) => {
+            let length = 8 - (number.unsigned_abs().leading_zeros() / 8) as u8;
+            let (tag, bits) = if *number < 0 {
+                (INTEGER_ZERO - length, number.wrapping_sub(1))
+            } else {
+                (INTEGER_ZERO + length, *number)
+            };
+            tagged(tag, &bits.to_be_bytes()[8 - usize::from(length)..]);
+        }
+        Value::Numeric(number) => encode_numeric(number, out),
+        Value::Float(number) => tagged(FLOAT, &ordered_bits(*number).to_be_bytes()),
+        Value::Uuid(bytes) => tagged(UUID, bytes),
+        Value::Timestamp(timestamp) => tagged(TIMESTAMP, &(timestamp.0 ^ i64::MIN).to_be_bytes()),
+        Value::Interval(interval) => tagged(INTERVAL, &(interval.span() ^ i128::MIN).to_be_bytes()),
+        Value::Text(text) => {
+            encode_text_prefix(text, out);
+            out.push(END);
+        }
+        Value::Bytea(bytes) => {
+            out.push(BYTEA);
+            escape(bytes, out);
+            out.push(END);
+        }
+        Value::Array(elements) => {
+            out.push(ARRAY);
+            elements.iter().for_each(|element| encode(element, out));
+            out.push(END);
+        }
+    }
 }
-/// The bytes that the encodings of exactly those texts start with that start with `prefix` (for LIKE 'prefix%').
-pub fn encode_text_prefix(_prefix: &str, _out: &mut Vec<u8>) {
-    unimplemented!()
+
+/// Appends what starts the encodings of exactly the texts that start with `prefix`, for `LIKE 'prefix%'`.
+pub fn encode_text_prefix(prefix: &str, out: &mut Vec<u8>) {
+    out.push(TEXT);
+    escape(prefix.as_bytes(), out);
 }
-/// Reads one value and advances the input. Needs no type.
-pub fn decode(_input: &mut &[u8]) -> Result<Value> {
-    unimplemented!()
+
+/// Reads one column and advances the input. The value equals the one encoded; see [`round_trips`].
+pub fn decode(input: &mut &[u8]) -> Result<Value> {
+    read(input, true).ok_or_else(|| SqlError::corrupt("key"))
 }
-pub fn skip(_input: &mut &[u8]) -> Result<()> {
-    unimplemented!()
+
+/// Passes one column.
+pub fn skip(input: &mut &[u8]) -> Result<()> {
+    if let [TEXT | BYTEA, ..] = input {
+        return until(END, input).map(drop).ok_or_else(|| SqlError::corrupt("key"));
+    }
+    decode(input).map(drop)
 }
-/// Whether decode gives back an identical value. If not (numeric, float, interval), store the column in the row too.
-pub fn round_trips(_of: Type) -> bool {
-    unimplemented!()
+
+/// Whether [`decode`] gives back an identical value. Equal values must share a key, so `1.0` and `1.00`, `0` and `-0`,
+/// or `1 day` and `24 hours` come back alike. Columns of those types must be stored in the row too.
+pub fn round_trips(of: Type) -> bool {
+    !matches!(of.element().unwrap_or(of), Type::Numeric | Type::Float8 | Type::Interval)
+}
+
+fn escape(bytes: &[u8], out: &mut Vec<u8>) {
+    if bytes.iter().all(|&byte| byte > ESCAPE) {
+        return out.extend_from_slice(bytes);
+    }
+    for &byte in bytes {
+        if byte > ESCAPE { out.push(byte) } else { out.extend([ESCAPE, byte + 1]) }
+    }
+}
+
+fn encode_numeric(number: &Numeric, out: &mut Vec<u8>) {
+    let tag = match number.outline() {
+        f64::NEG_INFINITY => NUMERIC_NEGATIVE_INFINITY,
+        -1.0 => NUMERIC_NEGATIVE,
+        0.0 => NUMERIC_ZERO,
+        1.0 => NUMERIC_POSITIVE,
+        f64::INFINITY => NUMERIC_INFINITY,
+        _ => NUMERIC_NAN,
+    };
+    out.push(tag);
+    if let NUMERIC_NEGATIVE | NUMERIC_POSITIVE = tag {
+        let digits = number.digits();
+        let mask = if digits.negative { 0xff } else { 0 };
+        let pairs = digits.significant.as_bytes().chunks(2);
+        let pairs = pairs.map(|pair| (pair[0] - b'0') * 10 + pair.get(1).map_or(0, |low| low - b'0') + 1);
+        let exponent = (digits.exponent as i16 ^ i16::MIN).to_be_bytes();
+        out.extend(exponent.into_iter().chain(pairs).chain([END]).map(|byte| byte ^ mask));
+    }
+}
+
+fn read(input: &mut &[u8], may_be_array: bool) -> Option<Value> {
+    Some(match *input.split_off_first()? {
+        NULL => Value::Null,
+        FALSE => Value::Bool(false),
+        TRUE => Value::Bool(true),
+        tag @ INTEGER_LOWEST..=INTEGER_HIGHEST => {
+            let negative = i64::from(tag < INTEGER_ZERO);
+            let bytes = input.split_off(..usize::from(tag.abs_diff(INTEGER_ZERO)))?;
+            Value::Int(bytes.iter().fold(-negative, |sum, &byte| sum << 8 | i64::from(byte)).wrapping_add(negative))
+        }
+        NUMERIC_NEGATIVE_INFINITY => Numeric::special(f64::NEG_INFINITY).into(),
+        NUMERIC_NEGATIVE => read_numeric("-", 0xff, input)?.into(),
+        NUMERIC_ZERO => Numeric::from(0).into(),
+        NUMERIC_POSITIVE => read_numeric("", 0, input)?.into(),
+        NUMERIC_INFINITY => Numeric::special(f64::INFINITY).into(),
+        NUMERIC_NAN => Numeric::special(f64::NAN).into(),
+        FLOAT => {
+            let bits = u64::from_be_bytes(take(input)?);
+            Value::Float(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))
+        }
+        TEXT => str::from_utf8(&unescape(until(END, input)?)?).ok()?.into(),
+        BYTEA => Value::Bytea(unescape(until(END, input)?)?.into()),
+        UUID => Value::Uuid(take(input)?),
+        TIMESTAMP => Timestamp(i64::from_be_bytes(take(input)?) ^ i64::MIN).into(),
+        INTERVAL => interval_of_span(i128::from_be_bytes(take(input)?) ^ i128::MIN)?.into(),
+        ARRAY if may_be_array => {
+            let mut elements = Vec::new();
+            while *input.first()? != END {
+                elements.push(read(input, false)?);
+            }
+            input.split_off_first();
+            elements.into()
+        }
+        _ => return None,
+    })
+}
+
+fn read_numeric(sign: &str, mask: u8, input: &mut &[u8]) -> Option<Numeric> {
+    let exponent = i16::from_be_bytes(take(input)?.map(|byte| byte ^ mask)) ^ i16::MIN;
+    let pairs = until(END ^ mask, input)?.iter().map(|byte| format!("{:02}", (byte ^ mask) - 1));
+    format!("{sign}0.{}e{exponent}", pairs.collect::<String>().trim_end_matches('0')).parse().ok()
+}
+
+/// The longest spans overflow the months, and spill into the smaller fields.
+fn interval_of_span(span: i128) -> Option<Interval> {
+    let day = i128::from(crate::time::DAY);
+    let fit = |count: i128| count.clamp(i32::MIN.into(), i32::MAX.into());
+    let months = fit(span / day / 30);
+    let days = fit(span / day - months * 30);
+    Interval::checked(months, days, span - (months * 30 + days) * day).ok()
+}
+
+fn unescape(escaped: &[u8]) -> Option<std::borrow::Cow<'_, [u8]>> {
+    if !escaped.contains(&ESCAPE) {
+        return Some(escaped.into());
+    }
+    let (mut bytes, mut rest) = (Vec::new(), escaped.iter());
+    while let Some(&byte) = rest.next() {
+        bytes.push(if byte == ESCAPE { rest.next()? - 1 } else { byte });
+    }
+    Some(bytes.into())
+}
+
+/// Takes the bytes before `end`, and passes that too.
+fn until<'a>(end: u8, input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = input.iter().position(|&byte| byte == end)?;
+    input.split_off(..=length).map(|bytes| &bytes[..length])
+}
+
+fn take<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    input.split_off(..N)?.try_into().ok()
 }

@@ -8,10 +8,9 @@
 //! or of the type that resolution asked for. Nothing here reads a clock or a random source, and no single call can take
 //! more than a bounded amount of time or memory.
 
-#![allow(dead_code)]
-
 mod aggregate;
 pub mod array;
+mod builtin;
 mod cast;
 mod context;
 mod error;
@@ -19,6 +18,7 @@ pub mod json;
 pub mod key;
 mod modifier;
 mod numeric;
+mod overload;
 mod resolve;
 pub mod row;
 pub mod sqlstate;

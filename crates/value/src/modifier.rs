@@ -1,6 +1,12 @@
-use crate::*;
-/// The numbers after a type's name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+//! Type modifiers: the numbers in `numeric(10, 2)`, `varchar(5)` and `timestamptz(3)`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::numeric::Rounding;
+use crate::{CastContext, Numeric, Result, SqlError, Timestamp, Type, Value, sqlstate};
+
+/// The catalog stores these, so add variants only at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Modifier {
     #[default]
     None,
@@ -8,31 +14,104 @@ pub enum Modifier {
         precision: u16,
         scale: i16,
     },
-    /// varchar(n)
+    /// `varchar(n)`
     Length(u32),
-    /// timestamptz(p)
+    /// `timestamptz(p)`
     Fraction(u8),
 }
+
 impl Modifier {
     /// Fits a value (or each element) that already has the right type. Only an explicit cast truncates text.
-    pub fn apply(self, _value: Value, _context: CastContext) -> Result<Value> {
-        unimplemented!()
+    pub fn apply(self, value: Value, context: CastContext) -> Result<Value> {
+        match (self, &value) {
+            (Self::None, _) => Ok(value),
+            (_, Value::Array(elements)) => {
+                crate::array::collect(elements.iter().map(|each| self.apply(each.clone(), context)))
+            }
+            (Self::Numeric { precision, scale }, Value::Numeric(number)) => fit_numeric(number, precision, scale),
+            (Self::Length(length), Value::Text(text)) => match text.char_indices().nth(length as usize) {
+                None => Ok(value),
+                Some((end, _)) if context == CastContext::Explicit || text[end..].bytes().all(|byte| byte == b' ') => {
+                    Ok(text[..end].into())
+                }
+                Some(_) => Err(SqlError::new(
+                    sqlstate::STRING_DATA_RIGHT_TRUNCATION,
+                    format!("value too long for type character varying({length})"),
+                )),
+            },
+            (Self::Fraction(digits), Value::Timestamp(timestamp)) if timestamp.is_finite() => {
+                let step = 10_i128.pow(6_u32.saturating_sub(digits.into()));
+                let micros = i128::from(timestamp.0);
+                Ok(Timestamp::checked((micros + micros.signum() * (step / 2)) / step * step)?.into())
+            }
+            _ => Ok(value),
+        }
     }
-    /// For a RowDescription; -1 if none.
+
+    /// For a RowDescription; -1 if none. A `varchar(n)` is described as text, which takes none.
     pub fn typmod(self) -> i32 {
-        unimplemented!()
+        match self {
+            Self::None | Self::Length(_) => -1,
+            Self::Numeric { precision, scale } => (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4,
+            Self::Fraction(digits) => digits.into(),
+        }
     }
-    /// The type's name with this modifier, as format_type gives it.
-    pub fn describe(self, _of: Type) -> String {
-        unimplemented!()
+
+    /// The type's name with this modifier, as `format_type` gives it.
+    pub fn describe(self, of: Type) -> String {
+        let brackets = if of.element().is_some() { "[]" } else { "" };
+        match self {
+            Self::None => of.to_string(),
+            Self::Numeric { precision, scale } => format!("numeric({precision},{scale}){brackets}"),
+            Self::Length(length) => format!("character varying({length}){brackets}"),
+            Self::Fraction(digits) => format!("timestamp({digits}) with time zone{brackets}"),
+        }
     }
-    pub(crate) fn numeric(_: &[i64]) -> Result<Self> {
-        Ok(Self::None)
+
+    pub(crate) fn numeric(numbers: &[i64]) -> Result<Self> {
+        let message = match *numbers {
+            [] => return Ok(Self::None),
+            [precision] => return Self::numeric(&[precision, 0]),
+            [precision @ 1..=1000, scale @ -1000..=1000] => {
+                return Ok(Self::Numeric { precision: precision as u16, scale: scale as i16 });
+            }
+            [1..=1000, scale] => format!("NUMERIC scale {scale} must be between -1000 and 1000"),
+            [precision, _] => format!("NUMERIC precision {precision} must be between 1 and 1000"),
+            _ => "invalid NUMERIC type modifier".to_owned(),
+        };
+        Err(SqlError::invalid_parameter(message))
     }
-    pub(crate) fn length(_: &[i64]) -> Result<Self> {
-        Ok(Self::None)
+
+    pub(crate) fn length(numbers: &[i64]) -> Result<Self> {
+        match *numbers {
+            [] => Ok(Self::None),
+            [length @ 1..=10_485_760] => Ok(Self::Length(length as u32)),
+            [..=0] => Err(SqlError::invalid_parameter("length for type varchar must be at least 1")),
+            [_] => Err(SqlError::invalid_parameter("length for type varchar cannot exceed 10485760")),
+            _ => Err(SqlError::invalid_parameter("invalid type modifier")),
+        }
     }
-    pub(crate) fn fraction(_: &[i64]) -> Result<Self> {
-        Ok(Self::None)
+
+    pub(crate) fn fraction(numbers: &[i64]) -> Result<Self> {
+        match *numbers {
+            [] => Ok(Self::None),
+            [digits] if digits >= 0 => Ok(Self::Fraction(digits.min(6) as u8)),
+            _ => Err(SqlError::invalid_parameter("invalid type modifier")),
+        }
     }
+}
+
+fn fit_numeric(number: &Numeric, precision: u16, scale: i16) -> Result<Value> {
+    let rounded = number.round(scale.into(), Rounding::Nearest)?;
+    let whole_digits = i32::from(precision) - i32::from(scale);
+    let problem = if rounded.outline().is_infinite() {
+        "cannot hold an infinite value".to_owned()
+    } else if rounded.outline().abs() == 1.0 && rounded.digits().exponent > whole_digits {
+        let bound = if whole_digits == 0 { "1".to_owned() } else { format!("10^{whole_digits}") };
+        format!("must round to an absolute value less than {bound}")
+    } else {
+        return Ok(rounded.into());
+    };
+    Err(SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
+        .with_detail(format!("A field with precision {precision}, scale {scale} {problem}.")))
 }

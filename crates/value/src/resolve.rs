@@ -1,5 +1,11 @@
-use crate::*;
+//! Resolving operators and functions by name and argument types, once, when a statement is compiled.
+
+use crate::builtin::{CATALOG, Definition, is_known_to_be_missing};
+use crate::overload::{Miss, Signature, Slot, choose};
+use crate::{Context, Result, SqlError, Type, Value, sqlstate};
+
 pub type Body = fn(&mut Context, &[Value]) -> Result<Value>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volatility {
     /// Ignores the context, so it may be folded at compile time.
@@ -9,36 +15,105 @@ pub enum Volatility {
     /// Draws random numbers.
     Volatile,
 }
+
 /// A resolved operator or function.
 #[derive(Clone, Debug)]
 pub struct Function {
-    /// What to cast each argument to, with CastContext::Implicit, which always resolves. Never Unknown.
+    /// What to cast each argument to, with `CastContext::Implicit`, which always resolves. Never `Unknown`.
     pub arguments: Vec<Type>,
     pub result: Type,
-    /// If so, a NULL argument makes the result NULL, and body must not be called.
+    /// If so, a NULL argument makes the result NULL, and `body` must not be called.
     pub strict: bool,
     pub volatility: Volatility,
     pub body: Body,
 }
+
 impl Function {
     /// Checks strictness, then runs the body.
-    pub fn call(&self, _context: &mut Context, _arguments: &[Value]) -> Result<Value> {
-        unimplemented!()
+    #[inline]
+    pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
+        if self.strict && arguments.iter().any(Value::is_null) {
+            Ok(Value::Null)
+        } else {
+            (self.body)(context, arguments)
+        }
     }
 }
-/// One type for a prefix operator, two for an infix one. Names are PostgreSQL's: "=", "<>", "+", "||", "~~" (LIKE),
-/// "!~~", "~~*" (ILIKE), "!~~*", "@>", "->>"... For LIKE ... ESCAPE e, wrap the pattern in like_escape(pattern, e).
-/// The six comparisons cast both sides to one representation and then agree with Value's Ord, so they may be inlined.
+
+/// Takes one type for a prefix operator, two for an infix one. Names are PostgreSQL's: `=`, `<>`, `+`, `||`, `~~`
+/// (LIKE), `!~~`, `~~*` (ILIKE), `@>`, `->>`... For `LIKE ... ESCAPE e`, wrap the pattern in `like_escape(pattern, e)`.
+///
+/// The six comparisons cast both sides to one type and then agree with `Value`'s `Ord`, so they may be inlined.
 /// AND, OR, NOT, IS, COALESCE, NULLIF, GREATEST, LEAST, CASE, IN and ANY are the caller's.
-pub fn resolve_operator(_name: &str, _types: &[Type]) -> Result<Function> {
-    unimplemented!()
+pub fn resolve_operator(name: &str, types: &[Type]) -> Result<Function> {
+    let name = if name == "!=" { "<>" } else { name };
+    let signatures = CATALOG.get(name);
+    if let [known, Type::Unknown] | [Type::Unknown, known] = *types
+        && let Some(alike) = signatures.iter().find(|signature| signature.parameters == [Slot::Is(known); 2])
+    {
+        return bind(alike, types);
+    }
+    let miss = match choose(signatures, types) {
+        Ok(signature) => return bind(signature, types),
+        Err(miss) => miss,
+    };
+    let (call, plural) = match types {
+        [left, right] => (format!("{left} {name} {right}"), true),
+        _ => (format!("{name} {}", list(types)), false),
+    };
+    Err(match miss {
+        Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("operator is not unique: {call}"))
+            .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts."),
+        Miss::NoneFits if types.contains(&Type::Jsonb) => {
+            SqlError::unsupported(format_args!("operator {call}"), "Take a member out with ->> and work on its text.")
+        }
+        Miss::NoneFits if is_known_to_be_missing(name) => {
+            SqlError::unsupported(format_args!("operator {call}"), "Use LIKE, or a function, or do this in the client.")
+        }
+        Miss::NoneFits => {
+            let (types, casts) =
+                if plural { ("types", "explicit type casts") } else { ("type", "an explicit type cast") };
+            SqlError::new(sqlstate::UNDEFINED_FUNCTION, format!("operator does not exist: {call}")).with_hint(format!(
+                "No operator matches the given name and argument {types}. You might need to add {casts}."
+            ))
+        }
+    })
 }
-/// Special syntax maps as in PostgreSQL: extract(text, t), substring(s, from, for), position(haystack, needle),
-/// btrim/ltrim/rtrim(s, characters), overlay(s, new, from, for), and now() for CURRENT_TIMESTAMP.
-pub fn resolve_function(_name: &str, _types: &[Type]) -> Result<Function> {
-    unimplemented!()
+
+/// Special syntax maps as in PostgreSQL: `extract(text, t)`, `substring(s, from, for)`, `position(haystack, needle)`,
+/// `btrim`/`ltrim`/`rtrim(s, characters)`, `overlay(s, new, from, for)`, and `now()` for CURRENT_TIMESTAMP.
+pub fn resolve_function(name: &str, types: &[Type]) -> Result<Function> {
+    match choose(CATALOG.get(name), types) {
+        Ok(signature) => bind(signature, types),
+        Err(miss) => Err(function_error(name, types, miss)),
+    }
 }
+
 /// Whether a built-in function, other than an aggregate, has this name.
-pub fn is_function(_name: &str) -> bool {
-    unimplemented!()
+pub fn is_function(name: &str) -> bool {
+    !CATALOG.get(name).is_empty()
+}
+
+pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError {
+    let call = format!("function {name}({})", list(types));
+    match miss {
+        Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("{call} is not unique"))
+            .with_hint("Could not choose a best candidate function. You might need to add explicit type casts."),
+        Miss::NoneFits if is_known_to_be_missing(name) => {
+            SqlError::unsupported(call, "Compute this in the client, or write a PL/pgSQL function for it.")
+        }
+        Miss::NoneFits => SqlError::new(sqlstate::UNDEFINED_FUNCTION, format!("{call} does not exist")).with_hint(
+            "No function matches the given name and argument types. You might need to add explicit type casts.",
+        ),
+    }
+}
+
+fn bind(signature: &Signature<Definition>, types: &[Type]) -> Result<Function> {
+    let (arguments, result) = signature.bind(types)?;
+    let Definition { strict, volatility, body } = signature.payload;
+    Ok(Function { arguments, result, strict, volatility, body })
+}
+
+fn list(types: &[Type]) -> String {
+    types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")
 }

@@ -1,25 +1,182 @@
-//! Compact rows. A row is its columns' encodings end to end, and needs no types to read.
-use crate::*;
+//! Compact rows. This is a disk format: its bytes never change.
+//!
+//! A row is its columns' encodings end to end, with no header, so a column added later reads as NULL from older rows.
+//! Each encoding is a tag byte and a payload whose length follows from the tag, or from a varint after it. So a column
+//! can be passed, or copied into a new version of its row, without knowing its type. NULL, booleans and the integers
+//! from 0 to 127 are a tag alone; text of under 64 bytes has its length in the tag. Numbers are little-endian.
+
+use num_bigint::BigInt;
+
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, Value};
+
+const NULL: u8 = 0x00;
+const FALSE: u8 = 0x01;
+const TRUE: u8 = 0x02;
+const FLOAT: u8 = 0x03;
+const TIMESTAMP: u8 = 0x04;
+/// NaN or an infinity, as a float.
+const NUMERIC_SPECIAL: u8 = 0x05;
+const UUID: u8 = 0x06;
+const INTERVAL: u8 = 0x07;
+const TEXT: u8 = 0x08;
+const BYTEA: u8 = 0x09;
+/// Two bytes of scale, then the coefficient.
+const NUMERIC: u8 = 0x0a;
+/// The elements, as a row.
+const ARRAY: u8 = 0x0b;
+/// Plus the number of bytes, less one.
+const INTEGER: u8 = 0x10;
+const INTEGER_LAST: u8 = 0x17;
+/// Plus the length.
+const SHORT_TEXT: u8 = 0x40;
+/// Plus the value.
+const SMALL_INTEGER: u8 = 0x80;
+
 /// Appends one column.
-pub fn encode(_value: &Value, _out: &mut Vec<u8>) {
-    unimplemented!()
+pub fn encode(value: &Value, out: &mut Vec<u8>) {
+    match value {
+        Value::Null => out.push(NULL),
+        Value::Bool(truth) => out.push(if *truth { TRUE } else { FALSE }),
+        Value::Int(small @ 0..128) => out.push(SMALL_INTEGER + *small as u8),
+        Value::Int(number) => {
+            let length = signed_length(*number);
+            fixed(INTEGER + length as u8 - 1, &number.to_le_bytes()[..length], out);
+        }
+        Value::Text(text) if text.len() < 64 => fixed(SHORT_TEXT + text.len() as u8, text.as_bytes(), out),
+        Value::Text(text) => sized(TEXT, &[text.as_bytes()], out),
+        Value::Numeric(number) => {
+            let scale = (number.scale() as u16).to_le_bytes();
+            match (number.small_coefficient(), number.as_special()) {
+                (Some(small), _) => sized(NUMERIC, &[&scale, &small.to_le_bytes()[..signed_length(small)]], out),
+                (_, Some(special)) => fixed(NUMERIC_SPECIAL, &special.to_le_bytes(), out),
+                _ => sized(NUMERIC, &[&scale, &number.coefficient().to_signed_bytes_le()], out),
+            }
+        }
+        Value::Float(number) => fixed(FLOAT, &number.to_le_bytes(), out),
+        Value::Uuid(bytes) => fixed(UUID, bytes, out),
+        Value::Timestamp(timestamp) => fixed(TIMESTAMP, &timestamp.0.to_le_bytes(), out),
+        Value::Interval(interval) => fixed(INTERVAL, &interval.to_bytes(), out),
+        Value::Bytea(bytes) => sized(BYTEA, &[bytes], out),
+        Value::Array(elements) => {
+            let mut inner = Vec::new();
+            elements.iter().for_each(|element| encode(element, &mut inner));
+            sized(ARRAY, &[&inner], out);
+        }
+    }
 }
+
+/// Reads a row's columns in order. Values come back identical.
 #[derive(Clone, Debug)]
-pub struct Reader<'a>(pub(crate) &'a [u8]);
+pub struct Reader<'a>(&'a [u8]);
+
 impl<'a> Reader<'a> {
     pub fn new(row: &'a [u8]) -> Self {
         Self(row)
     }
+
     /// Whether the row has no more columns.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
     /// The next column; NULL past the end.
+    #[inline]
     pub fn read(&mut self) -> Result<Value> {
-        unimplemented!()
+        self.split().and_then(|(tag, payload)| decode(tag, payload)).ok_or_else(|| SqlError::corrupt("row"))
     }
+
     /// Passes the next column without allocating, and returns its encoding, which can be copied into another row.
+    /// Past the end, that is NULL's.
+    #[inline]
     pub fn skip(&mut self) -> Result<&'a [u8]> {
-        unimplemented!()
+        let before = self.0;
+        self.split().ok_or_else(|| SqlError::corrupt("row"))?;
+        Ok(if before.is_empty() { &[NULL] } else { &before[..before.len() - self.0.len()] })
     }
+
+    #[inline]
+    fn split(&mut self) -> Option<(u8, &'a [u8])> {
+        let tag = self.0.split_off_first().map_or(NULL, |tag| *tag);
+        let length = match tag {
+            NULL..=TRUE | SMALL_INTEGER.. => 0,
+            SHORT_TEXT.. => usize::from(tag - SHORT_TEXT),
+            INTEGER..=INTEGER_LAST => usize::from(tag - INTEGER) + 1,
+            FLOAT..=NUMERIC_SPECIAL => 8,
+            UUID | INTERVAL => 16,
+            TEXT..=ARRAY => self.varint()?,
+            _ => return None,
+        };
+        Some((tag, self.0.split_off(..length)?))
+    }
+
+    fn varint(&mut self) -> Option<usize> {
+        let last = self.0.iter().take(5).position(|&byte| byte < 0x80)?;
+        Some(self.0.split_off(..=last)?.iter().rfold(0, |sum, &byte| sum << 7 | usize::from(byte & 0x7f)))
+    }
+}
+
+#[inline]
+fn decode(tag: u8, payload: &[u8]) -> Option<Value> {
+    Some(match tag {
+        SMALL_INTEGER.. => Value::Int((tag - SMALL_INTEGER).into()),
+        SHORT_TEXT.. | TEXT => str::from_utf8(payload).ok()?.into(),
+        INTEGER..=INTEGER_LAST => Value::Int(signed(payload)?),
+        NULL => Value::Null,
+        FALSE | TRUE => Value::Bool(tag == TRUE),
+        _ => return decode_uncommon(tag, payload),
+    })
+}
+
+fn decode_uncommon(tag: u8, payload: &[u8]) -> Option<Value> {
+    Some(match tag {
+        FLOAT => Value::Float(f64::from_le_bytes(payload.try_into().ok()?)),
+        TIMESTAMP => Timestamp(i64::from_le_bytes(payload.try_into().ok()?)).into(),
+        NUMERIC_SPECIAL => Numeric::special(f64::from_le_bytes(payload.try_into().ok()?)).into(),
+        UUID => Value::Uuid(payload.try_into().ok()?),
+        INTERVAL => Interval::from_bytes(payload.try_into().ok()?).into(),
+        BYTEA => payload.into(),
+        NUMERIC => {
+            let (scale, coefficient) = payload.split_first_chunk()?;
+            let scale = u16::from_le_bytes(*scale).into();
+            Value::Numeric(match coefficient.len() {
+                ..=8 => Numeric::scaled(signed(coefficient)?.into(), scale).ok()?,
+                _ => Numeric::new(BigInt::from_signed_bytes_le(coefficient), scale).ok()?,
+            })
+        }
+        ARRAY => {
+            let (mut elements, mut reader) = (Vec::new(), Reader(payload));
+            while !reader.is_empty() {
+                let (tag, payload) = reader.split().filter(|&(tag, _)| tag != ARRAY)?;
+                elements.push(decode(tag, payload)?);
+            }
+            elements.into()
+        }
+        _ => return None,
+    })
+}
+
+fn fixed(tag: u8, payload: &[u8], out: &mut Vec<u8>) {
+    out.push(tag);
+    out.extend_from_slice(payload);
+}
+
+fn sized(tag: u8, parts: &[&[u8]], out: &mut Vec<u8>) {
+    out.push(tag);
+    let mut length: usize = parts.iter().map(|part| part.len()).sum();
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+    parts.iter().for_each(|part| out.extend_from_slice(part));
+}
+
+/// The fewest bytes that hold `number` with its sign.
+fn signed_length(number: i64) -> usize {
+    (64 - (number ^ number >> 63).leading_zeros() as usize) / 8 + 1
+}
+
+fn signed(bytes: &[u8]) -> Option<i64> {
+    let (high, low) = bytes.split_last()?;
+    Some(low.iter().rfold(i64::from(high.cast_signed()), |sum, &byte| sum << 8 | i64::from(byte)))
 }

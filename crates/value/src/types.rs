@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Modifier, Result, SqlError, sqlstate};
+use crate::{Modifier, Result, SqlError, Value, sqlstate};
 
 /// The catalog stores these, so add variants only at the end. `Display` gives the name that messages use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -148,7 +148,7 @@ impl Type {
     /// What this array holds, or `None` if it is not an array.
     pub fn element(self) -> Option<Self> {
         match self {
-            Self::Array(element) => Some(FACTS[element as usize].of),
+            Self::Array(element) => Some(element.into()),
             _ => None,
         }
     }
@@ -162,9 +162,39 @@ impl Type {
         !matches!(self.element().unwrap_or(self), Self::Json | Self::Jsonb | Self::Void)
     }
 
+    /// `value` as one of this integer type, if it fits.
+    #[inline]
+    pub(crate) fn fit(self, value: i64) -> Result<Value> {
+        match self {
+            Self::Int2 if i16::try_from(value).is_err() => Err(SqlError::out_of_range(self)),
+            Self::Int4 if i32::try_from(value).is_err() => Err(SqlError::out_of_range(self)),
+            _ => Ok(Value::Int(value)),
+        }
+    }
+
+    pub(crate) fn category(self) -> Category {
+        match self {
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 => Category::Number,
+            Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => Category::Other,
+            Self::Array(_) => Category::Array,
+            _ => Category::Alone(self),
+        }
+    }
+
+    /// Whether ties within its category go to this type.
+    pub(crate) fn is_preferred(self) -> bool {
+        matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::Timestamptz | Self::Interval)
+    }
+
     fn facts(self) -> Option<&'static Facts> {
         let scalar = self.element().unwrap_or(self);
         FACTS.iter().find(|facts| facts.of == scalar)
+    }
+}
+
+impl From<Element> for Type {
+    fn from(element: Element) -> Self {
+        FACTS[element as usize].of
     }
 }
 
@@ -173,6 +203,15 @@ impl fmt::Display for Type {
         formatter.write_str(self.facts().map_or(self.short_name(), |facts| facts.name))?;
         formatter.write_str(if self.element().is_some() { "[]" } else { "" })
     }
+}
+
+/// PostgreSQL's grouping of types, which steers the resolution of overloads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Category {
+    Number,
+    Array,
+    Other,
+    Alone(Type),
 }
 
 struct Facts {

@@ -172,6 +172,30 @@ impl Hash for Value {
     }
 }
 
+/// Accessors for arguments whose type resolution has fixed. A mismatch fails the statement and harms nothing else.
+macro_rules! accessors {
+    ($($name:ident: $variant:ident($inner:ident) => $result:expr, $output:ty;)*) => {
+        impl Value {$(
+            #[inline]
+            pub(crate) fn $name(&self) -> Result<$output> {
+                if let Self::$variant($inner) = self { Ok($result) } else { Err(mistyped(stringify!($name))) }
+            }
+        )*}
+    };
+}
+
+accessors! {
+    bool: Bool(inner) => *inner, bool;
+    int: Int(inner) => *inner, i64;
+    numeric: Numeric(inner) => inner, &Numeric;
+    float: Float(inner) => *inner, f64;
+    str: Text(inner) => inner.as_str(), &str;
+    timestamp: Timestamp(inner) => *inner, Timestamp;
+    interval: Interval(inner) => *inner, Interval;
+    bytes: Bytea(inner) => inner, &[u8];
+    elements: Array(inner) => inner, &[Value];
+}
+
 macro_rules! conversions {
     ($($from:ty => $variant:ident,)*) => {$(
         impl From<$from> for Value {
@@ -219,4 +243,9 @@ pub(crate) fn check_size(bytes: usize) -> Result<()> {
     }
     Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "requested length too large")
         .with_detail(format!("A value may take at most {VALUE_BYTES_MAX} bytes.")))
+}
+
+#[cold]
+fn mistyped(expected: &str) -> SqlError {
+    SqlError::new(sqlstate::INTERNAL_ERROR, format!("a value was not of its resolved type ({expected})"))
 }

@@ -1,0 +1,90 @@
+//! Operators and functions on `double precision`. A finite calculation that overflows or underflows is an error.
+
+use std::f64::consts::PI;
+
+use super::Catalog;
+use super::slots::FLOAT;
+use crate::numeric::{check_logarithm, check_power, check_root};
+use crate::{Result, SqlError, Value, sqlstate};
+
+pub(super) fn register(catalog: &mut Catalog) {
+    let (one, two) = (&[FLOAT], &[FLOAT, FLOAT]);
+    catalog.add("+", two, FLOAT, |_, a| add_floats(a[0].float()?, a[1].float()?));
+    catalog.add("-", two, FLOAT, |_, a| add_floats(a[0].float()?, -a[1].float()?));
+    catalog.add("*", two, FLOAT, |_, a| multiply(a[0].float()?, a[1].float()?));
+    catalog.add("/", two, FLOAT, |_, a| divide(a[0].float()?, a[1].float()?));
+    catalog.add("^ power pow", two, FLOAT, |_, a| {
+        let (base, exponent) = (a[0].float()?, a[1].float()?);
+        check_power(base, exponent, exponent.floor() == exponent)?;
+        in_range(base.powf(exponent), [base, exponent])
+    });
+    catalog.add("+", one, FLOAT, |_, a| Ok(a[0].clone()));
+    catalog.add("-", one, FLOAT, |_, a| plain(a, |number| -number));
+    catalog.add("@ abs", one, FLOAT, |_, a| plain(a, f64::abs));
+    catalog.add("round", one, FLOAT, |_, a| plain(a, f64::round_ties_even));
+    catalog.add("trunc", one, FLOAT, |_, a| plain(a, f64::trunc));
+    catalog.add("floor", one, FLOAT, |_, a| plain(a, f64::floor));
+    catalog.add("ceil ceiling", one, FLOAT, |_, a| plain(a, f64::ceil));
+    catalog.add("sign", one, FLOAT, |_, a| plain(a, |number| if number.abs() > 0.0 { number.signum() } else { 0.0 }));
+    catalog.add("|/ sqrt", one, FLOAT, |_, a| checked(a, check_root, f64::sqrt));
+    catalog.add("||/ cbrt", one, FLOAT, |_, a| plain(a, f64::cbrt));
+    catalog.add("exp", one, FLOAT, |_, a| in_range(a[0].float()?.exp(), [a[0].float()?, 1.0]));
+    catalog.add("ln", one, FLOAT, |_, a| checked(a, check_logarithm, f64::ln));
+    catalog.add("log log10", one, FLOAT, |_, a| checked(a, check_logarithm, f64::log10));
+
+    catalog.add("pi", &[], FLOAT, |_, _| Ok(PI.into()));
+    catalog.add("radians", one, FLOAT, |_, a| multiply(a[0].float()?, PI / 180.0));
+    catalog.add("degrees", one, FLOAT, |_, a| divide(a[0].float()?, PI / 180.0));
+    catalog.add("sin", one, FLOAT, |_, a| trigonometric(a, f64::sin));
+    catalog.add("cos", one, FLOAT, |_, a| trigonometric(a, f64::cos));
+    catalog.add("tan", one, FLOAT, |_, a| trigonometric(a, f64::tan));
+    catalog.add("asin", one, FLOAT, |_, a| trigonometric(a, f64::asin));
+    catalog.add("acos", one, FLOAT, |_, a| trigonometric(a, f64::acos));
+    catalog.add("atan", one, FLOAT, |_, a| trigonometric(a, f64::atan));
+    catalog.add("atan2", two, FLOAT, |_, a| Ok(a[0].float()?.atan2(a[1].float()?).into()));
+}
+
+pub(crate) fn add_floats(left: f64, right: f64) -> Result<Value> {
+    let sum = left + right;
+    if sum == 0.0 { Ok(sum.into()) } else { in_range(sum, [left, right]) }
+}
+
+fn multiply(left: f64, right: f64) -> Result<Value> {
+    in_range(left * right, [left, right])
+}
+
+fn divide(top: f64, bottom: f64) -> Result<Value> {
+    if bottom == 0.0 && !top.is_nan() {
+        Err(SqlError::division_by_zero())
+    } else {
+        in_range(top / bottom, [top, bottom])
+    }
+}
+
+/// Refuses an infinity or a zero that the operands do not account for.
+fn in_range(result: f64, operands: [f64; 2]) -> Result<Value> {
+    if (result == 0.0 || result.is_infinite()) && operands.iter().all(|operand| operand.is_finite() && *operand != 0.0)
+    {
+        let what = if result == 0.0 { "underflow" } else { "overflow" };
+        return Err(SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, format!("value out of range: {what}")));
+    }
+    Ok(result.into())
+}
+
+fn plain(a: &[Value], function: fn(f64) -> f64) -> Result<Value> {
+    Ok(function(a[0].float()?).into())
+}
+
+fn checked(a: &[Value], check: fn(f64) -> Result<()>, function: fn(f64) -> f64) -> Result<Value> {
+    check(a[0].float()?)?;
+    plain(a, function)
+}
+
+fn trigonometric(a: &[Value], function: fn(f64) -> f64) -> Result<Value> {
+    let input = a[0].float()?;
+    let result = function(input);
+    if result.is_nan() && !input.is_nan() {
+        return Err(SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"));
+    }
+    Ok(result.into())
+}

@@ -1,0 +1,46 @@
+//! Comparisons, randomness, and taking JSON apart.
+
+use super::Catalog;
+use super::slots::{BOOL, BYTEA, FLOAT, INT2, INT4, INT8, INTERVAL, JSON, JSONB, NUMERIC, TEXT, TIMESTAMP, UUID};
+use crate::overload::Slot;
+use crate::{Context, Result, Value, Volatility, json};
+
+pub(super) fn register(catalog: &mut Catalog) {
+    for slot in [BOOL, INT2, INT4, INT8, NUMERIC, FLOAT, TEXT, UUID, TIMESTAMP, INTERVAL, BYTEA, Slot::SameArray] {
+        catalog.add("=", &[slot, slot], BOOL, |_, a| Ok((a[0] == a[1]).into()));
+        catalog.add("<>", &[slot, slot], BOOL, |_, a| Ok((a[0] != a[1]).into()));
+        catalog.add("<", &[slot, slot], BOOL, |_, a| Ok((a[0] < a[1]).into()));
+        catalog.add("<=", &[slot, slot], BOOL, |_, a| Ok((a[0] <= a[1]).into()));
+        catalog.add(">", &[slot, slot], BOOL, |_, a| Ok((a[0] > a[1]).into()));
+        catalog.add(">=", &[slot, slot], BOOL, |_, a| Ok((a[0] >= a[1]).into()));
+    }
+    catalog.add_variadic("num_nulls", &[Slot::Any], INT4, |_, a| Ok((count_nulls(a) as i64).into()));
+    catalog.add_variadic("num_nonnulls", &[Slot::Any], INT4, |_, a| Ok(((a.len() - count_nulls(a)) as i64).into()));
+
+    catalog.add_impure("random", Volatility::Volatile, FLOAT, |context, _| {
+        Ok(Value::Float((u128::from_le_bytes(context.draw()) >> 76) as f64 / (1_u64 << 52) as f64))
+    });
+    catalog.add_impure("gen_random_uuid", Volatility::Volatile, UUID, random_uuid);
+
+    for (slot, type_of) in [(JSON, "json_typeof"), (JSONB, "jsonb_typeof")] {
+        for key in [TEXT, INT4] {
+            catalog.add("->", &[slot, key], slot, |_, a| Ok(json::member(a[0].str()?, &a[1]).into()));
+            catalog.add("->>", &[slot, key], TEXT, |_, a| {
+                json::unquote(json::member(a[0].str()?, &a[1]).unwrap_or("null"))
+            });
+        }
+        catalog.add(type_of, &[slot], TEXT, |_, a| Ok(json::kind(a[0].str()?).into()));
+    }
+}
+
+fn count_nulls(values: &[Value]) -> usize {
+    values.iter().filter(|value| value.is_null()).count()
+}
+
+/// Version 4, variant 1.
+fn random_uuid(context: &mut Context, _: &[Value]) -> Result<Value> {
+    let mut bytes = context.draw();
+    bytes[6] = bytes[6] & 0x0f | 0x40;
+    bytes[8] = bytes[8] & 0x3f | 0x80;
+    Ok(Value::Uuid(bytes))
+}

@@ -1,0 +1,126 @@
+//! The built-in operators and functions. Each module registers its own; `a` is always a call's arguments.
+//!
+//! Whatever can make a value larger than its arguments checks the size before it allocates.
+
+mod arrays;
+mod bytes;
+mod floats;
+mod general;
+mod integers;
+mod like;
+mod numerics;
+mod text;
+mod text_format;
+mod times;
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+pub(crate) use floats::add_floats;
+
+use crate::overload::{Signature, Slot};
+use crate::{Body, Volatility};
+
+pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
+    let mut catalog = Catalog::default();
+    arrays::register(&mut catalog);
+    bytes::register(&mut catalog);
+    floats::register(&mut catalog);
+    general::register(&mut catalog);
+    integers::register(&mut catalog);
+    like::register(&mut catalog);
+    numerics::register(&mut catalog);
+    text::register(&mut catalog);
+    text_format::register(&mut catalog);
+    times::register(&mut catalog);
+    catalog
+});
+
+pub(crate) mod slots {
+    use crate::overload::Slot;
+    use crate::{Element, Type};
+
+    pub const BOOL: Slot = Slot::Is(Type::Bool);
+    pub const INT2: Slot = Slot::Is(Type::Int2);
+    pub const INT4: Slot = Slot::Is(Type::Int4);
+    pub const INT8: Slot = Slot::Is(Type::Int8);
+    pub const NUMERIC: Slot = Slot::Is(Type::Numeric);
+    pub const FLOAT: Slot = Slot::Is(Type::Float8);
+    pub const TEXT: Slot = Slot::Is(Type::Text);
+    pub const UUID: Slot = Slot::Is(Type::Uuid);
+    pub const TIMESTAMP: Slot = Slot::Is(Type::Timestamptz);
+    pub const INTERVAL: Slot = Slot::Is(Type::Interval);
+    pub const BYTEA: Slot = Slot::Is(Type::Bytea);
+    pub const JSON: Slot = Slot::Is(Type::Json);
+    pub const JSONB: Slot = Slot::Is(Type::Jsonb);
+    pub const INT4_ARRAY: Slot = Slot::Is(Type::Array(Element::Int4));
+    pub const TEXT_ARRAY: Slot = Slot::Is(Type::Array(Element::Text));
+}
+
+/// Operators and functions share it, as their names cannot clash.
+#[derive(Default)]
+pub(crate) struct Catalog(HashMap<&'static str, Vec<Signature<Definition>>>);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Definition {
+    pub strict: bool,
+    pub volatility: Volatility,
+    pub body: Body,
+}
+
+impl Catalog {
+    pub fn get(&self, name: &str) -> &[Signature<Definition>] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// Adds a strict, immutable function under each of `names`, which spaces separate.
+    fn add(&mut self, names: &'static str, parameters: &[Slot], result: Slot, body: Body) {
+        self.add_with(names, parameters, result, body, |_| {});
+    }
+
+    /// Adds one whose body is given NULLs.
+    fn add_lenient(&mut self, names: &'static str, parameters: &[Slot], result: Slot, body: Body) {
+        self.add_with(names, parameters, result, body, |signature| signature.payload.strict = false);
+    }
+
+    /// Adds one whose body is given NULLs, and whose last parameter repeats.
+    fn add_variadic(&mut self, names: &'static str, parameters: &[Slot], result: Slot, body: Body) {
+        self.add_with(names, parameters, result, body, |signature| {
+            (signature.payload.strict, signature.variadic) = (false, true);
+        });
+    }
+
+    /// Adds one that reads the context.
+    fn add_impure(&mut self, names: &'static str, volatility: Volatility, result: Slot, body: Body) {
+        self.add_with(names, &[], result, body, |signature| signature.payload.volatility = volatility);
+    }
+
+    fn add_with(
+        &mut self,
+        names: &'static str,
+        parameters: &[Slot],
+        result: Slot,
+        body: Body,
+        adjust: impl Fn(&mut Signature<Definition>),
+    ) {
+        for name in names.split(' ') {
+            let definition = Definition { strict: true, volatility: Volatility::Immutable, body };
+            let mut signature = Signature::new(parameters, result, definition);
+            adjust(&mut signature);
+            self.0.entry(name).or_default().push(signature);
+        }
+    }
+}
+
+/// Whether PostgreSQL has forms of `name` that we lack, so that a call is unsupported rather than mistaken.
+pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
+    const NAMES: &str = "~ ~* !~ !~* @@ #> #>> age array_agg array_fill array_to_json bit_and bit_or bit_xor corr \
+        currval date generate_series generate_subscripts get_bit lag lastval lead make_date make_time make_timestamp \
+        make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident quote_ident rank dense_rank \
+        row_number row_to_json set_bit setseed setval similar_to_escape string_to_table substring timeofday timezone \
+        to_char to_date to_json to_jsonb to_number to_timestamp to_tsquery to_tsvector unnest variance width_bucket \
+        sinh cosh tanh cot factorial convert unistr date_trunc";
+    const PREFIXES: [&str; 9] =
+        ["pg_", "json_", "jsonb_", "regexp_", "regr_", "percentile_", "stddev", "var_", "txid_"];
+    NAMES.split(' ').any(|known| known == name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}

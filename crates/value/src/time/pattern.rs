@@ -1,0 +1,103 @@
+//! `to_char` for timestamps. A pattern that PostgreSQL knows and we do not is refused, never copied as plain text.
+
+use chrono::Datelike;
+
+use super::{HOUR, MINUTE, SECOND, Timestamp};
+use crate::{Result, SqlError, sqlstate};
+
+const PATTERN_BYTES_MAX: usize = 4096;
+const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
+/// Where one keyword starts another, the longer comes first. Each is taken in capitals or in lower case.
+const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD ID \
+    IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
+
+impl Timestamp {
+    pub(crate) fn format(self, pattern: &str) -> Result<Option<String>> {
+        if pattern.len() > PATTERN_BYTES_MAX {
+            return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "to_char pattern is too long"));
+        }
+        if pattern.is_empty() || !self.is_finite() {
+            return Ok(None);
+        }
+        let (mut out, mut rest) = (String::new(), pattern);
+        while let Some(first) = rest.chars().next() {
+            let unpadded = rest.strip_prefix("FM").or(rest.strip_prefix("fm")).inspect(|after| rest = after).is_some();
+            if let Some(keyword) = keyword_at(rest) {
+                rest = &rest[keyword.len()..];
+                let suffixed = ["TH", "th", "SP"].iter().any(|suffix| rest.starts_with(suffix));
+                out += &self.field(keyword, unpadded).filter(|_| !suffixed).ok_or_else(|| unsupported(pattern))?;
+            } else if unpadded || first == '\\' || rest.starts_with("TM") || rest.starts_with("tm") {
+                return Err(unsupported(pattern));
+            } else if let Some(quoted) = rest.strip_prefix('"') {
+                let literal;
+                (literal, rest) = quoted.split_once('"').unwrap_or((quoted, ""));
+                if literal.contains('\\') {
+                    return Err(unsupported(pattern));
+                }
+                out += literal;
+            } else {
+                out.push(first);
+                rest = &rest[first.len_utf8()..];
+            }
+        }
+        Ok(Some(out))
+    }
+
+    fn field(self, keyword: &str, unpadded: bool) -> Option<String> {
+        let (date, micros) = (self.date(), self.time_of_day());
+        let width = |padded: usize| if unpadded { 0 } else { padded };
+        let number = |value: i64, padded| format!("{value:00$}", width(padded));
+        let word = |name: &str, padded| {
+            let name = format!("{name:0$}", width(padded));
+            match keyword.as_bytes() {
+                [_, b'A'..=b'Z', ..] => name.to_ascii_uppercase(),
+                [b'a'..=b'z', ..] => name.to_ascii_lowercase(),
+                _ => name,
+            }
+        };
+        let month = chrono::Month::try_from(date.month() as u8).ok()?.name();
+        let weekday = date.weekday().num_days_from_sunday();
+        Some(match keyword.to_ascii_uppercase().as_str() {
+            "YYYY" => number(date.year_ce().1.into(), 4),
+            "YY" => number((date.year_ce().1 % 100).into(), 2),
+            "IYYY" if date.year() > 1 => number(date.iso_week().year().into(), 4),
+            "Q" => number(date.quarter().into(), 1),
+            "MM" => number(date.month().into(), 2),
+            "MONTH" => word(month, 9),
+            "MON" => word(&month[..3], 0),
+            "IW" => number(date.iso_week().week().into(), 2),
+            "WW" => number((date.ordinal0() / 7 + 1).into(), 2),
+            "DDD" => number(date.ordinal().into(), 3),
+            "DD" => number(date.day().into(), 2),
+            "D" => number((weekday + 1).into(), 1),
+            "ID" => number(date.weekday().number_from_monday().into(), 1),
+            "DAY" => word(WEEKDAYS[weekday as usize], 9),
+            "DY" => word(&WEEKDAYS[weekday as usize][..3], 0),
+            "HH24" => number(micros / HOUR, 2),
+            "HH12" | "HH" => number((micros / HOUR + 11) % 12 + 1, 2),
+            "AM" | "PM" => word(if micros < 12 * HOUR { "AM" } else { "PM" }, 0),
+            "MI" => number(micros % HOUR / MINUTE, 2),
+            "SS" => number(micros % MINUTE / SECOND, 2),
+            "MS" | "FF3" => format!("{:03}", micros % SECOND / 1000),
+            "US" | "FF6" => format!("{:06}", micros % SECOND),
+            "TZ" => word("UTC", 0),
+            "OF" => format!("+{}", number(0, 2)),
+            "TZH" => "+00".to_owned(),
+            "TZM" => "00".to_owned(),
+            _ => return None,
+        })
+    }
+}
+
+fn keyword_at(text: &str) -> Option<&str> {
+    KEYWORDS.split(' ').find_map(|keyword| {
+        let found = text.get(..keyword.len())?;
+        let lower_case = found.eq_ignore_ascii_case(keyword) && !found.contains(|c: char| c.is_ascii_uppercase());
+        (found == keyword || lower_case).then_some(found)
+    })
+}
+
+fn unsupported(pattern: &str) -> SqlError {
+    let hint = "Use YYYY, MM, Mon, DD, Dy, HH24, MI, SS, MS, US, TZ and OF, and put other words in double quotes.";
+    SqlError::unsupported(format_args!("the to_char pattern \"{pattern}\""), hint)
+}

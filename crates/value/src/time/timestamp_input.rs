@@ -1,0 +1,126 @@
+//! Reading timestamps. Only ISO 8601's order of fields and numeric offsets are taken; PostgreSQL's other forms are
+//! refused as unsupported, not as wrong.
+
+use std::str::FromStr;
+
+use chrono::NaiveDate;
+
+use super::{DAY, HOUR, MINUTE, SECOND, Timestamp, read_clock};
+use crate::wire::trim;
+use crate::{Result, SqlError, sqlstate};
+
+impl FromStr for Timestamp {
+    type Err = SqlError;
+
+    fn from_str(input: &str) -> Result<Self> {
+        let text = trim(input).to_ascii_lowercase();
+        match text.as_str() {
+            "infinity" => return Ok(Self::INFINITY),
+            "-infinity" => return Ok(Self::NEGATIVE_INFINITY),
+            "epoch" => return Ok(Self::from_unix_micros(0)),
+            "now" | "today" | "tomorrow" | "yesterday" => {
+                return Err(SqlError::unsupported(format_args!("the timestamp \"{input}\""), "Use now()."));
+            }
+            _ => {}
+        }
+        let fields = Fields::read(&text).ok_or_else(|| unreadable(input))?;
+        let overflow = |what| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what}: \"{input}\""));
+        let Some((date, micros)) = fields.date().zip(fields.time_of_day()) else {
+            return Err(overflow("date/time field value out of range"));
+        };
+        let Some(offset) = fields.offset else {
+            let message = format!("time zone displacement out of range: \"{input}\"");
+            return Err(SqlError::new(sqlstate::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message));
+        };
+        Self::on(date, micros - offset).map_err(|_| overflow("timestamp out of range"))
+    }
+}
+
+impl Timestamp {
+    /// `make_timestamptz`. A negative year is BC.
+    pub(crate) fn make([year, month, day, hours, minutes]: [i64; 5], seconds: f64) -> Result<Self> {
+        let overflow = |message| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, message);
+        let clock = (hours, minutes, if seconds <= 60.0 { (seconds * 1e6).round_ties_even() as i64 } else { -1 });
+        let fields = Fields { date: [year.abs(), month, day], before_common_era: year < 0, clock, offset: None };
+        let date = fields
+            .date()
+            .ok_or_else(|| overflow(format!("date field value out of range: {year}-{month:02}-{day:02}")))?;
+        let micros = fields
+            .time_of_day()
+            .ok_or_else(|| overflow(format!("time field value out of range: {hours}:{minutes:02}:{seconds:02}")))?;
+        Self::on(date, micros)
+    }
+}
+
+struct Fields {
+    date: [i64; 3],
+    before_common_era: bool,
+    clock: (i64, i64, i64),
+    /// In microseconds east; `None` if out of range.
+    offset: Option<i64>,
+}
+
+impl Fields {
+    fn read(text: &str) -> Option<Self> {
+        let before_common_era = text.ends_with("bc");
+        let text = text.strip_suffix("bc").or(text.strip_suffix("ad")).unwrap_or(text);
+        let (date, rest) = text.split_at(text.find([' ', 't', 'z', '+']).unwrap_or(text.len()));
+        let date = match *date.splitn(3, ['-', '/']).collect::<Vec<_>>() {
+            [year, month, day] if year.len() >= 3 && month.len() <= 2 => [year, month, day],
+            [packed] if packed.len() == 8 => [packed.get(..4)?, packed.get(4..6)?, packed.get(6..)?],
+            _ => return None,
+        };
+        let rest = trim(rest.strip_prefix('t').unwrap_or(rest));
+        let (clock, zone) = rest.split_at(rest.find(|c| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(rest.len()));
+        let offset = match trim(zone) {
+            "" | "z" | "utc" | "gmt" | "zulu" | "etc/utc" => Some(0),
+            zone => {
+                let [hours, minutes, seconds] = read_offset(zone.strip_prefix(['+', '-'])?)?;
+                let sign = if zone.starts_with('-') { -1 } else { 1 };
+                (hours < 16 && minutes < 60 && seconds < 60)
+                    .then_some(sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND))
+            }
+        };
+        Some(Self {
+            date: [number(date[0])?, number(date[1])?, number(date[2])?],
+            before_common_era,
+            clock: if clock.is_empty() { (0, 0, 0) } else { read_clock(clock)? },
+            offset,
+        })
+    }
+
+    fn date(&self) -> Option<NaiveDate> {
+        let [year, month, day] = self.date;
+        let year = i32::try_from(year).ok().filter(|&year| year != 0)?;
+        let year = if self.before_common_era { 1 - year } else { year };
+        NaiveDate::from_ymd_opt(year, month.try_into().ok()?, day.try_into().ok()?)
+    }
+
+    /// Takes `24:00:00` and a leap second, as PostgreSQL does.
+    fn time_of_day(&self) -> Option<i64> {
+        let (hours @ 0..=24, minutes @ 0..60, micros @ 0..61_000_000) = self.clock else { return None };
+        Some(hours * HOUR + minutes * MINUTE + micros).filter(|&total| total <= DAY)
+    }
+}
+
+fn read_offset(text: &str) -> Option<[i64; 3]> {
+    let mut parts = [0; 3];
+    for (part, digits) in parts.iter_mut().zip(text.splitn(3, ':')) {
+        *part = digits.parse::<u16>().ok()?.into();
+    }
+    Some(if text.len() > 2 && !text.contains(':') { [parts[0] / 100, parts[0] % 100, 0] } else { parts })
+}
+
+fn number(digits: &str) -> Option<i64> {
+    digits.parse::<u32>().ok().map(i64::from)
+}
+
+fn unreadable(input: &str) -> SqlError {
+    // Every other form of a date that PostgreSQL reads has at least three digits.
+    if input.bytes().filter(u8::is_ascii_digit).count() >= 3 {
+        let hint = "Write it as 2027-01-31 14:30:00+08, with a numeric offset or none.";
+        return SqlError::unsupported(format_args!("the form of the timestamp \"{input}\""), hint);
+    }
+    let message = format!("invalid input syntax for type timestamp with time zone: \"{input}\"");
+    SqlError::new(sqlstate::INVALID_DATETIME_FORMAT, message)
+}

@@ -1,0 +1,161 @@
+//! The binary format of each type.
+
+use super::{parameter_type, read_text, read_utf8};
+use crate::numeric::{DIGITS_MAX, Rounding};
+use crate::time::DAY;
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, sqlstate};
+
+const OID: u32 = 26;
+const REAL: u32 = 700;
+const DATE: u32 = 1082;
+const JSONB_VERSION: u8 = 1;
+
+const POSITIVE: u16 = 0;
+const NEGATIVE: u16 = 0x4000;
+const NAN: u16 = 0xc000;
+const INFINITY: u16 = 0xd000;
+const NEGATIVE_INFINITY: u16 = 0xf000;
+
+pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
+    Ok(match of {
+        Type::Bool => Value::Bool(exactly(bytes)? != [0]),
+        Type::Int2 => Value::Int(i16::from_be_bytes(exactly(bytes)?).into()),
+        Type::Int4 => Value::Int(i32::from_be_bytes(exactly(bytes)?).into()),
+        Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes)?)),
+        Type::Numeric => Value::Numeric(read_numeric(bytes)?),
+        Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes)?)),
+        Type::Text | Type::Unknown => read_utf8(bytes)?.into(),
+        Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,
+        Type::Jsonb => read_text(of, read_utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?)?,
+        Type::Uuid => Value::Uuid(exactly(bytes)?),
+        Type::Timestamptz => match Timestamp(i64::from_be_bytes(exactly(bytes)?)) {
+            finite if finite.is_finite() => Timestamp::checked(finite.0.into())?.into(),
+            infinite => infinite.into(),
+        },
+        Type::Interval => Interval::from_bytes(exactly(bytes)?).into(),
+        Type::Bytea => bytes.into(),
+        Type::Array(element) => read_array(element.into(), bytes)?,
+    })
+}
+
+pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
+    match value {
+        Value::Null => {}
+        Value::Bool(truth) => out.push(u8::from(*truth)),
+        Value::Int(number) if of == Type::Int2 => out.extend((*number as i16).to_be_bytes()),
+        Value::Int(number) if of == Type::Int4 => out.extend((*number as i32).to_be_bytes()),
+        Value::Int(number) | Value::Timestamp(Timestamp(number)) => out.extend(number.to_be_bytes()),
+        Value::Numeric(number) => write_numeric(number, out),
+        Value::Float(number) => out.extend(number.to_be_bytes()),
+        Value::Text(text) => {
+            out.extend((of == Type::Jsonb).then_some(JSONB_VERSION));
+            out.extend_from_slice(text.as_bytes());
+        }
+        Value::Uuid(bytes) => out.extend(bytes),
+        Value::Interval(interval) => out.extend(interval.to_bytes()),
+        Value::Bytea(bytes) => out.extend_from_slice(bytes),
+        Value::Array(elements) => write_array(elements, of.element().unwrap_or(Type::Text), out),
+    }
+}
+
+/// Reads a value of the type `oid`, which may be one that only maps onto ours.
+pub(super) fn read(oid: u32, bytes: &[u8]) -> Result<Value> {
+    Ok(match oid {
+        OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
+        REAL => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
+        DATE => Value::Timestamp(match i32::from_be_bytes(exactly(bytes)?) {
+            i32::MAX => Timestamp::INFINITY,
+            i32::MIN => Timestamp::NEGATIVE_INFINITY,
+            days => Timestamp::checked(i128::from(days) * i128::from(DAY))?,
+        }),
+        _ => read_binary(parameter_type(oid)?, bytes)?,
+    })
+}
+
+fn read_numeric(mut bytes: &[u8]) -> Result<Numeric> {
+    let mut field = || take(&mut bytes).map(u16::from_be_bytes);
+    let (count, weight, sign, scale) = (field()?, field()?.cast_signed(), field()?, field()?);
+    let mut text = String::from(match sign {
+        POSITIVE => "0",
+        NEGATIVE => "-0",
+        NAN => return Ok(Numeric::special(f64::NAN)),
+        INFINITY => return Ok(Numeric::special(f64::INFINITY)),
+        NEGATIVE_INFINITY => return Ok(Numeric::special(f64::NEG_INFINITY)),
+        _ => return Err(malformed()),
+    });
+    for _ in 0..count {
+        text += &format!("{:04}", Some(field()?).filter(|&group| group < 10_000).ok_or_else(malformed)?);
+    }
+    exactly::<0>(bytes)?;
+    if u32::from(scale) > DIGITS_MAX {
+        return Err(crate::numeric::overflow());
+    }
+    let exponent = (i32::from(weight) + 1 - i32::from(count)) * 4;
+    format!("{text}e{exponent}").parse::<Numeric>()?.round(scale.into(), Rounding::Down)
+}
+
+fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
+    let digits = number.digits();
+    let sign = match (number.as_special(), digits.negative) {
+        (Some(special), _) if special.is_nan() => NAN,
+        (Some(_), true) => NEGATIVE_INFINITY,
+        (Some(_), false) => INFINITY,
+        (None, true) => NEGATIVE,
+        (None, false) => POSITIVE,
+    };
+    let groups = digits.groups();
+    let header = [groups.len() as u16, digits.weight() as u16, sign, number.scale() as u16];
+    out.extend(header.into_iter().chain(groups).flat_map(u16::to_be_bytes));
+}
+
+fn read_array(of: Type, mut bytes: &[u8]) -> Result<Value> {
+    let mut field = || take(&mut bytes).map(u32::from_be_bytes);
+    let (dimensions, _has_nulls, oid) = (field()?, field()?, field()?);
+    if Type::from_oid(oid) != Some(of) {
+        return Err(SqlError::new(sqlstate::DATATYPE_MISMATCH, "wrong element type"));
+    }
+    let (count, lower_bound) = match dimensions {
+        0 => (0, 1),
+        1 => (field()?, field()?),
+        _ => return Err(array::too_many_dimensions()),
+    };
+    if lower_bound != 1 && count > 0 {
+        return Err(array::bounds_not_from_one());
+    }
+    let array = array::collect((0..count).map(|_| match u32::from_be_bytes(take(&mut bytes)?) {
+        u32::MAX => Ok(Value::Null),
+        length => read(oid, bytes.split_off(..length as usize).ok_or_else(malformed)?),
+    }))?;
+    exactly::<0>(bytes)?;
+    Ok(array)
+}
+
+fn write_array(elements: &[Value], of: Type, out: &mut Vec<u8>) {
+    let has_nulls = elements.iter().any(Value::is_null);
+    let header = [u32::from(!elements.is_empty()), u32::from(has_nulls), of.oid(), elements.len() as u32, 1];
+    out.extend(header[..if elements.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
+    for element in elements {
+        out.extend(u32::MAX.to_be_bytes());
+        if !element.is_null() {
+            let start = out.len();
+            write_binary(element, of, out);
+            let length = (out.len() - start) as u32;
+            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
+    exactly(bytes.split_off(..N).unwrap_or_default())
+}
+
+fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
+    if bytes.len() < N {
+        return Err(SqlError::new(sqlstate::PROTOCOL_VIOLATION, "insufficient data left in message"));
+    }
+    bytes.try_into().map_err(|_| malformed())
+}
+
+fn malformed() -> SqlError {
+    SqlError::new(sqlstate::INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
+}

@@ -1,0 +1,49 @@
+//! Each type's output function.
+
+use std::fmt;
+use std::io::Write;
+
+use super::array_text;
+use crate::Value;
+
+pub fn write_text(value: &Value, out: &mut Vec<u8>) {
+    match value {
+        Value::Null => {}
+        Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Int(number) => out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes()),
+        _ => write!(out, "{value}").expect("writing to memory cannot fail"),
+    }
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => formatter.write_str("null"),
+            Self::Bool(truth) => formatter.write_str(if *truth { "t" } else { "f" }),
+            Self::Int(number) => number.fmt(formatter),
+            Self::Numeric(number) => number.fmt(formatter),
+            Self::Float(number) => write_float(*number, formatter),
+            Self::Text(text) => text.fmt(formatter),
+            Self::Uuid(bytes) => {
+                let all = hex::encode(bytes);
+                write!(formatter, "{}-{}-{}-{}-{}", &all[..8], &all[8..12], &all[12..16], &all[16..20], &all[20..])
+            }
+            Self::Timestamp(timestamp) => timestamp.fmt(formatter),
+            Self::Interval(interval) => interval.fmt(formatter),
+            Self::Bytea(bytes) => write!(formatter, "\\x{}", hex::encode(bytes)),
+            Self::Array(elements) => array_text::write(elements, formatter),
+        }
+    }
+}
+
+/// The fewest digits that read back as the same number.
+fn write_float(number: f64, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    if number.is_infinite() {
+        return formatter.write_str(if number < 0.0 { "-Infinity" } else { "Infinity" });
+    }
+    let scientific = format!("{number:e}");
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
+        Some((digits, exponent)) if !(-4..15).contains(&exponent) => write!(formatter, "{digits}e{exponent:+03}"),
+        _ => write!(formatter, "{number}"),
+    }
+}
