@@ -22,6 +22,10 @@ pub struct TemporaryCluster {
     folder: TempDir,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
 impl Control {
     pub fn endpoints_file(&self) -> PathBuf {
         self.dir.join("endpoints.json")
@@ -112,7 +116,7 @@ pub async fn interrupted<T>() -> Result<T> {
         _ = terminate.recv() => {}
         _ = hangup.recv() => {}
     }
-    anyhow::bail!("interrupted")
+    Err(Interrupted.into())
 }
 
 /// In a process group of its own, so that a second Ctrl-C cannot stop the cleaning up.

@@ -10,6 +10,6 @@ mod scram;
 mod topology;
 
 pub use connection::{Answer, Connection, Failure, Outcome, Row};
-pub use control::{Control, TemporaryCluster, interrupted};
+pub use control::{Control, Interrupted, TemporaryCluster, interrupted};
 pub use endpoints::{Address, Endpoints, Login, Protocol, Target};
 pub use topology::{Copies, Topology};

@@ -1,1 +1,111 @@
-//! Records what clients see while faults strike, and judges the record.
+//! `tidemark verify`: records what real clients send and get back while faults strike, and judges the record.
+//!
+//! It knows the store only as its users do: by the PostgreSQL protocol, the command line and the published promises.
+//! `run` makes a `record`, `judge` holds it to each promise, and `summary` and `timeline` show the result.
+
+mod judge;
+mod record;
+mod run;
+mod summary;
+mod timeline;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use tidemark_harness::{Control, TemporaryCluster, interrupted};
+
+use crate::record::Record;
+use crate::run::{Episode, Settings};
+use crate::summary::Summary;
+
+const DEFAULT_CLUSTER: &str = include_str!("../cluster.toml");
+
+#[derive(Args)]
+pub struct Options {
+    /// A cluster file [default: four sites of three nodes, with a cycle, a group and an interior site]
+    pub cluster: Option<PathBuf>,
+    /// Use the running cluster in this folder. It must have no tables yet, and its nodes will be killed and wiped
+    #[arg(long, conflicts_with = "cluster")]
+    pub dir: Option<PathBuf>,
+    /// Run nothing, but judge this record again
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "dir", "record"])]
+    pub judge: Option<PathBuf>,
+    /// Where to write the record. Its timeline goes beside it, as SVG [default: verify-SEED.jsonl]
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    /// How long to keep starting new faults. The default is about enough for every kind
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3000))]
+    pub seconds: u64,
+    /// Fixes the faults and the clients' choices [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Only these kinds of fault; with no value, none [default: all]
+    #[arg(long, value_delimiter = ',', num_args = 0..=1)]
+    pub faults: Option<Vec<Episode>>,
+    /// Clients at each node with a mixed load, beside one that reads, one that writes locally and one on the feeds
+    #[arg(long, default_value_t = 4)]
+    pub clients: usize,
+    /// The mean pause between a client's requests
+    #[arg(long, value_name = "MS", default_value_t = 25)]
+    pub pause: u64,
+}
+
+/// Fails if a promise is broken, or the run could not be made.
+pub fn run(options: Options) -> Result<()> {
+    if let Some(path) = &options.judge {
+        return judge_file(path);
+    }
+    let settings = Settings {
+        seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+        seconds: options.seconds,
+        clients: options.clients,
+        pause: Duration::from_millis(options.pause),
+        episodes: options.faults.unwrap_or_else(|| Episode::value_variants().to_vec()),
+    };
+    let path = options.record.unwrap_or_else(|| format!("verify-{}.jsonl", settings.seed).into());
+    eprintln!("seed {}; recording to {}", settings.seed, path.display());
+    let runtime = tokio::runtime::Runtime::new()?;
+    if let Some(dir) = options.dir {
+        let cluster_file = dir.join("cluster.toml");
+        runtime.block_on(run::record(&Control { dir }, &cluster_file, &settings, &path))?;
+        return judge_file(&path);
+    }
+    let text = match &options.cluster {
+        Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
+        None => DEFAULT_CLUSTER.to_owned(),
+    };
+    runtime.block_on(on_new_cluster(&text, &settings, &path))
+}
+
+async fn on_new_cluster(cluster_text: &str, settings: &Settings, path: &Path) -> Result<()> {
+    let cluster = TemporaryCluster::new(cluster_text)?;
+    let mut recorded = tokio::select! { biased; stop = interrupted() => stop, started = cluster.start() => started };
+    if recorded.is_ok() {
+        recorded = run::record(&cluster.control(), &cluster.cluster_file(), settings, path).await;
+    }
+    let was_interrupted = recorded.as_ref().is_err_and(|error| error.is::<tidemark_harness::Interrupted>());
+    let judged = recorded.and_then(|()| judge_file(path));
+    if judged.is_ok() || was_interrupted {
+        return cluster.stop().await.and(judged);
+    }
+    match cluster.stop_and_keep().await {
+        Ok(dir) => eprintln!("the nodes' logs and data are kept in {}", dir.display()),
+        Err(error) => eprintln!("{error:#}"),
+    }
+    judged
+}
+
+fn judge_file(path: &Path) -> Result<()> {
+    let record = Record::read(path)?;
+    let (verdict, picture) = (judge::judge(&record), path.with_extension("svg"));
+    println!("{}", Summary(&record, &verdict));
+    std::fs::write(&picture, timeline::draw(&record, &verdict))
+        .with_context(|| format!("cannot write {}", picture.display()))?;
+    println!("the timeline is in {}", picture.display());
+    let count = verdict.anomalies.len();
+    ensure!(count == 0, "{count} anomalies; `tidemark verify --judge {}` judges this record again", path.display());
+    println!("no anomaly");
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! What must be refused, and what a refusal may say.
+
+use super::history::{ALREADY_COMMITTED, History};
+use super::{Promise, Verdict, reach};
+use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SECOND, SiteIndex, Time};
+
+/// The codes that a fault or a busy machine excuses for any statement. `57P03` is PostgreSQL's "starting up".
+pub const PASSING_CODES: [&str; 6] = ["55T01", "55T02", "53T01", "57014", "57P03", "40003"];
+/// How long after a cut writes may still commit.
+const CUT_NOTICE: Time = 500 * MILLISECOND;
+/// How long a request may stay unanswered at a node that runs.
+const SILENCE_MAX: Time = 5 * SECOND;
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for attempt in &history.record.attempts {
+        if let Some(code) = attempt.outcome.code() {
+            let documented = is_documented(history, attempt, code);
+            verdict.require(Promise::DocumentedErrors, documented, attempt.end, || {
+                format!("{} failed in a way that is not documented for it.", history.describe(attempt))
+            });
+        }
+        if attempt.request.purpose == Purpose::Trespass {
+            verdict.require(Promise::DocumentedErrors, attempt.commit().is_none(), attempt.end, || {
+                format!("{} used rows that its site may not use.", history.describe(attempt))
+            });
+        }
+        if !attempt.repeat {
+            // A request that was refused says nothing of what it would have changed, so take its word.
+            let steps = attempt.request.steps.iter().filter(|step| step.action.written_key().is_some());
+            let written: Vec<_> = match attempt.commit() {
+                Some(_) => attempt.changed().collect(),
+                None => steps.map(|step| step.fragment).collect(),
+            };
+            if !written.is_empty() {
+                let needed = reach::needed_to_write(history.layout, history.site_of(attempt.node), written.into_iter());
+                let write =
+                    Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
+                check_cut(history, &write, &needed, || history.describe(attempt), verdict);
+            }
+        }
+    }
+    let every_site: Vec<_> = (0..history.layout.sites.len()).collect();
+    for change in &history.record.schema_changes {
+        let describe = || format!("The change to table {} at {}", change.table, history.node(change.node));
+        let write = Write { node: change.node, start: change.start, end: change.end, outcome: &change.outcome };
+        check_cut(history, &write, &every_site, describe, verdict);
+        if let Outcome::Refused { code, message } = &change.outcome {
+            verdict.require(Promise::DocumentedErrors, PASSING_CODES.contains(&code.as_str()), change.end, || {
+                format!("{} failed with {code}: {message}.", describe())
+            });
+        }
+    }
+}
+
+struct Write<'a> {
+    node: NodeIndex,
+    start: Time,
+    end: Time,
+    outcome: &'a Outcome,
+}
+
+fn check_cut(
+    history: &History,
+    write: &Write,
+    needed: &[SiteIndex],
+    describe: impl Fn() -> String,
+    verdict: &mut Verdict,
+) {
+    let Some(phase) = phase_around(history, write.start, write.end, CUT_NOTICE) else { return };
+    let unreachable = |site: &&SiteIndex| reach::cannot_reach(history.layout, &phase.faults, write.node, **site);
+    if let Some(&lost) = needed.iter().find(unreachable) {
+        // Only a failure inside the write's own site excuses an unknown outcome.
+        let members = history.layout.nodes_of(history.site_of(write.node));
+        let together =
+            |node: &NodeIndex| phase.faults.cut_off.contains(node) == phase.faults.cut_off.contains(&write.node);
+        let site_sound = members.iter().all(|node| reach::is_serving(&phase.faults, *node) && together(node));
+        let refused = match write.outcome {
+            Outcome::Committed(_) => false,
+            Outcome::Refused { .. } => true,
+            Outcome::Unknown { .. } => !site_sound,
+        };
+        verdict.require(Promise::RefusedAfterCut, refused, write.end, || {
+            let (site, after) = (&history.layout.sites[lost], (write.start - phase.start) / MILLISECOND);
+            format!(
+                "{} was not refused, though it needs a majority of {site} and began {after} ms into {}.",
+                describe(),
+                phase.name
+            )
+        });
+    }
+}
+
+fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
+    let request = &attempt.request;
+    let phase = phase_around(history, attempt.start, attempt.end, 0);
+    let serving = phase.is_some_and(|phase| reach::is_serving(&phase.faults, attempt.node));
+    match code {
+        "rollback" => true,
+        "lost" => !serving,
+        "silent" => {
+            let overlap = |phase: &Phase| phase.end.min(attempt.end).saturating_sub(phase.start.max(attempt.start));
+            let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&attempt.node));
+            attempt.end - attempt.start - stopped.map(overlap).sum::<Time>() < SILENCE_MAX
+        }
+        "40001" | ALREADY_COMMITTED => !request.in_one_piece(),
+        "42501" | "55T03" => request.purpose == Purpose::Trespass,
+        "55T01" | "55T02" | "57P03" if request.is_plain_read() => !serving,
+        _ => PASSING_CODES.contains(&code),
+    }
+}
+
+fn phase_around<'a>(history: &History<'a>, start: Time, end: Time, grace: Time) -> Option<&'a Phase> {
+    history.record.phases.iter().find(|phase| phase.covers(start, end, grace))
+}

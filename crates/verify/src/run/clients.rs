@@ -1,0 +1,152 @@
+//! The clients. Each stays with one node and has one role, so that writes held up by a fault never stop the reads,
+//! and the writes that need no other site, from being tried.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::requests::Requests;
+use super::session::{Failed, Session};
+use super::{Run, sql};
+use crate::record::{Change, Commit, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Request, SchemaChange, Style};
+
+const FEED_PAGE: usize = 500;
+const REPEATS_MAX: usize = 30;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub enum Role {
+    Reader,
+    LocalWriter,
+    Mixed,
+    FeedFollower,
+    SchemaChanger,
+}
+
+pub struct Client {
+    run: Arc<Run>,
+    session: Session,
+    requests: Requests,
+    /// How far it has followed each feed.
+    cursors: BTreeMap<FragmentIndex, u64>,
+    /// Tables that it has made and not yet tried to drop.
+    tables: Vec<String>,
+}
+
+impl Client {
+    pub fn new(run: &Arc<Run>, node: NodeIndex, random: ChaCha8Rng) -> Self {
+        let (session, requests) = (Session::new(run, node), Requests::new(run, run.layout.nodes[node].site, random));
+        Self { run: run.clone(), session, requests, cursors: BTreeMap::new(), tables: Vec::new() }
+    }
+
+    /// Works until the run stops, pausing for `pause` on average between requests.
+    pub async fn work(mut self, role: Role, pause: Duration) -> Result<()> {
+        while !self.run.is_stopping() {
+            tokio::time::sleep(pause.mul_f64(self.requests.random.random_range(0.0..2.0))).await;
+            if self.session.connect().await.is_err() {
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                continue;
+            }
+            let request = match role {
+                Role::Reader => Some(self.requests.plain_read()),
+                Role::LocalWriter => Some(self.requests.local_write()),
+                Role::Mixed => self.mixed().await?,
+                Role::FeedFollower => self.follow_feed().await.map(|()| None)?,
+                Role::SchemaChanger => self.change_schema().await.map(|()| None)?,
+            };
+            if let Some(request) = request {
+                self.see_through(&request).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn mixed(&mut self) -> Result<Option<Request>> {
+        Ok(match self.requests.random.random_range(0..100) {
+            0..60 => Some(self.requests.write()),
+            60..75 => Some(self.requests.plain_read()),
+            75..85 => Some(self.requests.fresh_read()),
+            85..87 => self.requests.trespass(),
+            _ => {
+                let read = self.requests.read_for_version();
+                let Outcome::Committed(commit) = self.session.attempt(&read, false).await? else { return Ok(None) };
+                let found = commit.results[0].first().and_then(|row| Some((row.key, row.version?)));
+                found.map(|(key, version)| self.requests.compare_and_set(read.steps[0].fragment, key, version))
+            }
+        })
+    }
+
+    /// Repeats a request with an id at any node of the site until its outcome is known, and now and then even if it is.
+    async fn see_through(&mut self, request: &Request) -> Result<()> {
+        let first = self.session.attempt(request, false).await?;
+        let unknown = matches!(first, Outcome::Unknown { .. });
+        if !request.has_request_id || request.style == Style::RolledBack {
+            return Ok(());
+        }
+        let repeats = if unknown { REPEATS_MAX } else { usize::from(self.requests.random.random_bool(0.1)) };
+        let nodes = self.run.layout.nodes_of(self.run.layout.nodes[self.session.node].site);
+        for _ in 0..repeats {
+            let mut other = Session::new(&self.run, *nodes.choose(&mut self.requests.random).expect("its own node"));
+            if other.connect().await.is_ok() {
+                let outcome = other.attempt(request, !matches!(first, Outcome::Refused { .. })).await?;
+                if matches!(outcome.code(), None | Some("55T05")) || !unknown || self.run.is_stopping() {
+                    break;
+                }
+            }
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        Ok(())
+    }
+
+    async fn follow_feed(&mut self) -> Result<()> {
+        let fragment = *self.requests.reportable.choose(&mut self.requests.random).expect("a site has its own rows");
+        let after_seq = self.cursors.get(&fragment).copied().unwrap_or(0);
+        let changes = read_feed(&self.run, &mut self.session, fragment, after_seq).await?.unwrap_or_default();
+        let Some(last) = changes.last() else { return Ok(()) };
+        self.cursors.insert(fragment, last.seq);
+        let (node, end) = (self.session.node, self.run.now());
+        self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq, changes, is_final: false }))
+    }
+
+    async fn change_schema(&mut self) -> Result<()> {
+        let dropped = self.tables.pop_if(|_| self.requests.random.random_bool(0.4));
+        let (create, table) = (dropped.is_none(), dropped.unwrap_or_else(|| self.run.new_table()));
+        let statement = if create { sql::create_table(&table) } else { format!("DROP TABLE {table}") };
+        let start = self.run.now();
+        let answered = self.session.query(&statement).await;
+        let end = self.run.now();
+        let outcome = match answered {
+            Ok(_) => Outcome::Committed(Commit { view: self.session.view().await?, ..Commit::default() }),
+            Err(failed) => failed,
+        };
+        if create && outcome.code().is_none() {
+            self.tables.push(table.clone());
+        }
+        let node = self.session.node;
+        self.run.record(&Event::SchemaChange(SchemaChange { table, create, node, start, end, outcome }))
+    }
+}
+
+/// One page of a change feed. The outer error is for an answer that no fault excuses.
+pub async fn read_feed(
+    run: &Run,
+    session: &mut Session,
+    fragment: FragmentIndex,
+    after_seq: u64,
+) -> Result<Result<Vec<Change>, Failed>> {
+    let statement = sql::changes(&run.layout.fragments[fragment], after_seq, FEED_PAGE);
+    let answer = match session.query(&statement).await {
+        Ok(answer) => answer,
+        Err(Outcome::Refused { code, message }) if !crate::judge::PASSING_CODES.contains(&code.as_str()) => {
+            bail!("{} refused {statement} with {code}: {message}", session.name());
+        }
+        Err(failed) => return Ok(Err(failed)),
+    };
+    let rows = answer.outcomes.iter().flat_map(|outcome| &outcome.rows);
+    rows.map(|row| sql::parse_change(row)).collect::<Result<_>>().map(Ok).with_context(|| statement)
+}

@@ -1,0 +1,47 @@
+//! Works out the nodes and fragments of a run from the cluster file, the endpoints and the plan.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use tidemark_harness::{Endpoints, Topology};
+
+use crate::record::{Fragment, Layout, Node, SiteIndex};
+
+/// No cluster file gives copies of this table, so a site's writes to its own rows need no other site.
+pub const PRIVATE_TABLE: &str = "verify_private";
+
+pub fn layout(seed: u64, topology: &Topology, endpoints: &Endpoints, plan: &Value) -> Result<Layout> {
+    let mut nodes = Vec::new();
+    for (site, name) in topology.sites.iter().enumerate() {
+        nodes.extend(endpoints.site(name)?.nodes.iter().map(|node| Node { name: node.name.clone(), site }));
+    }
+    // Placement goes by table name, so the run uses the file's own tables, with its own columns.
+    let copied = topology.copies.iter().map(|copies| (copies.table.as_str(), &copies.owner));
+    let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
+    let names: BTreeSet<_> = copied.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
+    let fragments = names.into_iter().map(|(table, owner)| fragment(topology, plan, table, owner));
+    Ok(Layout { seed, sites: topology.sites.clone(), nodes, fragments: fragments.collect::<Result<_>>()? })
+}
+
+fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Result<Fragment> {
+    let indexes = |names: &[String]| -> Result<Vec<SiteIndex>> {
+        let index =
+            |name| topology.sites.iter().position(|site| site == name).with_context(|| format!("no site {name}"));
+        names.iter().map(index).collect()
+    };
+    let writers = indexes(&topology.writers(owner))?;
+    let mut fragment = Fragment { table: table.to_owned(), owner: owner.to_owned(), writers, ..Fragment::default() };
+    for copies in topology.copies.iter().filter(|copies| copies.table == table && copies.owner == owner) {
+        let holders = if copies.report { &mut fragment.report_copies } else { &mut fragment.copies };
+        holders.extend(indexes(&copies.holders)?);
+    }
+    // The plan lists the tables that the file does not name as "*".
+    let tables = &plan["eager_peers"];
+    let by_writer = &tables.get(table).unwrap_or(&tables["*"])[owner];
+    for &writer in &fragment.writers {
+        let peers: Option<Vec<String>> = serde_json::from_value(by_writer[&topology.sites[writer]].clone())?;
+        fragment.eager_peers.insert(writer, indexes(&peers.unwrap_or_default())?);
+    }
+    Ok(fragment)
+}

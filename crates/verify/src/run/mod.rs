@@ -1,0 +1,191 @@
+//! Makes a record: clients on every node, faults from a seed, and a last look at all that each node holds.
+//!
+//! Nothing here judges. The seed fixes the faults and each client's choices, but not how they interleave.
+
+mod clients;
+mod episodes;
+mod layout;
+mod nemesis;
+mod probes;
+mod requests;
+mod session;
+mod sql;
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidemark_harness::{Control, Target, Topology, interrupted};
+use tokio::task::JoinSet;
+
+use self::clients::{Client, Role};
+pub use self::episodes::Episode;
+use self::nemesis::Nemesis;
+use self::probes::{Probe, probe_all};
+use crate::record::{Event, Id, Layout, SECOND, Time};
+
+const SCHEMA_PAUSE: Duration = Duration::from_millis(2_500);
+
+pub struct Settings {
+    pub seed: u64,
+    pub seconds: u64,
+    /// At each node, beside its reader, local writer and feed follower.
+    pub clients: usize,
+    pub pause: Duration,
+    pub episodes: Vec<Episode>,
+}
+
+/// What all the clients of a run share.
+struct Run {
+    layout: Layout,
+    /// One for each node.
+    targets: Vec<Target>,
+    began: Instant,
+    ids: AtomicU64,
+    stopping: AtomicBool,
+    highest_position: Mutex<Option<String>>,
+    /// Every table that a client has tried to create.
+    tables: Mutex<Vec<String>>,
+    file: Mutex<BufWriter<File>>,
+}
+
+/// Runs on a cluster that is up, and writes the record to `path`. It leaves no fault in force.
+pub async fn record(control: &Control, cluster_file: &Path, settings: &Settings, path: &Path) -> Result<()> {
+    let run = Arc::new(Run::new(control, cluster_file, settings.seed, path).await?);
+    run.record(&Event::Layout(run.layout.clone()))?;
+    let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
+    let mut nemesis = Nemesis::new(&run, control, ChaCha8Rng::from_rng(&mut random));
+    let recorded = tokio::select! {
+        biased;
+        stop = interrupted() => stop,
+        recorded = exercise(&run, &mut nemesis, settings, &mut random) => recorded,
+    };
+    if recorded.is_err() {
+        nemesis.undo().await;
+    }
+    run.file.lock().flush()?;
+    recorded
+}
+
+async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, random: &mut ChaCha8Rng) -> Result<()> {
+    run.create_tables().await?;
+    if !probe_all(run, Probe::Serves).await? {
+        return Ok(());
+    }
+    let mut clients = JoinSet::new();
+    for node in 0..run.layout.nodes.len() {
+        let mut roles = vec![(Role::Mixed, settings.pause); settings.clients];
+        roles.extend([Role::Reader, Role::LocalWriter, Role::FeedFollower].map(|role| (role, settings.pause * 2)));
+        if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
+            roles.push((Role::SchemaChanger, SCHEMA_PAUSE));
+        }
+        for (role, pause) in roles {
+            clients.spawn(Client::new(run, node, ChaCha8Rng::from_rng(random)).work(role, pause));
+        }
+    }
+    let faults = async {
+        let recovered = nemesis.play(&settings.episodes, run.now() + settings.seconds * SECOND).await;
+        run.stopping.store(true, Ordering::Relaxed);
+        recovered
+    };
+    let load = async {
+        while let Some(ended) = clients.join_next().await {
+            ended??;
+        }
+        Ok(())
+    };
+    let (recovered, ()) = tokio::try_join!(faults, load)?;
+    // The writes of the first probe come after all others, so the second can ask for a view that has everything.
+    if recovered && probe_all(run, Probe::Serves).await? && probe_all(run, Probe::Holdings).await? {
+        run.record(&Event::Complete)?;
+    }
+    Ok(())
+}
+
+impl Run {
+    async fn new(control: &Control, cluster_file: &Path, seed: u64, path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(cluster_file).with_context(|| format!("cannot read {}", cluster_file.display()))?;
+        let (topology, endpoints) = (Topology::parse(&text)?, control.endpoints()?);
+        let mut targets = Vec::new();
+        for site in &topology.sites {
+            let Target { addresses, login } = endpoints.nodes(site)?;
+            targets
+                .extend(addresses.into_iter().map(|address| Target { addresses: vec![address], login: login.clone() }));
+        }
+        let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self {
+            layout: layout::layout(seed, &topology, &endpoints, &Control::plan(cluster_file).await?)?,
+            targets,
+            began: Instant::now(),
+            ids: AtomicU64::new(1),
+            stopping: AtomicBool::new(false),
+            highest_position: Mutex::default(),
+            tables: Mutex::default(),
+            file: Mutex::new(BufWriter::new(file)),
+        })
+    }
+
+    async fn create_tables(&self) -> Result<()> {
+        let tables: BTreeSet<_> = self.layout.fragments.iter().map(|fragment| fragment.table.as_str()).collect();
+        let statements: Vec<_> = tables.into_iter().map(sql::create_table).collect();
+        let (mut connection, deadline) =
+            (self.targets[0].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
+        loop {
+            match connection.query(&statements.join("; ")).await {
+                Err(failure) if matches!(failure.code(), "55T01" | "55T02" | "57014") && Instant::now() < deadline => {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+                created => {
+                    return created.map(drop).context("cannot create the tables; use a cluster that has none yet");
+                }
+            }
+        }
+    }
+
+    fn record(&self, event: &Event) -> Result<()> {
+        let line = serde_json::to_string(event)?;
+        writeln!(self.file.lock(), "{line}").context("cannot write the record")
+    }
+
+    fn now(&self) -> Time {
+        self.began.elapsed().as_micros() as Time
+    }
+
+    fn next_id(&self) -> Id {
+        self.ids.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    fn saw_position(&self, position: &str) {
+        let mut highest = self.highest_position.lock();
+        if highest.as_deref() < Some(position) {
+            *highest = Some(position.to_owned());
+        }
+    }
+
+    fn highest_position(&self) -> Option<String> {
+        self.highest_position.lock().clone()
+    }
+
+    fn new_table(&self) -> String {
+        let table = format!("verify_ddl_{}", self.next_id());
+        self.tables.lock().push(table.clone());
+        table
+    }
+
+    fn tables(&self) -> Vec<String> {
+        self.tables.lock().clone()
+    }
+}

@@ -1,0 +1,142 @@
+//! What is asked of every node once the faults are undone: first that it serves, and at the very end all that it holds.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::task::JoinSet;
+
+use super::Run;
+use super::clients::read_feed;
+use super::requests::Requests;
+use super::session::{Failed, Session};
+use crate::record::{
+    Action, Change, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Purpose, Recovery, Request, Step, Style,
+    TableProbe,
+};
+
+/// Far more than a recovery takes, even on a busy machine: this is a check of liveness, not of speed.
+const PATIENCE: Duration = Duration::from_secs(45);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const FRESH_MS: u64 = 1_000;
+
+#[derive(Clone, Copy)]
+pub enum Probe {
+    /// It commits a write, and reads fresh rows of every fragment that it holds. A node that answers has been
+    /// readmitted, so the next fault may count on it.
+    Serves,
+    /// Its rows, feeds and tables, at or after every position that any client has seen.
+    Holdings,
+}
+
+/// Probes every node until it passes, records how long that took, and returns whether all did.
+pub async fn probe_all(run: &Arc<Run>, probe: Probe) -> Result<bool> {
+    let (start, after, mut probes) = (run.now(), run.highest_position(), JoinSet::new());
+    for node in 0..run.layout.nodes.len() {
+        let mut prober = Prober::new(run, node, after.clone());
+        probes.spawn(async move { anyhow::Ok(prober.until_passed(probe).await?.map(|said| (node, said))) });
+    }
+    let failures: Vec<_> = probes.join_all().await.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+    let passed = failures.is_empty();
+    run.record(&Event::Recovery(Recovery { start, end: run.now(), failures }))?;
+    Ok(passed)
+}
+
+struct Prober {
+    run: Arc<Run>,
+    session: Session,
+    requests: Requests,
+    after: Option<String>,
+}
+
+impl Prober {
+    fn new(run: &Arc<Run>, node: NodeIndex, after: Option<String>) -> Self {
+        let requests = Requests::new(run, run.layout.nodes[node].site, ChaCha8Rng::seed_from_u64(node as u64));
+        Self { run: run.clone(), session: Session::new(run, node), requests, after }
+    }
+
+    /// Returns what the node last said, if it never passed.
+    async fn until_passed(&mut self, probe: Probe) -> Result<Option<String>> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let tried = match (self.session.connect().await, probe) {
+                (Err(failure), _) => Err(Outcome::Unknown { code: failure.to_string() }),
+                (Ok(()), Probe::Serves) => self.serves().await?,
+                (Ok(()), Probe::Holdings) => self.holdings().await?,
+            };
+            match tried {
+                Ok(()) => return Ok(None),
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_PAUSE).await,
+                Err(Outcome::Refused { code, message }) => return Ok(Some(format!("{code}: {message}"))),
+                Err(other) => return Ok(other.code().map(String::from)),
+            }
+        }
+    }
+
+    async fn serves(&mut self) -> Result<Result<(), Failed>> {
+        let write = Request { style: Style::QueryString, ..self.requests.local_write() };
+        let key = write.steps[0].action.written_key().expect("it appends");
+        let action = Action::Read { from: key, to: key, for_update: false };
+        let steps = self.requests.reportable.iter().map(|&fragment| Step { fragment, action }).collect();
+        let read = Request { id: self.run.next_id(), steps, max_lag_ms: Some(FRESH_MS), ..Request::default() };
+        self.commit_each([write, read]).await
+    }
+
+    async fn holdings(&mut self) -> Result<Result<(), Failed>> {
+        let (action, after) = (Action::Read { from: 0, to: i32::MAX, for_update: false }, self.after.clone());
+        let steps = self.requests.reportable.iter().map(|&fragment| Step { fragment, action }).collect();
+        let read = Request { id: self.run.next_id(), steps, after, purpose: Purpose::Final, ..Request::default() };
+        if let Err(failed) = self.commit_each([read]).await? {
+            return Ok(Err(failed));
+        }
+        let set = format!("SET tidemark.after = '{}'", self.after.as_deref().unwrap_or_default());
+        let mut passed = self.session.query(&set).await.map(drop);
+        for fragment in self.requests.reportable.clone() {
+            if passed.is_ok() {
+                passed = self.whole_feed(fragment).await?;
+            }
+        }
+        for table in self.run.tables() {
+            if passed.is_ok() {
+                passed = self.table(table).await?;
+            }
+        }
+        Ok(passed)
+    }
+
+    async fn commit_each(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<Result<(), Failed>> {
+        for request in requests {
+            let outcome = self.session.attempt(&request, false).await?;
+            if outcome.code().is_some() {
+                return Ok(Err(outcome));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    async fn whole_feed(&mut self, fragment: FragmentIndex) -> Result<Result<(), Failed>> {
+        let mut changes: Vec<Change> = Vec::new();
+        loop {
+            match read_feed(&self.run, &mut self.session, fragment, changes.len() as u64).await? {
+                Ok(page) if page.is_empty() => break,
+                Ok(page) => changes.extend(page),
+                Err(failed) => return Ok(Err(failed)),
+            }
+        }
+        let (node, end) = (self.session.node, self.run.now());
+        self.run.record(&Event::Feed(FeedRead { node, fragment, end, after_seq: 0, changes, is_final: true })).map(Ok)
+    }
+
+    async fn table(&mut self, table: String) -> Result<Result<(), Failed>> {
+        const NO_SUCH_TABLE: &str = "42P01";
+        let site = &self.run.layout.sites[self.run.layout.nodes[self.session.node].site];
+        let exists = match self.session.query(&format!("SELECT count(*) FROM {table} WHERE port = '{site}'")).await {
+            Ok(_) => true,
+            Err(failed) if failed.code() == Some(NO_SUCH_TABLE) => false,
+            Err(failed) => return Ok(Err(failed)),
+        };
+        self.run.record(&Event::TableProbe(TableProbe { table, node: self.session.node, exists })).map(Ok)
+    }
+}
