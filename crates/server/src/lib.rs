@@ -10,7 +10,7 @@
 //! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
 //!
 //! Everything reaches the core thread through its mailbox, or through a socket that has proved the node secret.
-//! A panic on any thread ends the process.
+//! A panic on any thread ends the process, unless it is confined to one client's statement or connection.
 
 mod admin;
 mod arguments;

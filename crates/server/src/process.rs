@@ -14,6 +14,9 @@ use crate::LogFormat;
 /// SQL is compiled and run by recursion, on several of our threads. Only the pages that are touched cost memory.
 pub const STACK_BYTES: usize = 16 << 20;
 
+/// The name of the threads that serve clients.
+pub const CLIENT_THREAD: &str = "client";
+
 pub fn prepare(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
     // A log that cannot be written, as on a full disk, must not stop the node.
@@ -25,11 +28,14 @@ pub fn prepare(format: LogFormat) {
         LogFormat::Json => logger.json().try_init(),
     };
 
-    // With one thread gone, the rest could go on answering from a state that nobody maintains.
+    // With one thread gone, the rest could go on answering from a state that nobody maintains. A client's
+    // statement or connection maintains none, and no client may be able to stop the node.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        exit(101);
+        if !tidemark_front::will_catch_panic() && std::thread::current().name() != Some(CLIENT_THREAD) {
+            exit(101);
+        }
     }));
 
     let files = getrlimit(Resource::Nofile);

@@ -41,7 +41,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let mut clients = Builder::new_multi_thread();
-    clients.worker_threads(client_threads).thread_name("client").thread_stack_size(process::STACK_BYTES);
+    clients.worker_threads(client_threads).thread_name(process::CLIENT_THREAD).thread_stack_size(process::STACK_BYTES);
     let clients = clients.enable_all().build()?;
     let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use executor::SqlExecutor;
 pub use guard::{Reads, first_difference};
-pub use run::{Run, catch_panic};
+pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
 use tidemark_sql::{Column, CopyOptions, Notice, Tag};

@@ -1,13 +1,12 @@
 //! Runs a program's calls in order, on any [`Access`].
 
-use std::panic::{self, AssertUnwindSafe};
-
 use tidemark_base::{Access, Stop};
 use tidemark_sql::{Engine, Error};
 use tidemark_value::{Context, SqlError, sqlstate};
 
 use super::guard::Guard;
 use super::{Answer, Call, End, Input, Program, Report, footprint};
+use crate::panics::catch_panic;
 use crate::{copy, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
@@ -91,10 +90,4 @@ impl Run<'_> {
             reads: Vec::new(),
         })
     }
-}
-
-/// A bug that one client's SQL can reach must cost that client an error, not the site its leader. This is safe because
-/// a failed run has no effect.
-pub fn catch_panic<T, E: From<SqlError>>(work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
-    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(errors::internal("a statement panicked").into()))
 }

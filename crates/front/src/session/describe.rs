@@ -10,7 +10,8 @@ use tidemark_value::{Result, sqlstate};
 
 use super::Session;
 use super::compute::{Look, Patience, Try};
-use crate::program::{Call, Program, Statement, catch_panic};
+use crate::panics::catch_panic;
+use crate::program::{Call, Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);

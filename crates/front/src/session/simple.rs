@@ -9,7 +9,8 @@ use tidemark_value::Result;
 use super::compute::{Look, Patience, Try};
 use super::pending::Style;
 use super::{Block, Failure, Session};
-use crate::program::{Input, Statement, catch_panic};
+use crate::panics::catch_panic;
+use crate::program::{Input, Statement};
 use crate::protocol::{Frame, reply};
 
 /// Each statement's place in its query string, and who runs it.

@@ -9,13 +9,19 @@ use super::{Session, Standing};
 use crate::program::{Program, encode};
 use crate::{Submitted, errors};
 
+/// A follower must be able to pass it on in one message.
+const PROGRAM_BYTES_MAX: usize = 80 << 20;
+
 impl Session {
     /// The wait has no limit of its own: only the node can say whether the program took effect, and it always does.
     pub(super) async fn submit(&mut self, program: &Program, freshness: Freshness, patience: Patience) -> Result<Ran> {
+        let program = encode(program);
+        if program.len() > PROGRAM_BYTES_MAX {
+            return Err(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
+        }
         let backend = &self.front.backend;
         let timeout = patience.timeout.map(|timeout| timeout.saturating_sub(backend.now().since(patience.began)));
-        let Submitted { ticket, mut outcome } =
-            backend.submit(Request { program: encode(program), freshness, timeout });
+        let Submitted { ticket, mut outcome } = backend.submit(Request { program, freshness, timeout });
         let in_time = tokio::select! {
             biased;
             outcome = &mut outcome => Some(outcome),
