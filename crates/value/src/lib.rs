@@ -33,7 +33,7 @@ pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};
 pub use modifier::Modifier;
 pub use numeric::Numeric;
-pub use resolve::{Body, Function, Volatility, is_function, resolve_function, resolve_operator};
+pub use resolve::{Body, Function, Volatility, is_function, parameter_names, resolve_function, resolve_operator};
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};

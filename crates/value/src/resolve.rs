@@ -89,6 +89,11 @@ pub fn resolve_function(name: &str, types: &[Type]) -> Result<Function> {
     }
 }
 
+/// For a function that takes `name => value`, its parameters' names in order. One that is left out is the integer 0.
+pub fn parameter_names(function: &str) -> Option<&'static [&'static str]> {
+    (function == "make_interval").then_some(&["years", "months", "weeks", "days", "hours", "mins", "secs"])
+}
+
 /// Whether a built-in function, other than an aggregate, has this name.
 pub fn is_function(name: &str) -> bool {
     !CATALOG.get(name).is_empty()

@@ -41,7 +41,15 @@ fn no_call_takes_unbounded_memory_or_time() {
     );
     refused_with(
         "22003",
-        &["10.0 ^ 100000", "exp(1000000.0)", "1e1999 * 1e1999", "'1e1000000000'::numeric", "ln(1e-1999)"],
+        &[
+            "10.0 ^ 100000",
+            "3::numeric ^ 2000000000",
+            "round(1.0, 3000)",
+            "exp(1000000.0)",
+            "1e1999 * 1e1999",
+            "'1e1000000000'::numeric",
+            "ln(1e-1999)",
+        ],
     );
     refused_with("54001", &["(repeat('[', 100000) || repeat(']', 100000))::jsonb"]);
 }
@@ -58,6 +66,7 @@ fn what_we_lack_is_refused_as_unsupported() {
             "'now'::timestamptz",
             "'2027-01-04'::date",
             "'a' ~ 'b'",
+            "'[1]'::jsonb || '[2]'",
             "\"substring\"('abc', 'b')",
             "regexp_replace('a', 'b', 'c')",
             "to_char(now(), 'DDth')",

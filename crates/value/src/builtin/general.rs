@@ -3,7 +3,7 @@
 use super::Catalog;
 use super::slots::{BOOL, BYTEA, FLOAT, INT2, INT4, INT8, INTERVAL, JSON, JSONB, NUMERIC, TEXT, TIMESTAMP, UUID};
 use crate::overload::Slot;
-use crate::{Context, Result, Value, Volatility, json};
+use crate::{Context, Result, SqlError, Value, Volatility, json};
 
 pub(super) fn register(catalog: &mut Catalog) {
     for slot in [BOOL, INT2, INT4, INT8, NUMERIC, FLOAT, TEXT, UUID, TIMESTAMP, INTERVAL, BYTEA, Slot::SameArray] {
@@ -22,6 +22,10 @@ pub(super) fn register(catalog: &mut Catalog) {
     });
     catalog.add_impure("gen_random_uuid", Volatility::Volatile, UUID, random_uuid);
 
+    // Without this, a literal beside a jsonb would be joined to it as text.
+    catalog.add("||", &[JSONB, JSONB], JSONB, |_, _| {
+        Err(SqlError::unsupported("operator jsonb || jsonb", "Build the value in the client."))
+    });
     for (slot, type_of) in [(JSON, "json_typeof"), (JSONB, "jsonb_typeof")] {
         for key in [TEXT, INT4] {
             catalog.add("->", &[slot, key], slot, |_, a| Ok(json::member(a[0].str()?, &a[1]).into()));

@@ -82,7 +82,8 @@ impl Numeric {
 
     /// To `scale` digits after the point. A negative scale rounds to tens, hundreds and so on.
     pub(crate) fn round(&self, scale: i32, rounding: Rounding) -> Result<Self> {
-        let scale = scale.clamp(-(DIGITS_MAX as i32), DIGITS_MAX as i32);
+        // One digit past each limit is enough to give zero, or the overflow.
+        let scale = scale.clamp(-(DIGITS_MAX as i32) - 1, DIGITS_MAX as i32 + 1);
         if self.as_special().is_some() || scale == self.scale() as i32 {
             return Ok(self.clone());
         }

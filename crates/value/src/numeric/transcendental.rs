@@ -44,6 +44,9 @@ impl Numeric {
     }
 
     pub(crate) fn log(&self, base: &Self) -> Result<Self> {
+        if self.outline().is_nan() || base.outline().is_nan() {
+            return Ok(Self::special(f64::NAN));
+        }
         check_logarithm(base.outline())?;
         check_logarithm(self.outline())?;
         if self.either_special(base) {
@@ -62,10 +65,13 @@ impl Numeric {
         let whole = exponent.round(0, Rounding::Down)?;
         check_power(self.outline(), exponent.outline(), whole == *exponent)?;
         if self.either_special(exponent) {
-            return Ok(Self::special(self.approximate().powf(exponent.approximate())));
+            // Floating point would take a large odd exponent for an even one.
+            let odd = whole == *exponent && whole.coefficient().is_odd();
+            let exponent = if odd { exponent.outline() } else { exponent.approximate() };
+            return Ok(Self::special(self.approximate().powf(exponent)));
         }
         let count = whole.coefficient().to_i32().filter(|_| whole == *exponent);
-        let digits = self.coefficient().bits() / 3 + u64::from(self.scale());
+        let digits = self.coefficient().bits().div_ceil(3) + u64::from(self.scale());
         if let Some(count) = count.filter(|count| digits * u64::from(count.unsigned_abs()) <= 4 * u64::from(DIGITS_MAX))
         {
             let scale = inexact_scale(0, &[self]);
@@ -77,6 +83,9 @@ impl Numeric {
             return Self::scaled(0, 16);
         }
         let magnitude = result_magnitude(self.approximate_log10() * exponent.approximate())?;
+        if count.is_some() && magnitude < -1001 {
+            return Self::scaled(0, inexact_scale(0, &[self]));
+        }
         let scale =
             if count.is_some() { inexact_scale(0, &[self]) } else { inexact_scale(magnitude, &[self, exponent]) };
         let fixed = Fixed::new(scale + magnitude.max(0) as u32 + exponent.digits().exponent.max(0) as u32)?;
@@ -132,7 +141,7 @@ pub(crate) fn check_power(base: f64, exponent: f64, exponent_is_whole: bool) -> 
 }
 
 fn result_magnitude(log10: f64) -> Result<i32> {
-    if log10.abs() <= f64::from(DIGITS_MAX) { Ok(log10 as i32) } else { Err(overflow()) }
+    if log10 <= f64::from(DIGITS_MAX) { Ok(log10.max(-f64::from(DIGITS_MAX)) as i32) } else { Err(overflow()) }
 }
 
 /// Arithmetic on integers that stand for multiples of `1 / one`.
