@@ -40,6 +40,10 @@ pub fn run(mut options: Options) -> Result<()> {
     if options.as_worker {
         return worker::run();
     }
+    if options.cluster.is_none() {
+        let running = options.endpoints.as_deref().map(control).transpose()?;
+        options.cluster = running.map(|control| control.cluster_file()).filter(|file| file.is_file());
+    }
     let cluster_text = cluster_text(options.cluster.as_deref())?;
     let topology = Topology::parse(&cluster_text).context("the cluster file is wrong")?;
     for site in options.sites.iter().chain(options.surge.iter().map(|surge| &surge.site)) {
@@ -170,7 +174,7 @@ impl<'a> Bench<'a> {
         eprintln!("offering {rate} a second: {warmup} s to warm up, then {seconds} s measured; seed {}", self.seed);
         let surges = self.options.surge.clone();
         let schedule = Schedule { start: SystemTime::now() + NOTICE, rate, warmup, seconds, surges };
-        let control = Control { dir: std::path::absolute(endpoints_file)?.with_file_name("") };
+        let control = control(endpoints_file)?;
         let faults = faults::inject(&control, &self.options.fault, Instant::now() + NOTICE, warmup);
         let (measured, faults) = tokio::try_join!(fleet.run(&schedule, endpoints_file), faults)?;
         for (site, tally) in &measured.sites {
@@ -180,6 +184,11 @@ impl<'a> Bench<'a> {
         println!("{report}");
         Ok(report)
     }
+}
+
+/// If `tidemark up` wrote the endpoints, its folder is the one that they are in.
+fn control(endpoints_file: &Path) -> Result<Control> {
+    Ok(Control { dir: std::path::absolute(endpoints_file)?.with_file_name("") })
 }
 
 fn cluster_text(path: Option<&Path>) -> Result<String> {

@@ -10,7 +10,8 @@ use crate::freight::transactions::Kind;
 
 #[derive(Args, Serialize)]
 pub struct Options {
-    /// A cluster file, or one that is built in: cluster, acyclic, mutual or dense [default: cluster]
+    /// A cluster file, or one that is built in: cluster, acyclic, mutual or dense [default: the one that --endpoints
+    /// belongs to, or else cluster]
     pub cluster: Option<PathBuf>,
     /// Drive the running Tidemark or PostgreSQL servers in this endpoints.json, instead of starting a cluster
     #[arg(long, value_name = "FILE")]

@@ -1,6 +1,6 @@
 //! Drives a cluster on this machine through the `tidemark` command line, by running this very program again.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +31,10 @@ impl Control {
         self.dir.join("endpoints.json")
     }
 
+    pub fn cluster_file(&self) -> PathBuf {
+        self.dir.join("resolved-cluster.toml")
+    }
+
     pub fn endpoints(&self) -> Result<Endpoints> {
         Endpoints::read(&self.endpoints_file())
     }
@@ -50,9 +54,8 @@ impl Control {
         Ok(status["sites"][site]["leader"].as_str().with_context(|| format!("{site} has no leader"))?.to_owned())
     }
 
-    /// What `tidemark plan --json` says of a cluster file.
-    pub async fn plan(cluster_file: &Path) -> Result<Value> {
-        Ok(serde_json::from_slice(&run(program()?.arg("plan").arg(cluster_file).arg("--json")).await?)?)
+    pub async fn plan(&self) -> Result<Value> {
+        Ok(serde_json::from_slice(&run(program()?.arg("plan").arg(self.cluster_file()).arg("--json")).await?)?)
     }
 
     fn command(&self, name: &str) -> Result<Command> {
@@ -69,7 +72,7 @@ impl TemporaryCluster {
         Ok(cluster)
     }
 
-    pub fn cluster_file(&self) -> PathBuf {
+    fn cluster_file(&self) -> PathBuf {
         self.folder.path().join("cluster.toml")
     }
 
@@ -77,9 +80,10 @@ impl TemporaryCluster {
         Control { dir: self.folder.path().join("cluster") }
     }
 
-    /// Returns once every site serves.
+    /// Returns once every site serves. The nodes stop when this process does, even if it is killed.
     pub async fn start(&self) -> Result<()> {
-        run(self.control().command("up")?.arg(self.cluster_file()).arg("--detach")).await.map(drop)
+        let flags = ["--detach", "--stop-with", &std::process::id().to_string()];
+        run(self.control().command("up")?.arg(self.cluster_file()).args(flags)).await.map(drop)
     }
 
     /// Stops the nodes and deletes the folder. If they cannot be stopped it stays, since it tells which they are.

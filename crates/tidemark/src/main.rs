@@ -32,6 +32,10 @@ enum Command {
     Status(status::Arguments),
     /// Kill, pause, cut off or slow down parts of a cluster that `up` started
     Fault(fault::Arguments),
+    /// Load the freight workload, offer it at a fixed rate and report latency. Starts and stops its own cluster
+    Bench(tidemark_bench::Options),
+    /// Record what clients see while faults strike, and judge the record against each promise
+    Verify(tidemark_verify::Options),
     /// Run one node, for real machines
     Node(tidemark_server::NodeArguments),
     #[command(hide = true)]
@@ -46,6 +50,8 @@ fn main() -> ExitCode {
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
+        Command::Bench(options) => tidemark_bench::run(options),
+        Command::Verify(options) => tidemark_verify::run(options),
         Command::Node(arguments) => tidemark_server::run(arguments),
         Command::Guard(arguments) => guard::run(arguments),
     };

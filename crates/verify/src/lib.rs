@@ -68,8 +68,7 @@ pub fn run(options: Options) -> Result<()> {
     eprintln!("seed {}; recording to {}", settings.seed, path.display());
     let runtime = tokio::runtime::Runtime::new()?;
     if let Some(dir) = options.dir {
-        let cluster_file = dir.join("cluster.toml");
-        runtime.block_on(run::record(&Control { dir }, &cluster_file, &settings, &path))?;
+        runtime.block_on(run::record(&Control { dir }, &settings, &path))?;
         return judge_file(&path);
     }
     let text = match &options.cluster {
@@ -83,7 +82,7 @@ async fn on_new_cluster(cluster_text: &str, settings: &Settings, path: &Path) ->
     let cluster = TemporaryCluster::new(cluster_text)?;
     let mut recorded = tokio::select! { biased; stop = interrupted() => stop, started = cluster.start() => started };
     if recorded.is_ok() {
-        recorded = run::record(&cluster.control(), &cluster.cluster_file(), settings, path).await;
+        recorded = run::record(&cluster.control(), settings, path).await;
     }
     let was_interrupted = recorded.as_ref().is_err_and(|error| error.is::<tidemark_harness::Interrupted>());
     let judged = recorded.and_then(|()| judge_file(path));

@@ -58,8 +58,8 @@ struct Run {
 }
 
 /// Runs on a cluster that is up, and writes the record to `path`. It leaves no fault in force.
-pub async fn record(control: &Control, cluster_file: &Path, settings: &Settings, path: &Path) -> Result<()> {
-    let run = Arc::new(Run::new(control, cluster_file, settings.seed, path).await?);
+pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Result<()> {
+    let run = Arc::new(Run::new(control, settings.seed, path).await?);
     run.record(&Event::Layout(run.layout.clone()))?;
     let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
     let mut nemesis = Nemesis::new(&run, control, ChaCha8Rng::from_rng(&mut random));
@@ -111,9 +111,10 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
 }
 
 impl Run {
-    async fn new(control: &Control, cluster_file: &Path, seed: u64, path: &Path) -> Result<Self> {
-        let text =
-            std::fs::read_to_string(cluster_file).with_context(|| format!("cannot read {}", cluster_file.display()))?;
+    async fn new(control: &Control, seed: u64, path: &Path) -> Result<Self> {
+        let cluster_file = control.cluster_file();
+        let text = std::fs::read_to_string(&cluster_file)
+            .with_context(|| format!("cannot read {}", cluster_file.display()))?;
         let (topology, endpoints) = (Topology::parse(&text)?, control.endpoints()?);
         let mut targets = Vec::new();
         for site in &topology.sites {
@@ -123,7 +124,7 @@ impl Run {
         }
         let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self {
-            layout: layout::layout(seed, &topology, &endpoints, &Control::plan(cluster_file).await?)?,
+            layout: layout::layout(seed, &topology, &endpoints, &control.plan().await?)?,
             targets,
             began: Instant::now(),
             ids: AtomicU64::new(1),

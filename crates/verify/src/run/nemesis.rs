@@ -62,7 +62,7 @@ impl Nemesis {
     /// Ends whatever an interrupted episode left in force.
     pub async fn undo(&mut self) {
         let down: Vec<_> = self.faults.down.iter().copied().collect();
-        // A node is either paused or dead, so one of these two fails for it.
+        // A node is either paused or dead, and the other of these two does no harm.
         let revive = down.into_iter().flat_map(|node| [Command::Resume(vec![node]), Command::Start(vec![node])]);
         for command in revive.chain([Command::Heal]).chain(self.faults.slow.map(|site| Command::Slow(site, 0))) {
             let _ = self.obey("", command).await;
@@ -98,13 +98,13 @@ impl Nemesis {
             Command::Pause(nodes) => self.stop("pause", &nodes).await?,
             Command::Start(nodes) => self.revive("start", &nodes).await?,
             Command::Resume(nodes) => self.revive("resume", &nodes).await?,
-            Command::Wipe(node) => self.for_each("wipe", &[node]).await?,
+            Command::Wipe(node) => self.strike("wipe", &[node]).await?,
             Command::SaveDisk(node) => {
                 let folder = tempfile::Builder::new().prefix("old-disk-").tempdir_in(&self.control.dir)?;
                 copy_folder(&self.data_dir(node)?, self.saved_disk.insert(folder).path()).await?;
             }
             Command::RestoreDisk(node) => {
-                self.for_each("wipe", &[node]).await?;
+                self.strike("wipe", &[node]).await?;
                 copy_folder(self.saved_disk.take().context("no disk was saved")?.path(), &self.data_dir(node)?).await?;
             }
             Command::Cut(nodes, direction) => self.cut(&nodes, direction).await?,
@@ -134,11 +134,11 @@ impl Nemesis {
 
     async fn stop(&mut self, verb: &str, nodes: &[NodeIndex]) -> Result<()> {
         self.faults.down.extend(nodes);
-        self.for_each(verb, nodes).await
+        self.strike(verb, nodes).await
     }
 
     async fn revive(&mut self, verb: &str, nodes: &[NodeIndex]) -> Result<()> {
-        self.for_each(verb, nodes).await?;
+        self.strike(verb, nodes).await?;
         self.faults.down.retain(|node| !nodes.contains(node));
         self.faults.returning.extend(nodes);
         Ok(())
@@ -148,7 +148,7 @@ impl Nemesis {
         if nodes.is_empty() || nodes.len() == self.run.layout.nodes.len() {
             return Ok(());
         }
-        let side = self.targets(nodes).join(",");
+        let side = self.names(nodes);
         match direction {
             Direction::Both => self.fault(&["partition", &side, "rest"]).await?,
             Direction::Outgoing => self.fault(&["partition", "--one-way", &side, "rest"]).await?,
@@ -158,24 +158,13 @@ impl Nemesis {
         Ok(())
     }
 
-    async fn for_each(&self, verb: &str, nodes: &[NodeIndex]) -> Result<()> {
-        for target in self.targets(nodes) {
-            self.fault(&[verb, target]).await?;
-        }
-        Ok(())
+    /// With one command, so that they are struck together.
+    async fn strike(&self, verb: &str, nodes: &[NodeIndex]) -> Result<()> {
+        self.fault(&[verb, &self.names(nodes)]).await
     }
 
-    /// Names whole sites as sites, so that their nodes are struck together.
-    fn targets(&self, nodes: &[NodeIndex]) -> Vec<&str> {
-        let layout = &self.run.layout;
-        let name = |node: &NodeIndex| {
-            let site = layout.nodes[*node].site;
-            let whole = layout.nodes_of(site).iter().all(|member| nodes.contains(member));
-            if whole { layout.sites[site].as_str() } else { layout.nodes[*node].name.as_str() }
-        };
-        let mut names: Vec<_> = nodes.iter().map(name).collect();
-        names.dedup();
-        names
+    fn names(&self, nodes: &[NodeIndex]) -> String {
+        nodes.iter().map(|node| self.run.layout.nodes[*node].name.as_str()).collect::<Vec<_>>().join(",")
     }
 
     async fn fault(&self, words: &[&str]) -> Result<()> {

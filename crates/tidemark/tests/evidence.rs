@@ -1,0 +1,55 @@
+//! Runs `verify` and `bench` on real clusters, as a user would.
+
+mod support;
+
+use serde_json::Value;
+use support::Cluster;
+
+/// Three ports in a cycle, with a group, in the shape that the freight workload needs.
+const SMALL_FREIGHT: &str = r#"
+[sites]
+A = 3
+B = 1
+C = 1
+
+[links]
+A = { B = 20, C = 40 }
+B = { C = 20 }
+
+[groups]
+AB = ["A", "B"]
+
+[copies]
+berth_plans = { A = ["B"], B = ["C"], C = ["A"] }
+sailings = { A = ["B"], B = ["C"], C = ["A"] }
+bookings = { A = ["B"] }
+"#;
+
+/// The seed is random, so that each run of the tests tries other faults. A failure prints it, and keeps the record.
+#[test]
+fn every_promise_holds_under_faults() {
+    let folder = Cluster::new("", "");
+    let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify.jsonl");
+    let said = folder.run(&format!("verify --seconds 35 --clients 2 --record {}", record.display()));
+    assert!(said.ends_with("no anomaly\n"), "{said}");
+    assert!(record.with_extension("svg").is_file());
+}
+
+#[test]
+fn bench_books_slots_through_a_failover_and_notices_a_double_sale() {
+    let cluster = Cluster::new(SMALL_FREIGHT, "");
+    cluster.run(&support::up().replace("--schema schema.sql", ""));
+    let bench = "bench --endpoints data/endpoints.json --records 30000";
+    let mut command = cluster.command(&format!("{bench} --rate 200 --terminals 60 --warmup 1 --seconds 4 --json out"));
+    let output = command.args(["--fault", "1:kill A-1"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).lines().last().unwrap().starts_with("booking p99 "));
+    let report: Value = serde_json::from_slice(&std::fs::read(cluster.path("out")).unwrap()).unwrap();
+    assert!(report["runs"][0]["kinds"]["book"]["scheduled"].as_u64().unwrap() > 0);
+
+    let sell_again = "INSERT INTO bookings VALUES ('B', 1, 1000000, 1, '', 0) ON CONFLICT DO NOTHING";
+    cluster.await_rows("B", sell_again, "");
+    cluster.await_rows("B", "SELECT count(*) FROM bookings WHERE port = 'B' AND voyage = 1 AND slot = 1000000", "1");
+    cluster
+        .check_fails(&format!("{bench} --no-load --seconds 0 --settle 0"), "B: sailings, slots and bookings disagree");
+}
