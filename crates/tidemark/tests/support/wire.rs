@@ -23,7 +23,7 @@ pub struct Wire {
     pub stream: TcpStream,
     /// The fields of the last error, by their codes.
     pub error: BTreeMap<char, String>,
-    unsent: Vec<u8>,
+    pub unsent: Vec<u8>,
     key: Vec<u8>,
 }
 

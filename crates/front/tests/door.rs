@@ -1,0 +1,97 @@
+//! Who gets as far as a password, at a node that never catches up. Sessions are tested against whole clusters, in the
+//! `tidemark` crate.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position};
+use tidemark_core::{Request, Ticket, View};
+use tidemark_front::rustls::pki_types::PrivateKeyDer;
+use tidemark_front::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tidemark_front::{Backend, FrontConfig, PinGuard, Submitted, serve};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0u\0\0";
+const SSL_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
+
+struct CatchingUp(watch::Receiver<Option<Arc<View>>>);
+
+impl Backend for CatchingUp {
+    fn views(&self) -> &watch::Receiver<Option<Arc<View>>> {
+        &self.0
+    }
+
+    fn submit(&self, _: Request) -> Submitted {
+        unreachable!("nobody logs in")
+    }
+
+    fn cancel(&self, _: Ticket) {}
+
+    fn now(&self) -> Moment {
+        Moment(0)
+    }
+
+    fn pin(&self, _: Position) -> PinGuard {
+        Box::new(())
+    }
+}
+
+async fn start(adjust: impl FnOnce(&mut FrontConfig)) -> SocketAddr {
+    let mut config = FrontConfig::new("u", "p");
+    adjust(&mut config);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let backend = Arc::new(CatchingUp(watch::channel(None).1));
+    tokio::spawn(serve(listener, backend, Arc::default(), config, std::future::pending()));
+    address
+}
+
+/// All that the node says before it hangs up.
+async fn answer(mut stream: impl AsyncRead + AsyncWrite + Unpin, message: &[u8]) -> String {
+    stream.write_all(message).await.unwrap();
+    let mut answer = Vec::new();
+    stream.read_to_end(&mut answer).await.unwrap();
+    String::from_utf8_lossy(&answer).into()
+}
+
+async fn connect(address: SocketAddr) -> TcpStream {
+    TcpStream::connect(address).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_caught_up_sends_clients_on() {
+    let address = start(|_| ()).await;
+    assert!(answer(connect(address).await, STARTUP).await.contains("C57P03"));
+}
+
+#[tokio::test]
+async fn connections_are_limited_in_number_and_in_time_to_log_in() {
+    let address = start(|config| config.limits.connections_max = 1).await;
+    let _first = connect(address).await;
+    assert!(answer(connect(address).await, STARTUP).await.contains("C53300"));
+
+    let address = start(|config| config.limits.login_time_max = Duration::from_millis(10)).await;
+    assert_eq!(answer(connect(address).await, b"").await, "");
+}
+
+#[tokio::test]
+async fn a_node_with_a_certificate_speaks_only_tls() {
+    let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
+    let key = PrivateKeyDer::Pkcs8(issued.signing_key.serialize_der().into());
+    let server = ServerConfig::builder().with_no_client_auth().with_single_cert(vec![issued.cert.der().clone()], key);
+    let address = start(|config| config.tls = Some(Arc::new(server.unwrap()))).await;
+    assert!(answer(connect(address).await, STARTUP).await.contains("C28000"));
+    assert!(answer(connect(address).await, &[SSL_REQUEST, STARTUP].concat()).await.contains("C08P01"));
+
+    let mut stream = connect(address).await;
+    stream.write_all(SSL_REQUEST).await.unwrap();
+    assert_eq!(stream.read_u8().await.unwrap(), b'S');
+    let mut roots = RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let client = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+    let stream = tokio_rustls::TlsConnector::from(client).connect("node".try_into().unwrap(), stream).await.unwrap();
+    assert!(answer(stream, STARTUP).await.contains("C57P03"));
+}
