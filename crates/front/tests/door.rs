@@ -79,9 +79,11 @@ async fn connections_are_limited_in_number_and_in_time_to_log_in() {
 
 #[tokio::test]
 async fn a_node_with_a_certificate_speaks_only_tls() {
+    let provider = Arc::new(tidemark_front::rustls::crypto::ring::default_provider());
     let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(issued.signing_key.serialize_der().into());
-    let server = ServerConfig::builder().with_no_client_auth().with_single_cert(vec![issued.cert.der().clone()], key);
+    let server = ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions().unwrap();
+    let server = server.with_no_client_auth().with_single_cert(vec![issued.cert.der().clone()], key);
     let address = start(|config| config.tls = Some(Arc::new(server.unwrap()))).await;
     assert!(answer(connect(address).await, STARTUP).await.contains("C28000"));
     assert!(answer(connect(address).await, &[SSL_REQUEST, STARTUP].concat()).await.contains("C08P01"));
@@ -91,7 +93,8 @@ async fn a_node_with_a_certificate_speaks_only_tls() {
     assert_eq!(stream.read_u8().await.unwrap(), b'S');
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
-    let client = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+    let client = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let client = Arc::new(client.with_root_certificates(roots).with_no_client_auth());
     let stream = tokio_rustls::TlsConnector::from(client).connect("node".try_into().unwrap(), stream).await.unwrap();
     assert!(answer(stream, STARTUP).await.contains("C57P03"));
 }

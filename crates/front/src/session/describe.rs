@@ -11,7 +11,7 @@ use tidemark_value::{Result, sqlstate};
 use super::Session;
 use super::compute::{Look, Patience, Try};
 use crate::panics::catch_panic;
-use crate::program::{Call, Program, Statement};
+use crate::program::{Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
@@ -31,11 +31,9 @@ type Finding = (Result<Arc<Description>>, Position);
 impl Session {
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
         let patience = Patience { began: self.front.backend.now(), timeout: self.settings.statement_timeout };
-        let schema_changes = self.work.as_ref().and_then(|work| {
-            let calls = work.program.calls.iter().filter(|call| call.statement.changes_schema());
-            let calls: Vec<_> = calls.map(|call| Call { seen: None, ..call.clone() }).collect();
-            (!calls.is_empty()).then_some(Program { calls, request_id: None, ..work.program })
-        });
+        let work = self.work.as_ref().filter(|work| !work.schema_changes.is_empty());
+        let schema_changes =
+            work.map(|work| Program { calls: work.schema_changes.clone(), request_id: None, ..work.program });
         self.ask(Question { statements: vec![statement], schema_changes, request: self.read_request() }, patience)
             .await?
     }

@@ -103,7 +103,7 @@ impl Session {
                 let before = work.open.as_ref().and_then(|open| open.reads.get(call));
                 let key = first_difference(before.unwrap_or(&reads), &reads);
                 let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(key, access)));
-                if self.is_read_only() {
+                if self.is_read_only() && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
                     work.program.calls.drain(..work.answered);
                     self.setback = Some(Box::new(work.program));
                 }

@@ -28,6 +28,8 @@ pub struct Work {
     pub undescribed: Vec<Arc<Statement>>,
     /// The size of the later calls.
     pub unanswered_bytes: usize,
+    /// The calls that are DDL, which later statements must be described under.
+    pub schema_changes: Vec<Call>,
     pub open: Option<Box<Open>>,
 }
 
@@ -73,6 +75,9 @@ impl Session {
         }
         let call = Call { statement, input, read_only, seen: None };
         work.unanswered_bytes += call.bytes();
+        if call.statement.changes_schema() {
+            work.schema_changes.push(call.clone());
+        }
         work.program.calls.push(call);
         self.work = Some(work);
         self.leave_gap(Pending::answer(style));
@@ -101,6 +106,7 @@ impl Session {
             can_write: false,
             undescribed: Vec::new(),
             unanswered_bytes: 0,
+            schema_changes: Vec::new(),
             open: None,
         })
     }
