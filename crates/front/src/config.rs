@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tokio_rustls::rustls::ServerConfig;
 
+use crate::Connections;
+
 #[derive(Clone)]
 pub struct FrontConfig {
     pub user: String,
@@ -12,12 +14,15 @@ pub struct FrontConfig {
     /// If given, clients must use TLS.
     pub tls: Option<Arc<ServerConfig>>,
     pub limits: Limits,
+    /// Keep a clone, to watch the connections from outside.
+    pub connections: Connections,
 }
 
 impl FrontConfig {
     /// No TLS, and the default limits.
     pub fn new(user: impl Into<String>, password: impl Into<String>) -> Self {
-        Self { user: user.into(), password: password.into(), tls: None, limits: Limits::default() }
+        let (limits, connections) = Default::default();
+        Self { user: user.into(), password: password.into(), tls: None, limits, connections }
     }
 }
 

@@ -23,4 +23,5 @@ pub use config::{FrontConfig, Limits};
 pub use listener::serve;
 pub use panics::will_catch_panic;
 pub use program::SqlExecutor;
+pub use registry::Connections;
 pub use tokio_rustls::rustls;

@@ -50,7 +50,7 @@ pub async fn serve(
         executor,
         memory: Memory::new(config.limits.memory_bytes_max),
         long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
-        registry: Arc::default(),
+        registry: config.connections.0.clone(),
         gate: Gate::new(&config),
         limits: config.limits,
     });

@@ -10,6 +10,10 @@ use tokio::sync::Notify;
 #[derive(Default)]
 pub struct Registry(Mutex<FxHashMap<u64, Arc<Signals>>>);
 
+/// What an operator may know of the registry.
+#[derive(Clone, Default)]
+pub struct Connections(pub(crate) Arc<Registry>);
+
 /// A connection's place in the registry, until it is dropped.
 pub struct Registration {
     /// The "process id" and secret that the client is given, as one random number.
@@ -24,6 +28,12 @@ pub struct Signals {
     cancelled: AtomicBool,
     closing: AtomicBool,
     changed: Notify,
+}
+
+impl Connections {
+    pub fn count(&self) -> usize {
+        self.0.count()
+    }
 }
 
 impl Registry {

@@ -90,20 +90,20 @@ impl Parts {
         };
         process::spawn("core", move || Driver::new(node, around).run())?;
 
+        let front_config = front_config(&arguments, &config);
         let admin = Admin {
             token: config.secrets.admin_token.clone(),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),
             disk: watch_space(disk.clone(), mailbox.clone(), arguments.disk_reserve_mib << 20)?,
-            client_connections: Box::new(|| 0),
+            clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             started: Instant::now(),
         };
         tokio::spawn(admin.serve(TcpListener::from_std(listeners.admin)?));
 
         let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, readers));
-        let front_config = front_config(&arguments, &config);
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             let listener = TcpListener::from_std(listeners.client)?;

@@ -15,6 +15,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use subtle::ConstantTimeEq;
 use tidemark_core::View;
+use tidemark_front::Connections;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
@@ -31,7 +32,7 @@ pub struct Admin {
     pub injector: Arc<Injector>,
     pub views: watch::Receiver<Option<Arc<View>>>,
     pub disk: watch::Receiver<DiskStatus>,
-    pub client_connections: Box<dyn Fn() -> usize + Send + Sync>,
+    pub clients: Connections,
     pub stopping: watch::Receiver<bool>,
     pub started: Instant,
 }
@@ -89,7 +90,7 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
         core,
         pid: std::process::id(),
         uptime_seconds: admin.started.elapsed().as_secs(),
-        client_connections: (admin.client_connections)(),
+        client_connections: admin.clients.count(),
         peers,
         disk: *admin.disk.borrow(),
     })
