@@ -1,5 +1,7 @@
 //! Operators and functions on numerics.
 
+use num_integer::Integer;
+
 use super::Catalog;
 use super::slots::{INT4, NUMERIC};
 use crate::numeric::Rounding;
@@ -14,6 +16,8 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("% mod", two, NUMERIC, |_, a| binary(a, Numeric::remainder));
     catalog.add("^ power pow", two, NUMERIC, |_, a| binary(a, Numeric::power));
     catalog.add("div", two, NUMERIC, |_, a| binary(a, |top, bottom| top.divide_at(bottom, 0, Rounding::Down)));
+    catalog.add("gcd", two, NUMERIC, |_, a| binary(a, |left, right| left.combine_whole(right, Integer::gcd)));
+    catalog.add("lcm", two, NUMERIC, |_, a| binary(a, |left, right| left.combine_whole(right, Integer::lcm)));
     catalog.add("log", two, NUMERIC, |_, a| binary(a, |base, number| number.log(base)));
     catalog.add("+", one, NUMERIC, |_, a| Ok(a[0].clone()));
     catalog.add("-", one, NUMERIC, |_, a| unary(a, Numeric::negate));

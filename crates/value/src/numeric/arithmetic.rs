@@ -1,5 +1,6 @@
 //! Arithmetic on numerics. Sums and products are exact; a quotient is rounded at the scale that PostgreSQL chooses.
 
+use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::Signed;
 
@@ -78,6 +79,15 @@ impl Numeric {
         }
         let (top, bottom) = self.aligned(divisor);
         Self::new(top % bottom, self.scale().max(divisor.scale()))
+    }
+
+    /// Applies a function of whole numbers, such as gcd, counting in units of the last digit.
+    pub(crate) fn combine_whole(&self, other: &Self, function: fn(&BigInt, &BigInt) -> BigInt) -> Result<Self> {
+        if self.either_special(other) {
+            return Ok(Self::special(f64::NAN));
+        }
+        let (left, right) = self.aligned(other);
+        Self::new(function(&left, &right), self.scale().max(other.scale()))
     }
 
     /// To `scale` digits after the point. A negative scale rounds to tens, hundreds and so on.
