@@ -117,6 +117,9 @@ impl Database {
 
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
         let _flushing = self.flushing.lock();
+        // While the disk is full, each flush that is asked for queues a job that fails and sleeps for a second, and
+        // RocksDB resumes only once that queue is empty. An empty write meets the same error and queues nothing.
+        self.rocks.write_without_wal(WriteBatch::default()).map_err(from_rocks)?;
         let (applied, retention) = {
             let mut written = self.written.lock();
             (written.progress.applied, written.retention.take())

@@ -89,6 +89,7 @@ impl DiskStore {
 
     /// Flushes, and makes a new folder at `path` that shares this store's files.
     pub(crate) fn link_into(&self, path: &Path) -> Result<(), DiskError> {
+        self.flush()?;
         Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(from_rocks)
     }
 

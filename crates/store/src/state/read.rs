@@ -106,7 +106,8 @@ pub fn current<'a>(iterator: &'a DBRawIterator) -> Result<Option<Item<'a>>, Disk
 fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
     let mut options = within(span);
     options.set_max_skippable_internal_keys(TOMBSTONES_MAX);
-    let mut cursor = Cursor { database, span, iterator: database.rocks.raw_iterator_opt(options) };
+    let mut cursor =
+        Cursor { database, span, iterator: database.rocks.raw_iterator_opt(options), steps_max: STEPS_MAX };
     cursor.seek(&encoding::bound(&span.start));
     while let Some((key, value)) = current(&cursor.iterator)? {
         let row = encoding::row_of(key);
@@ -155,19 +156,22 @@ struct Cursor<'a> {
     database: &'a Database,
     span: &'a Span,
     iterator: DBRawIterator<'a>,
+    /// Falls while stepping does not pay: a hot row's neighbours are often hot too.
+    steps_max: usize,
 }
 
 impl Cursor<'_> {
     /// Goes to the first version at or after `target`, which is ahead and may well be near.
     fn advance(&mut self, target: &[u8]) {
-        for _ in 0..STEPS_MAX {
+        for _ in 0..self.steps_max {
             self.iterator.next();
             match self.iterator.key() {
                 Some(key) if key < target => {}
                 None if self.has_given_up() => break,
-                _ => return,
+                _ => return self.steps_max = STEPS_MAX.min(self.steps_max + 1),
             }
         }
+        self.steps_max = self.steps_max.div_ceil(2);
         self.seek(target);
     }
 
