@@ -64,7 +64,7 @@ pub struct Batch {
     /// Spans, which may cross fragments, whose every version goes.
     pub dropped: Vec<Span>,
     pub records: Vec<RecordWrite>,
-    /// Which versions are still needed, if that has changed. The driver adds the positions of its open snapshots.
+    /// Which versions are still needed, if that has changed.
     pub retention: Option<Retention>,
 }
 

@@ -6,14 +6,24 @@
 
 mod aside;
 mod client;
+mod codec;
+mod consensus;
+mod context;
 mod disk;
 mod driver;
+mod gateway;
+mod leader;
 mod memory;
 mod message;
+mod network_time;
 mod node;
 mod read;
+mod replica;
 mod retention;
+mod run;
+mod site;
 mod status;
+mod stream;
 mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
@@ -26,7 +36,8 @@ pub use driver::{Apply, Input, Output, Setup};
 pub use memory::{MemoryLog, MemoryStore};
 pub use message::Message;
 pub use node::Node;
-pub use read::{Answer, Attempt, Budget, ReadRequest, Snapshot, Step, View};
+pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
+pub use run::Budget;
 pub use status::{CopyStatus, FenceStatus, Role, Status, StreamStatus};
 pub use tuning::Tuning;

@@ -143,7 +143,7 @@ impl Log for MemoryLog {
     }
 }
 
-fn newest(versions: &[Version], at: Position) -> Option<Version> {
+pub(crate) fn newest(versions: &[Version], at: Position) -> Option<Version> {
     versions[..versions.partition_point(|version| version.position <= at)].last().cloned()
 }
 

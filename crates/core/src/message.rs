@@ -1,5 +1,104 @@
+//! What nodes say to each other.
+
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
+use tidemark_base::{Moment, NodeId, Tick};
+
+use crate::consensus::{Addressed, Incarnation};
+use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
+use crate::{Output, Request, Term};
 
 /// A message between two nodes. Drivers only carry it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(u8);
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Between the members of a site.
+    Member(Addressed),
+    /// The rest go between the leaders of different sites.
+    Ping(Ping),
+    Packet(Packet),
+    Reseed(ReseedChunk),
+}
+
+impl Body {
+    pub fn to(self, to: NodeId) -> Output {
+        Output::Send { to, message: Message(self) }
+    }
+}
+
+/// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub term: Term,
+    pub lineage: Lineage,
+    pub sent: Moment,
+    pub time: Tick,
+    /// Asks for pings in return, from a site that would not send any for its own sake.
+    pub wants_reply: bool,
+    /// Absent until the sender has heard from the receiver's leader.
+    pub reply: Option<Reply>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// The term of the leader that this is for. The moments below are on that leader's clock.
+    pub term: Term,
+    /// When its latest ping was sent, and how long the sender has held it.
+    pub echo: (Moment, Duration),
+    pub progress: Progress,
+}
+
+/// How far a holder has got with a writer's stream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub lineage: Option<Lineage>,
+    /// Everything up to here is committed in the holder's log.
+    pub confirmed: StreamNumber,
+    /// Everything up to here is at least on its way into that log.
+    pub accepted: StreamNumber,
+    /// Readers at the holder can see all that the writer committed up to this tick.
+    pub visible_through: Tick,
+    pub reseed: Option<ReseedProgress>,
+    /// When the latest packet that did not follow on from `accepted` was sent.
+    pub gap: Moment,
+    /// When the latest packet that came through relays was sent.
+    pub relayed: Moment,
+}
+
+/// One try at a request, as the log and the leader know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub member: u8,
+    pub incarnation: Incarnation,
+    pub sequence: u64,
+}
+
+/// From a gateway to its leader, and back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Only the leader of `term` may run these. No request below `oldest_open` is of interest any more.
+    Run {
+        term: Term,
+        oldest_open: u64,
+        requests: Vec<Forwarded>,
+    },
+    Cancel {
+        sequence: u64,
+    },
+    /// The leader has not run these and never will.
+    Returned {
+        sequences: Vec<u64>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forwarded {
+    pub sequence: u64,
+    pub request: Request,
+    pub began: Tick,
+    /// How much longer it may wait.
+    pub patience: Duration,
+}

@@ -1,41 +1,367 @@
-use tidemark_base::Moment;
+//! One node: the parts that every member has, and the leader while it is one.
 
-use crate::{DiskError, Input, LogIndex, Output, Setup, Status};
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_base::{Moment, NodeId, Tick};
+
+use crate::codec::{decode, encode};
+use crate::consensus::{Consensus, Incarnation, News};
+use crate::context::Context;
+use crate::gateway::{Gateway, Reach, refuse};
+use crate::leader::{Leader, Surroundings};
+use crate::message::{Body, Errand};
+use crate::network_time::NetworkTime;
+use crate::replica::Replica;
+use crate::site::{Event, SiteState};
+use crate::stream::Lineage;
+use crate::{
+    Apply, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status, Store, Term,
+    Ticket,
+};
+
+/// How much of the log may be ahead of the store before the node takes on no more.
+const BACKLOG_BYTES_MAX: u64 = 32 << 20;
 
 /// One node. After an error from any method it must be dropped.
-pub struct Node;
+pub struct Node {
+    id: NodeId,
+    context: Arc<Context>,
+    time: NetworkTime,
+    consensus: Consensus,
+    replica: Replica,
+    gateway: Gateway,
+    /// Present once this node leads and its store holds all that earlier leaders committed.
+    leader: Option<Leader>,
+    /// Requests that came between the election and then.
+    early_errands: Vec<(u8, Incarnation, Errand)>,
+    /// The site's lineage, should this node be its first leader.
+    lineage: Lineage,
+    is_disk_full: bool,
+    is_flushing: bool,
+    /// Outputs made while handling inputs, until the next poll.
+    outbox: Vec<Output>,
+}
 
-#[allow(unused_variables)]
 impl Node {
     pub fn start(setup: Setup) -> Result<Self, DiskError> {
-        todo!()
+        let context = Arc::new(Context {
+            plan: setup.plan.clone(),
+            site: setup.node.site,
+            tuning: setup.tuning.clone(),
+            executor: setup.executor.clone(),
+        });
+        let time = NetworkTime::from_wall(setup.now, setup.wall);
+        let replica = Replica::load(context.clone(), setup.store.clone(), time)?;
+        let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
+        Ok(Self {
+            id: setup.node,
+            lineage: Lineage(random.random()),
+            consensus: Consensus::start(&setup, replica.state.applied, random)?,
+            gateway: Gateway::new(context.clone()),
+            context,
+            time,
+            replica,
+            leader: None,
+            early_errands: Vec::new(),
+            is_disk_full: false,
+            is_flushing: false,
+            outbox: Vec::new(),
+        })
     }
 
     pub fn handle(&mut self, now: Moment, input: Input) -> Result<(), DiskError> {
-        todo!()
+        match input {
+            Input::Message { from, message } => self.handle_message(now, from, message.0)?,
+            Input::Disconnected(node) if node.site == self.id.site => {
+                self.consensus.handle_disconnect(now, node.member)
+            }
+            Input::Disconnected(_) => {}
+            Input::Submit { ticket, .. } if self.is_disk_full => self.outbox.push(refuse(ticket, Refusal::DiskFull)),
+            Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.requests_max => {
+                self.outbox.push(refuse(ticket, Refusal::Overloaded));
+            }
+            Input::Submit { ticket, request } => self.gateway.submit(now, self.time.at(now), ticket, request),
+            Input::Cancel(ticket) => {
+                if let Some(errand) = self.gateway.cancel(ticket) {
+                    self.send_to_leader(now, errand);
+                }
+            }
+            Input::LogSynced(number) => self.consensus.log_synced(number),
+            Input::Applied(index) => self.replica.note_stored(index),
+            Input::Flushed(index) => {
+                self.is_flushing = false;
+                self.consensus.trim(self.replica.note_flushed(index));
+            }
+            Input::SnapshotInstalled(store) => {
+                self.replica = Replica::load(self.context.clone(), store, self.time)?;
+                self.consensus.snapshot_installed(self.replica.state.applied);
+                self.gateway.lose_track(&mut self.outbox);
+                self.is_flushing = false;
+            }
+            Input::SnapshotFailed => self.consensus.snapshot_failed(),
+            Input::AsideFinished(result) => {
+                self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
+            }
+            Input::DiskFull(is_full) => self.is_disk_full = is_full,
+            Input::HandOver => self.consensus.hand_over(),
+        }
+        self.resign_if_deposed(now);
+        Ok(())
     }
 
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
-        todo!()
+        self.consensus.tick(now, self.time);
+        self.resign_if_deposed(now);
+        self.take_office(now);
+
+        let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
+        let reach = Reach {
+            leader: has_leader.then(|| self.consensus.term()),
+            has_majority: self.consensus.reaches_majority(now),
+        };
+        if let Some(errand) = self.gateway.poll(now, reach, outputs) {
+            self.send_to_leader(now, errand);
+        }
+        self.lead(now)?;
+        let committed = self.consensus.drain(outputs)?;
+        self.apply(now, committed, outputs)?;
+        self.with_leader(now, Leader::publish).transpose()?;
+        outputs.append(&mut self.outbox);
+
+        let is_due = |from| self.consensus.log_bytes_after(from) >= self.context.tuning.flush_bytes;
+        if !self.is_flushing && self.replica.flushable_after().is_some_and(is_due) {
+            self.is_flushing = true;
+            outputs.push(Output::Flush);
+        }
+        Ok(())
     }
 
     /// When to poll again if no input comes.
     pub fn wake_at(&self) -> Moment {
-        todo!()
+        self.consensus.wake_at().min(self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at))
     }
 
     /// Whether a copy of another member's store, applied up to `applied`, should replace this node's.
     pub fn wants_snapshot(&self, applied: LogIndex) -> bool {
-        todo!()
+        self.consensus.wants_snapshot(applied)
     }
 
-    /// The last log entry whose effects `store` holds.
-    pub fn applied_in(store: &dyn crate::Store) -> Result<LogIndex, DiskError> {
-        todo!()
+    /// The last log entry whose effects `store` is sure to hold.
+    pub fn applied_in(store: &dyn Store) -> Result<LogIndex, DiskError> {
+        Ok(SiteState::saved_in(store)?.map_or(LogIndex(0), |state| state.applied.index))
     }
 
     pub fn status(&self, now: Moment) -> Status {
-        todo!()
+        let placement = self.context.placement();
+        let (log_first, log_last) = self.consensus.log_extent();
+        let mut status = Status {
+            node: placement.node_name(self.id),
+            role: self.consensus.role(),
+            voter: self.consensus.is_voter(),
+            serving: self.is_serving(),
+            leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
+            term: self.consensus.term().0,
+            log_first,
+            log_last,
+            applied: self.replica.state.applied.index.0,
+            position: self.replica.view.position().to_string(),
+            clock_lag_ms: self.time.at(now).since(self.replica.view.position().tick).as_millis() as u64,
+            copies: self.replica.view.copies(now),
+            fences: self.replica.view.fences(now),
+            pins: self.replica.view.retention.pins.len(),
+            requests_open: self.gateway.open_count(),
+            stream_bytes: self.replica.state.outbox.bytes(),
+            streams: Vec::new(),
+            left_behind: Vec::new(),
+            transactions_waiting: 0,
+            fences_asked: 0,
+        };
+        if let Some(leader) = &self.leader {
+            leader.describe(now, &self.replica, &mut status);
+        }
+        status
+    }
+
+    fn is_serving(&self) -> bool {
+        let state = &self.replica.state;
+        self.consensus.is_caught_up(state.applied.index) && state.frontier.clock() > Tick(0)
+    }
+
+    fn is_congested(&self) -> bool {
+        let (stored, applied) = (self.replica.stored, self.replica.state.applied.index);
+        self.consensus.log_bytes_after(stored) - self.consensus.log_bytes_after(applied) > BACKLOG_BYTES_MAX
+    }
+
+    fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
+        let placement = self.context.placement();
+        let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
+        let is_member = matches!(body, Body::Member(_));
+        if !exists || from == self.id || is_member != (from.site == self.id.site) {
+            return Ok(());
+        }
+        match body {
+            Body::Member(addressed) => {
+                let is_congested = self.is_congested();
+                match self.consensus.handle_message(now, from.member, addressed, &mut self.time, is_congested) {
+                    Some(News::Errand(incarnation, errand)) => {
+                        self.handle_errand(now, from.member, incarnation, errand)
+                    }
+                    Some(News::WantsAdmission(incarnation)) => self.admit(from.member, incarnation),
+                    None => {}
+                }
+            }
+            Body::Ping(ping) => {
+                self.time.hear(now, ping.time);
+                self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;
+            }
+            Body::Packet(packet) => {
+                self.with_leader(now, |leader, around| leader.handle_packet(around, from.site, packet));
+            }
+            Body::Reseed(chunk) => {
+                self.with_leader(now, |leader, around| leader.handle_reseed(around, from.site, chunk));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_errand(&mut self, now: Moment, member: u8, incarnation: Incarnation, errand: Errand) {
+        if let Errand::Returned { sequences } = errand {
+            self.gateway.take_back(now, &sequences);
+        } else if self.leader.is_some() {
+            self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
+        } else if self.consensus.is_leader() && self.early_errands.len() < self.context.tuning.requests_max {
+            self.early_errands.push((member, incarnation, errand));
+        }
+    }
+
+    fn send_to_leader(&mut self, now: Moment, errand: Errand) {
+        if let Some(member) = self.consensus.leader() {
+            self.send_errand(now, member, errand);
+        }
+    }
+
+    fn send_errand(&mut self, now: Moment, member: u8, errand: Errand) {
+        if member == self.id.member {
+            self.handle_errand(now, member, self.consensus.incarnation(), errand);
+        } else {
+            self.consensus.send_errand(member, errand);
+        }
+    }
+
+    fn admit(&mut self, member: u8, incarnation: Incarnation) {
+        if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation)) {
+            self.consensus.admit(member, incarnation, entry);
+        }
+    }
+
+    fn take_office(&mut self, now: Moment) {
+        let applied = self.replica.state.applied;
+        let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;
+        if self.leader.is_some() || !self.consensus.is_leader() || !is_current {
+            return;
+        }
+        tracing::info!(term = applied.term.0, "leading");
+        self.time.lead(now, self.replica.state.frontier.clock());
+        self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
+        if self.consensus.wants_admission() {
+            self.admit(self.id.member, self.consensus.incarnation());
+        }
+        for (member, incarnation, errand) in std::mem::take(&mut self.early_errands) {
+            self.handle_errand(now, member, incarnation, errand);
+        }
+    }
+
+    fn resign_if_deposed(&mut self, now: Moment) {
+        let term: Option<Term> = self.consensus.is_leader().then(|| self.consensus.term());
+        if self.leader.as_ref().is_some_and(|leader| Some(leader.term()) != term) {
+            tracing::info!("no longer leading");
+            self.return_requests(now);
+            self.leader = None;
+        }
+    }
+
+    /// Gives the requests that have not run back to their gateways, which can refuse them for certain or try elsewhere.
+    fn return_requests(&mut self, now: Moment) {
+        for (member, incarnation, sequences) in self.leader.as_mut().map(Leader::return_requests).unwrap_or_default() {
+            if self.consensus.incarnation_of(member) == Some(incarnation) {
+                self.send_errand(now, member, Errand::Returned { sequences });
+            }
+        }
+    }
+
+    fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) {
+            self.return_requests(now);
+        }
+        let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
+        let index = self.consensus.propose(encode(&events));
+        self.leader.as_mut().expect("it has just been polled").note_proposed(index, events);
+        Ok(())
+    }
+
+    fn apply(&mut self, now: Moment, entries: Vec<LogEntry>, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+        let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
+        for LogEntry { id, data } in entries {
+            // A snapshot may already have brought it.
+            if id.index <= self.replica.state.applied.index {
+                continue;
+            }
+            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
+                Some(events) => events,
+                None if data.is_empty() => Vec::new(),
+                None => decode(&data)?,
+            };
+            self.gateway.note_term(id.term);
+            for event in &events {
+                self.observe(now, id, event, &mut outcomes);
+            }
+            let record = self.replica.apply(id, events, &mut batch);
+            if let Some((leader, record)) = self.leader.as_mut().zip(record) {
+                leader.note_record(id.index, record);
+            }
+        }
+        if batch.applied > LogIndex(0) {
+            let view = self.replica.seal(&mut batch, self.time);
+            outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
+        }
+        Ok(())
+    }
+
+    /// Acts on what a committed event means to this node in particular.
+    fn observe(&mut self, now: Moment, id: EntryId, event: &Event, outcomes: &mut Vec<(Ticket, Outcome)>) {
+        match event {
+            Event::Conclude { origin, outcome, changes_schema }
+                if origin.incarnation == self.consensus.incarnation() =>
+            {
+                outcomes.extend(self.gateway.conclude(now, origin.sequence, outcome, *changes_schema));
+            }
+            Event::Spread(position) => self.gateway.note_spread(*position, outcomes),
+            &Event::Admit { member, incarnation } => {
+                if let Some(leader) = &mut self.leader {
+                    leader.note_admitted(member, incarnation, id);
+                }
+                if self.leader.is_some() || incarnation == self.consensus.incarnation() {
+                    self.consensus.admit(member, incarnation, id);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Surroundings) -> T) -> Option<T> {
+        let leader = self.leader.as_mut()?;
+        let mut around = Surroundings {
+            now,
+            time: self.time,
+            replica: &self.replica,
+            can_propose: self.consensus.can_propose(),
+            is_congested: self.consensus.log_bytes_after(self.replica.stored) > BACKLOG_BYTES_MAX,
+            is_disk_full: self.is_disk_full,
+            outputs: &mut self.outbox,
+        };
+        Some(act(leader, &mut around))
     }
 }

@@ -28,8 +28,11 @@ impl Retention {
 
     /// Whether a deletion of `key` at `position` may go. Every older version must go with it, at once or before it.
     pub fn is_deletion_obsolete(&self, key: &[u8], position: Position) -> bool {
-        let oldest_read = self.pins.first().map_or(self.horizon, |&pin| pin.min(self.horizon));
-        position < self.settled.min(oldest_read) && !Fragment::of(key).is_schema()
+        position < self.settled.min(self.oldest_read()) && !Fragment::of(key).is_schema()
+    }
+
+    pub(crate) fn oldest_read(&self) -> Position {
+        self.pins.first().map_or(self.horizon, |&pin| pin.min(self.horizon))
     }
 
     /// Keeps what a read at `position` needs as well.

@@ -1,7 +1,11 @@
 //! What a node tells its operator. Everything is by name, so it can be shown as it is.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use tidemark_base::Mode;
+use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
+
+use crate::View;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -73,4 +77,37 @@ pub struct StreamStatus {
     /// How many numbers of the stream the holder has yet to confirm.
     pub unconfirmed: u64,
     pub reseeding: bool,
+}
+
+impl View {
+    pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
+        let placement = self.context.placement();
+        let describe = |(layout, owner, holding): (_, _, &Holding)| {
+            // One layout's tables differ only in their fences, so the oldest of its writers' stands for all.
+            let is_here = |span: &Span| span.fragment().table.layout == layout && span.fragment().owner == owner;
+            let fences = placement.writers(owner).iter().flat_map(|&writer| self.frontier.inbox(writer).fences.iter());
+            let fenced = fences.flat_map(|fence| fence.spans.iter().filter(|span| is_here(span)).map(Span::fragment));
+            let fragments =
+                fenced.chain([Fragment { table: TableId { layout, serial: 0 }, owner }]).collect::<BTreeSet<_>>();
+            let lags = fragments.into_iter().filter_map(|fragment| Some(self.copy_state(now, fragment)?.lag_ms));
+            CopyStatus {
+                table: placement.layout_name(layout).map(str::to_owned),
+                owner: placement.owner_name(owner).to_owned(),
+                mode: holding.mode,
+                lag_ms: lags.max().unwrap_or_default(),
+            }
+        };
+        placement.holdings(self.site()).map(describe).collect()
+    }
+
+    pub(crate) fn fences(&self, now: Moment) -> Vec<FenceStatus> {
+        let of_writer = |writer| {
+            self.frontier.inbox(writer).fences.iter().map(move |fence| FenceStatus {
+                writer: self.context.name(writer).to_owned(),
+                spans: fence.spans.len(),
+                age_ms: self.time.at(now).since(fence.start.tick).as_millis() as u64,
+            })
+        };
+        self.context.placement().sites().flat_map(of_writer).collect()
+    }
 }

@@ -1,0 +1,133 @@
+//! Turns what Raft has ready into outputs, and holds back what must wait for the disk.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb;
+
+use super::Consensus;
+use super::wire::{self, Letter, RaftMessage};
+use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
+
+/// The log writes that are under way.
+pub(super) struct Syncs {
+    /// The last one given to the driver, synced or not.
+    hard_state: HardState,
+    /// What is to go into the next write besides Raft's own entries.
+    next: LogWrite,
+    last_number: u64,
+    waiting: VecDeque<Waiting>,
+    /// The last commit index that followers were told of.
+    announced: u64,
+}
+
+/// Acknowledgements and votes, which promise that everything up to a write is durable.
+struct Waiting {
+    write: u64,
+    ready: u64,
+    messages: Vec<Output>,
+}
+
+impl Syncs {
+    pub fn new(hard_state: HardState, reset: Option<EntryId>) -> Self {
+        let next = LogWrite { reset, ..LogWrite::default() };
+        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0 }
+    }
+}
+
+impl Consensus {
+    /// Gives the driver its work, and returns the entries that are newly committed and synced here.
+    pub fn drain(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<LogEntry>, DiskError> {
+        outputs.append(&mut self.outbox);
+        if !self.raft.has_ready() {
+            return Ok(Vec::new());
+        }
+        let mut ready = self.raft.ready();
+        self.raft.store().check()?;
+        outputs.extend(self.seal_all(ready.take_messages()));
+
+        let mut write = std::mem::take(&mut self.syncs.next);
+        if !ready.snapshot().is_empty() {
+            let metadata = ready.snapshot().get_metadata();
+            let base = EntryId { term: Term(metadata.term), index: LogIndex(metadata.index) };
+            self.raft.mut_store().reset(base);
+            write = LogWrite { reset: Some(base), ..LogWrite::default() };
+        }
+        write.entries = ready.take_entries().into_iter().map(wire::from_raft_entry).collect();
+        self.raft.mut_store().append(&write.entries);
+        let hard_state = HardState { term: self.term(), vote: self.raft.raft.vote };
+        if std::mem::replace(&mut self.syncs.hard_state, hard_state) != hard_state {
+            write.hard_state = Some(hard_state);
+        }
+
+        let messages = self.seal_all(ready.take_persisted_messages());
+        let committed: Vec<_> = ready.take_committed_entries().into_iter().map(wire::from_raft_entry).collect();
+        let number = ready.number();
+        self.raft.advance_append_async(ready);
+        self.write_then_send(write, number, messages, outputs);
+
+        if let Some(last) = committed.last() {
+            self.raft.advance_apply_to(last.id.index.0);
+            self.raft.mut_store().evict_through(last.id.index);
+        }
+        self.announce_commit(outputs);
+        Ok(committed)
+    }
+
+    pub fn log_synced(&mut self, number: u64) {
+        while let Some(mut waiting) = self.syncs.waiting.pop_front_if(|waiting| waiting.write <= number) {
+            self.raft.on_persist_ready(waiting.ready);
+            self.outbox.append(&mut waiting.messages);
+        }
+    }
+
+    /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks
+    /// is kept, up to a limit: it is much cheaper to send than a snapshot.
+    pub fn trim(&mut self, flushed: LogIndex) {
+        let lacking = self.members.others().map(|member| self.members.standing(member).map(|it| it.last.index));
+        let wanted = lacking.min().map_or(flushed, Option::unwrap_or_default);
+        let through = wanted.max(self.raft.store().index_leaving(self.tuning.log_bytes_max));
+        let through = through.min(flushed).min(LogIndex(self.raft.raft.raft_log.applied));
+        if let Some(base) = self.raft.mut_store().trim(through) {
+            self.syncs.next.trim = Some(base);
+        }
+    }
+
+    fn write_then_send(
+        &mut self,
+        mut write: LogWrite,
+        ready: u64,
+        mut messages: Vec<Output>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let syncs = &mut self.syncs;
+        if write.reset.is_some() || write.trim.is_some() || write.hard_state.is_some() || !write.entries.is_empty() {
+            syncs.last_number += 1;
+            write.number = syncs.last_number;
+            outputs.push(Output::WriteLog(write));
+        } else if syncs.waiting.is_empty() {
+            self.raft.on_persist_ready(ready);
+            return outputs.append(&mut messages);
+        }
+        syncs.waiting.push_back(Waiting { write: syncs.last_number, ready, messages });
+    }
+
+    /// Followers answer their own clients, so they should not wait for the next entry to learn of a commit.
+    fn announce_commit(&mut self, outputs: &mut Vec<Output>) {
+        let committed = self.raft.raft.raft_log.committed;
+        if std::mem::replace(&mut self.syncs.announced, committed) < committed && self.is_leader() {
+            let term = Term(self.raft.raft.raft_log.term(committed).unwrap_or(0));
+            let entry = EntryId { term, index: LogIndex(committed) };
+            outputs
+                .extend(self.members.others().filter_map(|member| self.members.seal(member, Letter::Committed(entry))));
+        }
+    }
+
+    /// Messages are addressed now, so that one held for the disk cannot reach a later run of its receiver.
+    fn seal_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {
+        let seal = |message: eraftpb::Message| {
+            let member = message.to.checked_sub(1)? as u8;
+            self.members.seal(member, Letter::Raft(RaftMessage::from_raft(message)?))
+        };
+        messages.into_iter().filter_map(seal).collect()
+    }
+}

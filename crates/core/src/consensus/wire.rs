@@ -1,0 +1,102 @@
+//! What the members of a site send each other. Raft's messages travel in our own encoding, so that nothing from the
+//! network reaches the protobuf decoder, and only the kinds that we use can be expressed.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::members::Hello;
+use crate::message::Errand;
+use crate::{EntryId, LogEntry, LogIndex, Term};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Letter {
+    Hello(Hello),
+    Raft(RaftMessage),
+    Committed(EntryId),
+    /// This entry was proposed after the receiver started, and is committed.
+    Admitted(EntryId),
+    /// The leader has nothing before `base`, and believes that the receiver needs it.
+    Trimmed {
+        term: Term,
+        base: EntryId,
+    },
+    Errand(Errand),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RaftMessage {
+    /// An index into [`KINDS`].
+    kind: u8,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    pub entries: Vec<LogEntry>,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Bytes,
+}
+
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub fn empty_append(term: Term, after: EntryId) -> Self {
+        Self { term: term.0, log_term: after.term.0, index: after.index.0, commit: after.index.0, ..Self::default() }
+    }
+
+    pub fn from_raft(mut message: eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: KINDS.iter().position(|&kind| kind == message.get_msg_type())? as u8,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            entries: message.take_entries().into_iter().map(from_raft_entry).collect(),
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context,
+        })
+    }
+
+    /// `None` if it is malformed. raft-rs takes term 0 to mean that a message is local, and trusts it.
+    pub fn into_raft(self, from: u64, to: u64) -> Option<eraftpb::Message> {
+        let is_consecutive =
+            self.entries.iter().zip(1..).all(|(entry, step)| self.index.checked_add(step) == Some(entry.id.index.0));
+        (self.term > 0 && is_consecutive).then_some(eraftpb::Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from,
+            to,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            entries: self.entries.into_iter().map(to_raft_entry).collect(),
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: self.context,
+            ..Default::default()
+        })
+    }
+}
+
+pub(super) fn from_raft_entry(entry: eraftpb::Entry) -> LogEntry {
+    LogEntry { id: EntryId { term: Term(entry.term), index: LogIndex(entry.index) }, data: entry.data }
+}
+
+pub(super) fn to_raft_entry(entry: LogEntry) -> eraftpb::Entry {
+    eraftpb::Entry { term: entry.id.term.0, index: entry.id.index.0, data: entry.data, ..Default::default() }
+}

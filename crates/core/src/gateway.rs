@@ -1,0 +1,187 @@
+//! Carries this node's clients' requests to the leader, and finds out what became of them.
+//!
+//! A request is sent for one term, and only that term's leader may run it. Its outcome is in the log, beside its
+//! update. So once this node has applied an entry of a later term without seeing the outcome, the request never ran,
+//! and can safely go to the next leader. A failover is then only a delay; an outcome is unknown only to a node that
+//! is cut off from its site.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position, Tick};
+
+use crate::context::Context;
+use crate::message::{Errand, Forwarded};
+use crate::{Outcome, Output, Refusal, Request, Term, Ticket};
+
+pub(crate) struct Gateway {
+    context: Arc<Context>,
+    /// Not with any leader, so they can still be refused.
+    held: VecDeque<Open>,
+    /// By sequence. Every try at a request has its own.
+    sent: BTreeMap<u64, Sent>,
+    next_sequence: u64,
+    /// Committed schema changes, whose answers wait until they are in force at every site.
+    spreading: Vec<(Ticket, Outcome, Position, Moment)>,
+    /// Nothing is sent before this, after a leader has returned requests.
+    resume_at: Moment,
+    sweep_at: Moment,
+}
+
+/// How this node stands with its site.
+#[derive(Clone, Copy)]
+pub(crate) struct Reach {
+    /// The term of a leader that can be reached.
+    pub leader: Option<Term>,
+    pub has_majority: bool,
+}
+
+struct Open {
+    ticket: Ticket,
+    request: Request,
+    began: Tick,
+    deadline: Moment,
+    is_cancelled: bool,
+}
+
+struct Sent {
+    open: Open,
+    term: Term,
+    /// When to send it again in case it was lost, and how long that wait is.
+    repeat: (Moment, Duration),
+}
+
+impl Gateway {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            held: VecDeque::new(),
+            sent: BTreeMap::new(),
+            next_sequence: 0,
+            spreading: Vec::new(),
+            resume_at: Moment(0),
+            sweep_at: Moment(0),
+        }
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.held.len() + self.sent.len()
+    }
+
+    pub fn submit(&mut self, now: Moment, began: Tick, ticket: Ticket, request: Request) {
+        let deadline = now + request.timeout.unwrap_or(self.context.tuning.wait_max);
+        self.held.push_back(Open { ticket, request, began, deadline, is_cancelled: false });
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) -> Option<Errand> {
+        if let Some(open) = self.held.iter_mut().find(|open| open.ticket == ticket) {
+            open.is_cancelled = true;
+        }
+        let (&sequence, sent) = self.sent.iter_mut().find(|(_, sent)| sent.open.ticket == ticket)?;
+        sent.open.is_cancelled = true;
+        Some(Errand::Cancel { sequence })
+    }
+
+    pub fn take_back(&mut self, now: Moment, sequences: &[u64]) {
+        self.held.extend(sequences.iter().filter_map(|sequence| Some(self.sent.remove(sequence)?.open)));
+        self.resume_at = now + self.context.tuning.heartbeat;
+    }
+
+    /// The log has reached `term`, so the outcomes of earlier terms are all in.
+    pub fn note_term(&mut self, term: Term) {
+        while let Some(first) = self.sent.first_entry().filter(|first| first.get().term < term) {
+            self.held.push_back(first.remove().open);
+        }
+    }
+
+    /// Part of the log has been skipped, and with it any outcomes.
+    pub fn lose_track(&mut self, outputs: &mut Vec<Output>) {
+        let lost = std::mem::take(&mut self.sent).into_values();
+        outputs.extend(lost.map(|sent| Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown }));
+    }
+
+    /// Returns the answer to give out now, if any.
+    pub fn conclude(
+        &mut self,
+        now: Moment,
+        sequence: u64,
+        outcome: &Outcome,
+        changes_schema: bool,
+    ) -> Option<(Ticket, Outcome)> {
+        let ticket = self.sent.remove(&sequence)?.open.ticket;
+        match outcome {
+            Outcome::Finished(finished) if changes_schema => {
+                self.spreading.push((ticket, outcome.clone(), finished.position, now + self.context.tuning.wait_max));
+                None
+            }
+            _ => Some((ticket, outcome.clone())),
+        }
+    }
+
+    pub fn note_spread(&mut self, through: Position, outcomes: &mut Vec<(Ticket, Outcome)>) {
+        let spread = self.spreading.extract_if(.., |(_, _, position, _)| *position <= through);
+        outcomes.extend(spread.map(|(ticket, outcome, ..)| (ticket, outcome)));
+    }
+
+    /// Answers what cannot go on, and returns what is to go to the leader.
+    pub fn poll(&mut self, now: Moment, reach: Reach, outputs: &mut Vec<Output>) -> Option<Errand> {
+        let mut requests = Vec::new();
+        let is_sweeping = now >= self.sweep_at;
+        if is_sweeping {
+            self.sweep_at = now + self.context.tuning.heartbeat / 2;
+            self.sweep(now, reach, &mut requests, outputs);
+        }
+        let leader = reach.leader.filter(|_| now >= self.resume_at);
+        // While an election runs, the held requests are looked at only now and then.
+        let count = if leader.is_some() || !reach.has_majority || is_sweeping { self.held.len() } else { 0 };
+        for _ in 0..count {
+            let open = self.held.pop_front().expect("they were counted");
+            let is_late = now >= open.deadline;
+            if open.is_cancelled || is_late && open.request.timeout.is_some() {
+                outputs.push(refuse(open.ticket, Refusal::TimedOut));
+            } else if is_late || !reach.has_majority {
+                outputs.push(refuse(open.ticket, Refusal::Unreachable(self.context.site)));
+            } else if let Some(term) = leader {
+                requests.push(open.forward(now, self.next_sequence));
+                let wait = self.context.tuning.silence;
+                self.sent.insert(self.next_sequence, Sent { open, term, repeat: (now + wait, wait) });
+                self.next_sequence += 1;
+            } else {
+                self.held.push_back(open);
+            }
+        }
+        let oldest_open = *self.sent.keys().next()?;
+        (!requests.is_empty()).then_some(Errand::Run { term: reach.leader?, oldest_open, requests })
+    }
+
+    fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {
+        let tuning = &self.context.tuning;
+        self.sent.retain(|&sequence, sent| {
+            // A leader that is there ends every request itself, though a long one may compute past its deadline.
+            let is_with_leader = reach.leader == Some(sent.term);
+            let grace = if is_with_leader { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
+            if now >= sent.open.deadline + grace {
+                outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
+                return false;
+            }
+            if is_with_leader && now >= sent.repeat.0 {
+                sent.repeat = (now + 2 * sent.repeat.1, 2 * sent.repeat.1);
+                repeats.push(sent.open.forward(now, sequence));
+            }
+            true
+        });
+        let overdue = self.spreading.extract_if(.., |(.., deadline)| now >= *deadline);
+        outputs.extend(overdue.map(|(ticket, outcome, ..)| Output::Answer { ticket, outcome }));
+    }
+}
+
+impl Open {
+    fn forward(&self, now: Moment, sequence: u64) -> Forwarded {
+        Forwarded { sequence, request: self.request.clone(), began: self.began, patience: self.deadline.since(now) }
+    }
+}
+
+pub(crate) fn refuse(ticket: Ticket, refusal: Refusal) -> Output {
+    Output::Answer { ticket, outcome: Outcome::Refused(refusal) }
+}

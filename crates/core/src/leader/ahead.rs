@@ -1,0 +1,115 @@
+//! The site as it will be once all that the leader has decided is committed, and the log entry being filled.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidemark_base::{Moment, Position};
+
+use crate::run::Overlay;
+use crate::site::{Event, Frontier, SiteState};
+use crate::stream::{Item, Notice, Sites};
+use crate::{LogIndex, Tuning};
+
+/// An entry this large goes at once.
+const ENTRY_BYTES: usize = 1 << 20;
+
+pub(super) struct Ahead {
+    pub frontier: Frontier,
+    pub overlay: Overlay,
+    /// The keys written since they were last taken, while any long transaction must know.
+    pub written: Option<Vec<Bytes>>,
+    events: Vec<Event>,
+    bytes: usize,
+    /// Whether anyone is waiting on one of the events.
+    is_urgent: bool,
+    sealed_at: Moment,
+    last_index: LogIndex,
+    proposed: VecDeque<(LogIndex, Vec<Event>)>,
+    /// What each entry put in the overlay.
+    overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
+    overlaid_now: Vec<(Bytes, Position)>,
+}
+
+impl Ahead {
+    pub fn new(state: &SiteState) -> Self {
+        Self {
+            frontier: state.frontier.clone(),
+            overlay: Overlay::default(),
+            written: None,
+            events: Vec::new(),
+            bytes: 0,
+            is_urgent: false,
+            sealed_at: Moment(0),
+            last_index: state.applied.index,
+            proposed: VecDeque::new(),
+            overlaid: VecDeque::new(),
+            overlaid_now: Vec::new(),
+        }
+    }
+
+    /// The index that the entry being filled will have.
+    pub fn next_index(&self) -> LogIndex {
+        LogIndex(self.last_index.0 + 1)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= ENTRY_BYTES
+    }
+
+    pub fn record(&mut self, event: Event) {
+        // The grants that matter are those made when the entry is committed. They will be the same.
+        let mut grants = Vec::new();
+        self.frontier.apply(&event, &mut grants);
+        for update in event.updates() {
+            for write in &update.writes {
+                self.bytes += write.bytes();
+                self.overlay.insert(write.key.clone(), write.version(update.position));
+                self.overlaid_now.push((write.key.clone(), update.position));
+                if let Some(written) = &mut self.written {
+                    written.push(write.key.clone());
+                }
+            }
+        }
+        // What merely arrives can wait for the clock's next step, since readers cannot use it before.
+        self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
+        self.events.push(event);
+    }
+
+    pub fn give_notice(&mut self, to: Sites, notice: Notice) {
+        self.record(Event::Publish(Item::Notice { to, notice }));
+    }
+
+    pub fn seal_at(&self, tuning: &Tuning) -> Moment {
+        match () {
+            () if self.events.is_empty() => Moment::MAX,
+            () if self.is_full() => Moment(0),
+            () if self.is_urgent => self.sealed_at + tuning.entry_interval,
+            () => self.sealed_at + 2 * tuning.mark_interval,
+        }
+    }
+
+    /// Closes the entry, if it is due. [`Self::note_proposed`] must follow.
+    pub fn seal(&mut self, now: Moment, tuning: &Tuning) -> Option<Vec<Event>> {
+        (now >= self.seal_at(tuning)).then(|| {
+            (self.sealed_at, self.bytes, self.is_urgent) = (now, 0, false);
+            std::mem::take(&mut self.events)
+        })
+    }
+
+    pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
+        assert_eq!(index, self.next_index(), "nothing but the leader's own entries enters its log");
+        self.last_index = index;
+        self.proposed.push_back((index, events));
+        self.overlaid.push_back((index, std::mem::take(&mut self.overlaid_now)));
+    }
+
+    pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
+        self.proposed.pop_front_if(|(proposed, _)| *proposed == index).map(|(_, events)| events)
+    }
+
+    pub fn note_stored(&mut self, stored: LogIndex) {
+        while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
+            versions.iter().for_each(|(key, position)| self.overlay.remove(key, *position));
+        }
+    }
+}

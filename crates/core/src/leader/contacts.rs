@@ -1,0 +1,195 @@
+//! Keeps in touch with the leaders of the sites that this one has business with, and only those, so that a site's
+//! costs do not grow with the size of the network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, NodeId, SiteId, Tick};
+
+use super::Surroundings;
+use crate::Term;
+use crate::context::Context;
+use crate::message::{Body, Ping, Progress, Reply};
+use crate::site::{Frontier, SiteState};
+
+pub(super) struct Contacts {
+    context: Arc<Context>,
+    term: Term,
+    sites: BTreeMap<SiteId, Contact>,
+}
+
+#[derive(Default)]
+struct Contact {
+    /// Until when this site has a use for the contact, and until when the other has.
+    needed_until: Moment,
+    wanted_until: Moment,
+    heard: Option<Heard>,
+    /// When the latest of our pings that it has echoed was sent.
+    echo: Moment,
+    /// When that echo came: the last proof that messages get through both ways.
+    answered_at: Moment,
+    round_trip: Option<Duration>,
+    visible_through: Tick,
+    /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
+    gap: (Term, Moment),
+    relayed: (Term, Moment),
+    is_ping_due: bool,
+}
+
+/// A site's latest ping.
+struct Heard {
+    leader: NodeId,
+    term: Term,
+    sent: Moment,
+    at: Moment,
+}
+
+impl Contacts {
+    pub fn new(context: Arc<Context>, term: Term, now: Moment) -> Self {
+        let (placement, own) = (context.placement(), context.site);
+        let mut neighbours = placement.audience(own);
+        neighbours.extend(placement.holdings(own).flat_map(|(_, owner, _)| placement.writers(owner)));
+        for (&(writer, holder), relays) in &context.plan.relays {
+            let path: Vec<_> = [writer].into_iter().chain(relays.iter().copied()).chain([holder]).collect();
+            neighbours.extend(path.windows(2).filter(|hop| hop[0] == own).map(|hop| hop[1]));
+        }
+        neighbours.remove(&own);
+        let mut contacts = Self { context, term, sites: BTreeMap::new() };
+        for site in neighbours {
+            contacts.need(now, site);
+            contacts.contact(site).needed_until = Moment::MAX;
+        }
+        contacts
+    }
+
+    /// Makes sure that `site` is being pinged, for a while at least.
+    pub fn need(&mut self, now: Moment, site: SiteId) {
+        let until = now + 2 * self.context.tuning.wait_max;
+        let round_trip = self.context.plan.round_trip(self.context.site, site);
+        let contact = self.contact(site);
+        if now >= contact.needed_until {
+            // It has had no chance to answer yet.
+            (contact.answered_at, contact.is_ping_due) = (now + round_trip, true);
+        }
+        contact.needed_until = contact.needed_until.max(until);
+    }
+
+    /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
+    pub fn need_those_with_business(&mut self, now: Moment, state: &SiteState) {
+        for site in self.context.placement().sites() {
+            let is_owed = state.outbox.holders.get(&site).is_some_and(|holder| holder.addressed > holder.confirmed);
+            if is_owed || !state.frontier.inbox(site).fences.is_empty() {
+                self.need(now, site);
+            }
+        }
+    }
+
+    pub fn is_active(&self, now: Moment, site: SiteId) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.is_active(now))
+    }
+
+    /// Whether `site` is known to be unreachable, in one direction or the other.
+    pub fn is_silent(&self, now: Moment, site: SiteId) -> bool {
+        let is_silent =
+            |it: &Contact| now < it.needed_until && now.since(it.answered_at) >= self.context.tuning.silence;
+        self.sites.get(&site).is_some_and(is_silent)
+    }
+
+    pub fn leader(&self, site: SiteId) -> Option<NodeId> {
+        Some(self.sites.get(&site)?.heard.as_ref()?.leader)
+    }
+
+    pub fn round_trip(&self, site: SiteId) -> Option<Duration> {
+        self.sites.get(&site)?.round_trip
+    }
+
+    /// Whether readers at every other site can see what this one committed in `tick`.
+    pub fn can_all_see(&mut self, now: Moment, tick: Tick) -> bool {
+        let own = self.context.site;
+        let mut all = true;
+        for site in self.context.placement().sites().filter(|&site| site != own) {
+            self.need(now, site);
+            all &= self.contact(site).visible_through >= tick;
+        }
+        all
+    }
+
+    pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
+        let contact = self.contact(writer);
+        contact.gap = contact.gap.max(sent);
+    }
+
+    pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment)) {
+        let contact = self.contact(writer);
+        contact.relayed = contact.relayed.max(sent);
+    }
+
+    /// Takes in a ping, and returns its news of this site's stream unless that is stale.
+    pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
+        let (term, wanted_until) = (self.term, now + 2 * self.context.tuning.silence);
+        let contact = self.contact(from.site);
+        let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
+        if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
+            return None;
+        }
+        contact.is_ping_due |=
+            previous.is_none_or(|(term, _)| term < ping.term) || ping.wants_reply && !contact.is_active(now);
+        contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
+        if ping.wants_reply {
+            contact.wanted_until = wanted_until;
+        }
+        let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
+        let (echo, held) = reply.echo;
+        if echo > contact.echo {
+            (contact.echo, contact.answered_at) = (echo, now);
+            contact.round_trip = Some(now.since(echo).saturating_sub(held));
+        }
+        contact.visible_through = reply.progress.visible_through;
+        Some(&reply.progress)
+    }
+
+    /// `ahead` is the frontier with all that this leader has accepted.
+    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, is_beat: bool) {
+        let (now, stored) = (around.now, &around.replica.view.frontier);
+        // A lineage that is not committed yet could still be replaced by another.
+        let Some(lineage) = stored.lineage else { return };
+        for (&site, contact) in &mut self.sites {
+            if !(std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_active(now)) {
+                continue;
+            }
+            let reply = contact.heard.as_ref().map(|heard| {
+                let inbox = stored.inbox(site);
+                let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
+                let progress = Progress {
+                    lineage: inbox.lineage,
+                    confirmed: inbox.received,
+                    accepted: ahead.inbox(site).received,
+                    visible_through: inbox.mark.min(stored.mark()),
+                    reseed: inbox.reseed,
+                    gap: for_leader(contact.gap),
+                    relayed: for_leader(contact.relayed),
+                };
+                Reply { term: heard.term, echo: (heard.sent, now.since(heard.at)), progress }
+            });
+            let wants_reply = now < contact.needed_until;
+            let ping = Ping { term: self.term, lineage, sent: now, time: around.time.at(now), wants_reply, reply };
+            // A site that has gone quiet may have a new leader.
+            let current =
+                contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * self.context.tuning.heartbeat);
+            let nodes =
+                self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
+            around.outputs.extend(nodes.map(|node| Body::Ping(ping.clone()).to(node)));
+        }
+    }
+
+    fn contact(&mut self, site: SiteId) -> &mut Contact {
+        self.sites.entry(site).or_default()
+    }
+}
+
+impl Contact {
+    fn is_active(&self, now: Moment) -> bool {
+        now < self.needed_until.max(self.wanted_until)
+    }
+}

@@ -1,0 +1,181 @@
+//! Transactions that are too long for the leader's own thread: a bulk load, or a function that never ends.
+//!
+//! One first runs optimistically on another thread, on the newest rows, while the site goes on. Its result counts if
+//! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
+//! limited time, so that a transaction sent in one piece never fails for a conflict.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use tidemark_base::{Moment, Stop};
+
+use super::ahead::Ahead;
+use super::scheduler::{Transaction, Turn};
+use super::waiting::{Blocker, TransactionId};
+use crate::context::Context;
+use crate::run::{Ran, ReadIndex, Reads};
+use crate::{AsideJob, AsideResult, DiskError, Output, Refusal, Term};
+
+const RUNNING_MAX: usize = 4;
+/// A run during which more keys than this are written is taken to conflict.
+const WATCHED_KEYS_MAX: usize = 2_000_000;
+
+pub(super) struct LongRuns {
+    context: Arc<Context>,
+    term: Term,
+    transactions: BTreeMap<TransactionId, Long>,
+    running: usize,
+    /// The transaction that has the site to itself.
+    alone: Option<TransactionId>,
+    /// When one may next have it. The others get four fifths of the time at least.
+    alone_from: Moment,
+}
+
+#[derive(Default)]
+struct Long {
+    stage: Stage,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    New,
+    /// With the keys that its run may have missed, unless they are too many.
+    Optimistic(Option<Vec<Bytes>>),
+    /// Its run holds so far. While the scheduler is judging it, only the index is here.
+    Prepared(Option<Box<Ran>>, ReadIndex),
+    Conflicted,
+}
+
+pub(super) enum Next {
+    RunHere,
+    /// This is as good as a run at the site's next position.
+    Judge(Ran),
+    Wait(Blocker),
+    Refuse(Refusal),
+}
+
+impl LongRuns {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self { context, term, transactions: BTreeMap::new(), running: 0, alone: None, alone_from: Moment(0) }
+    }
+
+    /// Whether a run has the site to itself, so that no other may run and the clock must stand.
+    pub fn has_site(&self) -> bool {
+        self.alone.is_some()
+    }
+
+    pub fn adopt(&mut self, id: TransactionId) {
+        self.transactions.insert(id, Long::default());
+    }
+
+    pub fn forget(&mut self, id: TransactionId) {
+        if let Some(long) = self.transactions.remove(&id) {
+            long.is_cancelled.store(true, Ordering::Relaxed);
+            self.alone.take_if(|alone| *alone == id);
+        }
+    }
+
+    /// Holds what has been written since the last call against every optimistic run.
+    pub fn follow_writes(&mut self, ahead: &mut Ahead) {
+        let written = std::mem::replace(&mut ahead.written, (!self.transactions.is_empty()).then(Vec::new));
+        let Some(written) = written else { return };
+        for long in self.transactions.values_mut() {
+            match &mut long.stage {
+                Stage::Optimistic(missed) => {
+                    missed.take_if(|missed| missed.len() > WATCHED_KEYS_MAX);
+                    missed.iter_mut().for_each(|missed| missed.extend_from_slice(&written));
+                }
+                Stage::Prepared(_, reads) if written.iter().any(|key| reads.contains(key)) => {
+                    long.stage = Stage::Conflicted
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn next(&mut self, turn: &mut Turn, id: TransactionId, transaction: &Transaction) -> Next {
+        if !self.transactions.contains_key(&id) {
+            return Next::RunHere;
+        }
+        self.follow_writes(turn.ahead);
+        let (long, tuning) = (self.transactions.get_mut(&id).expect("it was just found"), &self.context.tuning);
+        let at = turn.ahead.frontier.next_position();
+        if let Stage::Prepared(ran, _) = &mut long.stage {
+            match ran.take().filter(|ran| ran.newest_seen < at) {
+                Some(ran) => {
+                    return Next::Judge(Ran { limit: ran.reads.limit(&self.context, &turn.ahead.frontier, at), ..*ran });
+                }
+                None => long.stage = Stage::Conflicted,
+            }
+        }
+        let is_alone = matches!(long.stage, Stage::Conflicted);
+        if turn.now >= transaction.deadline {
+            return Next::Refuse(Refusal::TimedOut);
+        }
+        if self.running >= RUNNING_MAX || self.alone.is_some() || is_alone && turn.now < self.alone_from {
+            return Next::Wait(Blocker::Room);
+        }
+        let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
+        let deadline = if is_alone {
+            self.alone = Some(id);
+            client_deadline.unwrap_or(Moment::MAX).min(turn.now + tuning.exclusive_time_max)
+        } else {
+            long.stage = Stage::Optimistic(Some(turn.ahead.overlay.keys().cloned().collect()));
+            client_deadline.unwrap_or(turn.now + tuning.aside_time_max)
+        };
+        self.running += 1;
+        turn.outputs.push(Output::RunAside(AsideJob {
+            name: (self.term, id.0),
+            program: transaction.program.clone(),
+            view: turn.view.clone(),
+            frontier: turn.ahead.frontier.clone(),
+            overlay: is_alone.then(|| turn.ahead.overlay.clone()),
+            deadline,
+            is_cancelled: long.is_cancelled.clone(),
+        }));
+        Next::Wait(Blocker::Aside)
+    }
+
+    /// Takes in a run's result. Returns it if it is final, or if it had the site to itself; otherwise [`Self::next`]
+    /// says what it is worth.
+    pub fn finish(
+        &mut self,
+        turn: &mut Turn,
+        result: AsideResult,
+        transaction: Option<&mut Transaction>,
+    ) -> Result<Option<Ran>, DiskError> {
+        let (id, (ran, reads)) = (TransactionId(result.name.1), *result.ran?);
+        self.running -= 1;
+        self.follow_writes(turn.ahead);
+        let Some((transaction, long)) = transaction.zip(self.transactions.get_mut(&id)) else { return Ok(None) };
+        if !transaction.has_timeout {
+            transaction.deadline = transaction.deadline + result.took;
+        }
+        if self.alone.take_if(|alone| *alone == id).is_some() {
+            self.alone_from = turn.now + 4 * result.took;
+            return Ok(Some(ran));
+        }
+        if ran.result == Err(Stop::OutOfTime) {
+            return Ok(Some(ran));
+        }
+        let holds =
+            matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.iter().any(|key| reads.contains(key)));
+        long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };
+        Ok(None)
+    }
+
+    /// Keeps a prepared run that must wait. For any other, returns its reads as a guess at the next run's.
+    pub fn keep(&mut self, id: TransactionId, ran: Ran) -> Reads {
+        match self.transactions.get_mut(&id).map(|long| &mut long.stage) {
+            Some(Stage::Prepared(place, _)) => {
+                *place = Some(Box::new(ran));
+                Reads::default()
+            }
+            _ => ran.reads,
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! What only a site's leader does: it runs the site's transactions one at a time, moves its clock, and deals with the
+//! other sites.
+//!
+//! Nothing here is durable, and nothing leaves the site until the log has committed it. A leader that is deposed is
+//! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
+
+mod ahead;
+mod clock;
+mod contacts;
+mod fences;
+mod long;
+mod receive;
+mod reseed;
+mod route;
+mod scheduler;
+mod sender;
+mod waiting;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidemark_base::{Moment, NodeId, Position};
+
+use self::ahead::Ahead;
+use self::clock::Clock;
+use self::contacts::Contacts;
+use self::scheduler::{Scheduler, Turn};
+use self::sender::Sender;
+use crate::consensus::Incarnation;
+use crate::context::Context;
+use crate::message::{Errand, Origin, Ping};
+use crate::network_time::NetworkTime;
+use crate::replica::Replica;
+use crate::site::{Event, SiteState, Tidy};
+use crate::stream::{Lineage, Notice, Record, Sites};
+use crate::{AsideResult, DiskError, EntryId, LogIndex, Output, Status, Term};
+
+pub(crate) struct Leader {
+    context: Arc<Context>,
+    term: Term,
+    ahead: Ahead,
+    clock: Clock,
+    contacts: Contacts,
+    sender: Sender,
+    scheduler: Scheduler,
+    /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
+    admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
+    /// By member: the requests that have come from its gateway, so that none runs twice.
+    received: BTreeMap<u8, Received>,
+    /// Schema changes that not every site can see yet, with when to stop waiting.
+    spreading: Vec<(Position, Moment)>,
+    beat_at: Moment,
+    tidied_at: Moment,
+    wake_at: Moment,
+}
+
+/// The rest of the node, as the leader needs it for one call.
+pub(crate) struct Surroundings<'a> {
+    pub now: Moment,
+    pub time: NetworkTime,
+    pub replica: &'a Replica,
+    pub can_propose: bool,
+    /// Too much is on its way through the log, so nothing more should be taken on.
+    pub is_congested: bool,
+    pub is_disk_full: bool,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+struct Received {
+    incarnation: Incarnation,
+    oldest_open: u64,
+    sequences: BTreeSet<u64>,
+}
+
+impl Leader {
+    pub fn new(context: Arc<Context>, now: Moment, state: &SiteState, lineage: Lineage) -> Self {
+        let term = state.applied.term;
+        let mut ahead = Ahead::new(state);
+        if state.frontier.lineage.is_none() {
+            ahead.record(Event::Found(lineage));
+        }
+        let fenced: Sites =
+            state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();
+        if !fenced.is_empty() {
+            ahead.give_notice(fenced, Notice::LiftAll);
+        }
+        Self {
+            term,
+            clock: Clock::new(context.clone(), now, &ahead.frontier),
+            ahead,
+            contacts: Contacts::new(context.clone(), term, now),
+            sender: Sender::new(context.clone(), term),
+            scheduler: Scheduler::new(context.clone(), term),
+            context,
+            admissions: BTreeMap::new(),
+            received: BTreeMap::new(),
+            spreading: Vec::new(),
+            beat_at: now,
+            tidied_at: now,
+            wake_at: now,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.wake_at
+    }
+
+    /// Proposes to admit a member's run, or returns the entry that already has.
+    pub fn admit(&mut self, member: u8, incarnation: Incarnation) -> Option<EntryId> {
+        if let Some(&(_, entry)) = self.admissions.get(&member).filter(|(known, _)| *known == incarnation) {
+            return entry;
+        }
+        self.admissions.insert(member, (incarnation, None));
+        self.ahead.record(Event::Admit { member, incarnation });
+        None
+    }
+
+    pub fn note_admitted(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
+        if let Some(admission) = self.admissions.get_mut(&member).filter(|(known, _)| *known == incarnation) {
+            admission.1 = Some(entry);
+        }
+    }
+
+    pub fn handle_errand(&mut self, around: &mut Surroundings, member: u8, incarnation: Incarnation, errand: Errand) {
+        let origin = |sequence| Origin { member, incarnation, sequence };
+        let (oldest_open, requests) = match errand {
+            Errand::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
+            Errand::Cancel { sequence } => {
+                return self.with_scheduler(around, |scheduler, turn| scheduler.cancel(turn, origin(sequence)));
+            }
+            _ => return,
+        };
+        let fresh = || Received { incarnation, oldest_open, sequences: BTreeSet::new() };
+        let mut received =
+            self.received.remove(&member).filter(|it| it.incarnation == incarnation).unwrap_or_else(fresh);
+        received.oldest_open = received.oldest_open.max(oldest_open);
+        while received.sequences.first().is_some_and(|&first| first < received.oldest_open) {
+            received.sequences.pop_first();
+        }
+        for request in requests {
+            if request.sequence >= received.oldest_open && received.sequences.insert(request.sequence) {
+                self.with_scheduler(around, |scheduler, turn| {
+                    scheduler.submit(turn, origin(request.sequence), request)
+                });
+            }
+        }
+        self.received.insert(member, received);
+    }
+
+    /// Gives up every request that has not run, and says whose they are.
+    pub fn return_requests(&mut self) -> Vec<(u8, Incarnation, Vec<u64>)> {
+        let mut by_gateway: BTreeMap<_, Vec<u64>> = BTreeMap::new();
+        for origin in self.scheduler.clear(&mut self.ahead) {
+            by_gateway.entry((origin.member, origin.incarnation)).or_default().push(origin.sequence);
+        }
+        by_gateway.into_iter().map(|((member, incarnation), sequences)| (member, incarnation, sequences)).collect()
+    }
+
+    pub fn handle_ping(&mut self, around: &mut Surroundings, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
+        let known_as = ping.reply.as_ref().and_then(|reply| reply.progress.lineage);
+        if known_as.is_some_and(|lineage| Some(lineage) != self.ahead.frontier.lineage) {
+            return Err(DiskError::Failed(format!(
+                "{} has data from this site that none of this site's nodes has; restore their disks",
+                self.context.name(from.site)
+            )));
+        }
+        if self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage)
+            && let Some(progress) = self.contacts.hear(around.now, from, ping)
+        {
+            self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
+        }
+        Ok(())
+    }
+
+    pub fn handle_aside(&mut self, around: &mut Surroundings, result: AsideResult) -> Result<(), DiskError> {
+        if result.name.0 != self.term {
+            return Ok(());
+        }
+        self.with_scheduler(around, |scheduler, turn| scheduler.finish_aside(turn, result))
+    }
+
+    /// Runs what can run, and returns the next entry if one is due.
+    pub fn poll(&mut self, around: &mut Surroundings) -> Result<Option<Vec<Event>>, DiskError> {
+        let now = around.now;
+        self.ahead.note_stored(around.replica.stored);
+        if !around.can_propose {
+            self.wake_at = Moment::MAX;
+            return Ok(None);
+        }
+        self.with_scheduler(around, Scheduler::begin_poll);
+        self.with_scheduler(around, Scheduler::run_woken)?;
+        let target = self.clock.target(now, around.time, &self.ahead.frontier, &self.contacts);
+        if target > self.ahead.frontier.clock() && self.scheduler.lets_clock_move() {
+            self.ahead.record(Event::Advance(target));
+            self.scheduler.note_clock(target);
+        }
+        self.with_scheduler(around, Scheduler::run_all)?;
+        self.follow_schema_changes(now);
+        self.tidy(now);
+
+        let entry = self.ahead.seal(now, &self.context.tuning);
+        let has_work = self.scheduler.has_work() && !around.is_congested;
+        let work_at = if has_work { now } else { self.scheduler.wake_at() };
+        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(now, around.time));
+        Ok(entry)
+    }
+
+    pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
+        self.ahead.note_proposed(index, events);
+    }
+
+    /// The events of an entry that this leader proposed, to save decoding them.
+    pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
+        self.ahead.take_proposed(index)
+    }
+
+    pub fn note_record(&mut self, index: LogIndex, record: Record) {
+        self.sender.note_record(index, record);
+    }
+
+    /// Tells other sites what is committed.
+    pub fn publish(&mut self, around: &mut Surroundings) -> Result<(), DiskError> {
+        let is_beat = around.now >= self.beat_at;
+        if is_beat {
+            self.beat_at = around.now + self.context.tuning.heartbeat;
+            self.contacts.need_those_with_business(around.now, &around.replica.state);
+        }
+        self.contacts.ping(around, &self.ahead.frontier, is_beat);
+        for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
+            self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, holder));
+        }
+        let has_more = self.sender.send(around, &self.contacts, is_beat)?;
+        self.wake_at =
+            self.wake_at.min(if has_more { around.now + self.context.tuning.entry_interval } else { self.beat_at });
+        Ok(())
+    }
+
+    pub fn describe(&self, now: Moment, replica: &Replica, status: &mut Status) {
+        status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
+        status.left_behind = self.clock.left_behind().map(|site| self.context.name(site).to_owned()).collect();
+        (status.transactions_waiting, status.fences_asked) = self.scheduler.counts();
+    }
+
+    /// A client that has changed the schema expects to find the change at every site next.
+    fn follow_schema_changes(&mut self, now: Moment) {
+        let deadline = now + self.context.tuning.wait_max;
+        self.spreading.extend(self.scheduler.take_schema_changes().into_iter().map(|position| (position, deadline)));
+        while let Some(&(position, deadline)) = self.spreading.first() {
+            if now < deadline && !self.contacts.can_all_see(now, position.tick) {
+                break;
+            }
+            self.spreading.remove(0);
+            self.ahead.record(Event::Spread(position));
+        }
+    }
+
+    fn tidy(&mut self, now: Moment) {
+        let (tuning, elapsed) = (&self.context.tuning, now.since(self.tidied_at));
+        if elapsed >= tuning.window / 5 {
+            self.tidied_at = now;
+            self.ahead.record(Event::Tidy(Tidy {
+                elapsed,
+                confirmed: self.sender.confirmations(),
+                window: tuning.window,
+                stream_bytes_max: tuning.stream_bytes_max,
+                feed_age_max: tuning.feed_age_max,
+                feed_bytes_max: tuning.feed_bytes_max,
+                request_age_max: tuning.request_age_max,
+            }));
+        }
+    }
+
+    fn with_scheduler<T>(&mut self, around: &mut Surroundings, act: impl FnOnce(&mut Scheduler, &mut Turn) -> T) -> T {
+        let mut turn = Turn {
+            now: around.now,
+            time: around.time.at(around.now),
+            view: &around.replica.view,
+            is_congested: around.is_congested,
+            is_disk_full: around.is_disk_full,
+            ahead: &mut self.ahead,
+            contacts: &mut self.contacts,
+            clock: &self.clock,
+            sender: &self.sender,
+            outputs: around.outputs,
+        };
+        act(&mut self.scheduler, &mut turn)
+    }
+}

@@ -1,0 +1,84 @@
+//! Takes in other sites' streams, and passes on what is for the sites below.
+//!
+//! Relaying keeps no state and waits for no disk: a packet is already committed at its writer, and a holder that misses
+//! one gets it again from there.
+
+use std::collections::BTreeMap;
+
+use tidemark_base::{Position, SiteId};
+
+use super::{Leader, Surroundings};
+use crate::message::Body;
+use crate::site::Event;
+use crate::stream::{Destination, Item, Packet, ReseedChunk, ReseedProgress, Sites};
+
+impl Leader {
+    pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
+        let (own, writer) = (self.context.site, packet.writer);
+        if writer == own || !packet.is_well_formed(self.context.placement()) {
+            return;
+        }
+        self.relay(around, &packet);
+        let Some(destination) = packet.destinations.iter().find(|destination| destination.site == own) else { return };
+        if from != writer {
+            self.contacts.note_relayed(writer, packet.sent);
+        }
+        let inbox = self.ahead.frontier.inbox(writer);
+        let is_genuine = inbox.lineage.is_none_or(|lineage| lineage == packet.lineage);
+        let Some(after) = destination.after.filter(|_| is_genuine) else { return };
+        if after > inbox.received {
+            return self.contacts.note_gap(writer, packet.sent);
+        }
+        let has_news = packet.through > inbox.received || packet.mark > inbox.mark;
+        if !has_news || !packet.records.is_empty() && (around.is_congested || around.is_disk_full) {
+            return;
+        }
+        let new =
+            packet.records.iter().filter(|record| record.number > inbox.received).flat_map(|record| &record.items);
+        let items: Vec<_> = new.filter_map(|item| item.part_for(&[own], self.context.placement())).collect();
+        for item in &items {
+            if let Item::Notice { notice, .. } = item {
+                self.scheduler.note_notice(writer, notice);
+            }
+        }
+        let Packet { lineage, through, mark, .. } = packet;
+        self.ahead.record(Event::Receive { writer, lineage, items, through, mark });
+        self.scheduler.note_mark(writer);
+    }
+
+    pub fn handle_reseed(&mut self, around: &mut Surroundings, writer: SiteId, mut chunk: ReseedChunk) {
+        let (placement, inbox, place) = (self.context.placement(), self.ahead.frontier.inbox(writer), chunk.place);
+        let follows_on = match place.chunk.checked_sub(1) {
+            Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..place }),
+            None => inbox.reseed < Some(place),
+        };
+        let is_genuine = inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage)
+            && chunk.updates.iter().all(|update| update.is_from(writer, placement));
+        if !follows_on || !is_genuine || place.base <= inbox.received || around.is_congested || around.is_disk_full {
+            return;
+        }
+        // A version that came before must not come again: a deletion that hid it may since have been collected.
+        let had_through = inbox.last_update.max(Position::end_of(inbox.mark));
+        chunk.updates.retain(|update| update.position > had_through);
+        self.ahead.record(Event::Reseed { writer, chunk });
+        self.scheduler.note_lift_all(writer);
+    }
+
+    fn relay(&self, around: &mut Surroundings, packet: &Packet) {
+        let mut by_hop: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
+        for &destination in &packet.destinations {
+            let relays = self.context.plan.relays(packet.writer, destination.site);
+            if let Some(place) = relays.iter().position(|&relay| relay == self.context.site) {
+                by_hop.entry(*relays.get(place + 1).unwrap_or(&destination.site)).or_default().push(destination);
+            }
+        }
+        for (hop, destinations) in by_hop {
+            let Some(leader) = self.contacts.leader(hop) else { continue };
+            let sites: Sites = destinations.iter().map(|destination| destination.site).collect();
+            let records = packet.records.iter().filter_map(|record| record.part_for(&sites, self.context.placement()));
+            around
+                .outputs
+                .push(Body::Packet(Packet { destinations, records: records.collect(), ..*packet }).to(leader));
+        }
+    }
+}

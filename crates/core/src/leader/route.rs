@@ -1,0 +1,59 @@
+//! Chooses between a holder's planned relays and the direct link.
+//!
+//! The holder reports the latest packet that reached it through the relays. If that grows old, a relay is slow or lost,
+//! and the stream goes around them. Empty packets still test the relays, and the stream returns once they keep time.
+
+use std::time::Duration;
+
+use tidemark_base::{Moment, SiteId};
+
+use crate::context::Context;
+
+pub(super) struct Route {
+    /// The first relay, if the plan has any.
+    pub relay: Option<SiteId>,
+    /// The oldest that the holder's report should be.
+    allowance: Duration,
+    /// How long the relays must keep time before they are trusted again.
+    probation: Duration,
+    relayed: Moment,
+    /// While they are being bypassed: when they were last late.
+    late_at: Option<Moment>,
+}
+
+impl Route {
+    pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
+        let relays = context.plan.relays(context.site, holder);
+        let circuit: Vec<_> =
+            [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
+        let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
+        Self {
+            relay: relays.first().copied(),
+            allowance: travel + 4 * context.tuning.heartbeat,
+            probation: 2 * context.tuning.stall,
+            relayed: now,
+            late_at: None,
+        }
+    }
+
+    pub fn is_bypassing(&self) -> bool {
+        self.late_at.is_some()
+    }
+
+    pub fn first_hop(&self, holder: SiteId) -> SiteId {
+        self.relay.filter(|_| !self.is_bypassing()).unwrap_or(holder)
+    }
+
+    pub fn note_relayed(&mut self, sent: Moment) {
+        self.relayed = self.relayed.max(sent);
+    }
+
+    /// Returns whether the stream has just left the relays, so that what they were carrying must go again.
+    pub fn review(&mut self, now: Moment) -> bool {
+        if self.relay.is_some() && now.since(self.relayed) > self.allowance {
+            return self.late_at.replace(now).is_none();
+        }
+        self.late_at.take_if(|late_at| now.since(*late_at) >= self.probation);
+        false
+    }
+}

@@ -1,0 +1,411 @@
+//! Runs a site's transactions one at a time, each to its end.
+//!
+//! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction is set aside and run again when
+//! what it was waiting for has happened, or refused when that cannot happen in time. One that has its fences waits
+//! only for sites lower in the order, so nothing deadlocks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
+
+use super::ahead::Ahead;
+use super::clock::Clock;
+use super::contacts::Contacts;
+use super::fences::{Claim, Fences, Needs};
+use super::long::{LongRuns, Next};
+use super::sender::Sender;
+use super::waiting::{Blocker, TransactionId, Waiting};
+use crate::context::Context;
+use crate::message::{Forwarded, Origin};
+use crate::run::{Discipline, Ran, Reads, Run};
+use crate::site::{Event, Limit};
+use crate::stream::{Item, Notice, Sites, Update};
+use crate::{AsideResult, Budget, DiskError, Finished, Outcome, Output, Refusal, Term, View};
+
+pub(super) struct Scheduler {
+    context: Arc<Context>,
+    next_id: u64,
+    transactions: BTreeMap<TransactionId, Transaction>,
+    /// Those that have not run yet.
+    fresh: VecDeque<TransactionId>,
+    waiting: Waiting,
+    fences: Fences,
+    long: LongRuns,
+    /// The work done in this poll. The log must be served between bursts.
+    spent: u64,
+    sweep_at: Moment,
+    schema_changes: Vec<Position>,
+}
+
+/// The rest of the leader, as the scheduler needs it for one call.
+pub(super) struct Turn<'a> {
+    pub now: Moment,
+    pub time: Tick,
+    pub view: &'a Arc<View>,
+    pub is_congested: bool,
+    pub is_disk_full: bool,
+    pub ahead: &'a mut Ahead,
+    pub contacts: &'a mut Contacts,
+    pub clock: &'a Clock,
+    pub sender: &'a Sender,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+pub(super) struct Transaction {
+    origin: Origin,
+    pub program: Bytes,
+    /// It must run after this.
+    floor: Position,
+    began: Tick,
+    pub deadline: Moment,
+    /// Whether the deadline is the client's own, which bounds computing as well as waiting.
+    pub has_timeout: bool,
+    claim: Claim,
+    /// What its last run read of other writers' rows, and which peers it needed: a guess at what the next will.
+    reads: Reads,
+    peers: Sites,
+    blocker: Option<Blocker>,
+    /// The incomplete copy that it is waiting for, if that is what it is waiting for.
+    limit: Option<Limit>,
+    waited_for: Vec<SiteId>,
+}
+
+/// What a look at a transaction comes to.
+enum Decision {
+    Wait(Blocker),
+    End(Outcome),
+}
+
+impl Scheduler {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self {
+            long: LongRuns::new(context.clone(), term),
+            context,
+            next_id: 0,
+            transactions: BTreeMap::new(),
+            fresh: VecDeque::new(),
+            waiting: Waiting::default(),
+            fences: Fences::new(term),
+            spent: 0,
+            sweep_at: Moment(0),
+            schema_changes: Vec::new(),
+        }
+    }
+
+    /// How many transactions are waiting, and how many fences are asked for.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.transactions.len(), self.fences.len())
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.long.has_site() && (self.waiting.has_woken() || !self.fresh.is_empty())
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at }
+    }
+
+    pub fn lets_clock_move(&self) -> bool {
+        !self.long.has_site()
+    }
+
+    pub fn take_schema_changes(&mut self) -> Vec<Position> {
+        std::mem::take(&mut self.schema_changes)
+    }
+
+    pub fn submit(&mut self, turn: &mut Turn, origin: Origin, Forwarded { request, began, patience, .. }: Forwarded) {
+        if turn.is_disk_full || self.transactions.len() >= self.context.tuning.requests_max {
+            let outcome = Outcome::Refused(if turn.is_disk_full { Refusal::DiskFull } else { Refusal::Overloaded });
+            return turn.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
+        }
+        let id = TransactionId(self.next_id);
+        self.next_id += 1;
+        let transaction = Transaction {
+            origin,
+            program: request.program,
+            floor: request.freshness.floor(began),
+            began,
+            deadline: turn.now + patience,
+            has_timeout: request.timeout.is_some(),
+            claim: Claim::default(),
+            reads: Reads::default(),
+            peers: Sites::new(),
+            blocker: None,
+            limit: None,
+            waited_for: Vec::new(),
+        };
+        self.transactions.insert(id, transaction);
+        self.fresh.push_back(id);
+    }
+
+    pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
+        self.refuse_where(turn, |_, _, transaction| (transaction.origin == origin).then_some(Refusal::TimedOut));
+    }
+
+    /// Refuses every transaction that needs `peer`, and so gives up every fence there.
+    pub fn give_up_on(&mut self, turn: &mut Turn, peer: SiteId) {
+        self.refuse_where(turn, |this, _, transaction| {
+            let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
+            needs_peer.then_some(Refusal::Unreachable(peer))
+        });
+    }
+
+    /// Drops every transaction, and returns whose they were.
+    pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
+        self.fresh.clear();
+        let all = std::mem::take(&mut self.transactions).into_iter();
+        all.map(|(id, transaction)| self.forget(ahead, id, transaction)).collect()
+    }
+
+    pub fn note_clock(&mut self, tick: Tick) {
+        self.waiting.wake_clock(tick);
+    }
+
+    pub fn note_mark(&mut self, writer: SiteId) {
+        self.waiting.wake(Blocker::Mark(writer));
+    }
+
+    pub fn note_lift_all(&mut self, writer: SiteId) {
+        self.waiting.wake_lifts(writer);
+    }
+
+    pub fn note_notice(&mut self, from: SiteId, notice: &Notice) {
+        match *notice {
+            Notice::Ask { .. } => {}
+            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, &mut self.waiting),
+            Notice::Lift(fence) => self.waiting.wake(Blocker::Lift(from, fence)),
+            Notice::LiftAll => self.note_lift_all(from),
+        }
+    }
+
+    pub fn finish_aside(&mut self, turn: &mut Turn, result: AsideResult) -> Result<(), DiskError> {
+        let id = TransactionId(result.name.1);
+        self.waiting.wake(Blocker::Room);
+        let Some(mut transaction) = self.transactions.remove(&id) else {
+            self.long.finish(turn, result, None)?;
+            return Ok(());
+        };
+        self.waiting.remove(id, Blocker::Aside);
+        // A run that had the site to itself must be settled before anything else moves.
+        let decision = match self.long.finish(turn, result, Some(&mut transaction))? {
+            Some(ran) => self.judge(turn, id, &mut transaction, ran),
+            None => self.attempt(turn, id, &mut transaction)?,
+        };
+        self.carry_out(turn, id, transaction, decision);
+        Ok(())
+    }
+
+    /// Refuses those whose time is up, or whose wait is known to be hopeless.
+    pub fn begin_poll(&mut self, turn: &mut Turn) {
+        self.spent = 0;
+        self.long.follow_writes(turn.ahead);
+        if turn.now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = turn.now + 2 * self.context.tuning.mark_interval;
+        self.waiting.wake(Blocker::Room);
+        self.refuse_where(turn, |this, turn, transaction| {
+            let is_late = turn.now >= transaction.deadline && transaction.blocker != Some(Blocker::Aside);
+            this.hopeless(turn, transaction).or_else(|| is_late.then(|| this.blame(turn, transaction)))
+        });
+    }
+
+    pub fn run_woken(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
+        self.run(turn, |this| this.waiting.next_woken())
+    }
+
+    pub fn run_all(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
+        self.run(turn, |this| this.waiting.next_woken().or_else(|| this.fresh.pop_front()))
+    }
+
+    fn run(&mut self, turn: &mut Turn, next: impl Fn(&mut Self) -> Option<TransactionId>) -> Result<(), DiskError> {
+        while self.spent < self.context.tuning.serial_units_max
+            && !turn.is_congested
+            && !turn.ahead.is_full()
+            && !self.long.has_site()
+        {
+            let Some(id) = next(self) else { break };
+            let Some(mut transaction) = self.transactions.remove(&id) else { continue };
+            let decision = self.attempt(turn, id, &mut transaction)?;
+            self.carry_out(turn, id, transaction, decision);
+        }
+        Ok(())
+    }
+
+    fn attempt(
+        &mut self,
+        turn: &mut Turn,
+        id: TransactionId,
+        transaction: &mut Transaction,
+    ) -> Result<Decision, DiskError> {
+        let at = turn.ahead.frontier.next_position();
+        self.spent += 1;
+        transaction.limit = None;
+        if at <= transaction.floor {
+            return Ok(Decision::Wait(Blocker::Clock(transaction.floor.tick.next())));
+        }
+        // Looking at what the last run needed is much cheaper than another run.
+        if let Some(blocker) = self.fences.blocker(&transaction.claim, turn.ahead) {
+            return Ok(Decision::Wait(blocker));
+        }
+        if (transaction.claim.fence.is_some() || transaction.peers.is_empty())
+            && let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
+        {
+            return Ok(self.wait_for_copy(turn, transaction, limit));
+        }
+        let ran = match self.long.next(turn, id, transaction) {
+            Next::Wait(blocker) => return Ok(Decision::Wait(blocker)),
+            Next::Refuse(refusal) => return Ok(Decision::End(Outcome::Refused(refusal))),
+            Next::Judge(ran) => ran,
+            Next::RunHere => {
+                let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
+                let Ahead { frontier, overlay, .. } = &*turn.ahead;
+                let run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
+                let ran = run.execute(&transaction.program)?;
+                self.spent += ran.spent;
+                if ran.result == Err(Stop::OutOfTime) {
+                    self.long.adopt(id);
+                    return self.attempt(turn, id, transaction);
+                }
+                ran
+            }
+        };
+        Ok(self.judge(turn, id, transaction, ran))
+    }
+
+    /// Commits a run made at the site's next position, if both rules allow it.
+    fn judge(&mut self, turn: &mut Turn, id: TransactionId, transaction: &mut Transaction, ran: Ran) -> Decision {
+        let needs = Needs::of(&self.context, &ran.writes);
+        transaction.peers.clone_from(&needs.peers);
+        needs.peers.iter().for_each(|&peer| turn.contacts.need(turn.now, peer));
+        transaction.limit = ran.limit;
+        if let Some(refusal) = self.hopeless(turn, transaction) {
+            return Decision::End(Outcome::Refused(refusal));
+        }
+        let unfenced = match ran.limit {
+            Some(limit) if self.must_give_way(limit) => None,
+            _ => self.fences.cover(&mut transaction.claim, &needs, turn.ahead, &mut self.waiting),
+        };
+        let decision = match (unfenced, ran.limit) {
+            (Some(blocker), _) => Decision::Wait(blocker),
+            (None, Some(limit)) => self.wait_for_copy(turn, transaction, limit),
+            (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
+        };
+        transaction.reads = self.long.keep(id, ran);
+        decision
+    }
+
+    fn commit(&mut self, turn: &mut Turn, transaction: &mut Transaction, ran: Ran) -> Outcome {
+        let verdict = match ran.result {
+            Ok(verdict) => verdict,
+            Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
+            Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
+        };
+        let position = turn.ahead.frontier.next_position();
+        if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
+            self.schema_changes.push(position);
+        }
+        turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
+        let mut waited_for = std::mem::take(&mut transaction.waited_for);
+        waited_for.extend(&transaction.peers);
+        waited_for.sort();
+        waited_for.dedup();
+        Outcome::Finished(Finished {
+            answer: verdict.answer,
+            position,
+            lag: transaction.began.since(position.tick),
+            waited_for,
+        })
+    }
+
+    fn wait_for_copy(&mut self, turn: &mut Turn, transaction: &mut Transaction, limit: Limit) -> Decision {
+        if self.must_give_way(limit) {
+            self.fences.release(&mut transaction.claim, turn.ahead, &mut self.waiting);
+        }
+        transaction.limit = Some(limit);
+        if !transaction.waited_for.contains(&limit.writer) {
+            transaction.waited_for.push(limit.writer);
+        }
+        Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
+    }
+
+    /// Only a change to the schema puts a fence at a site below. Whoever meets one must hold no fence while it waits.
+    fn must_give_way(&self, limit: Limit) -> bool {
+        limit.fence.is_some() && limit.writer < self.context.site
+    }
+
+    fn carry_out(&mut self, turn: &mut Turn, id: TransactionId, mut transaction: Transaction, decision: Decision) {
+        match decision {
+            Decision::Wait(blocker) => {
+                let previous = transaction.blocker.replace(blocker.clone());
+                self.pass_row_on(previous);
+                self.waiting.block(id, blocker);
+                self.transactions.insert(id, transaction);
+            }
+            Decision::End(outcome) => {
+                let changes_schema = matches!(&outcome, Outcome::Finished(finished) if self.schema_changes.last() == Some(&finished.position));
+                let origin = self.forget(turn.ahead, id, transaction);
+                turn.ahead.record(Event::Conclude { origin, outcome, changes_schema });
+            }
+        }
+    }
+
+    fn forget(&mut self, ahead: &mut Ahead, id: TransactionId, mut transaction: Transaction) -> Origin {
+        if let Some(blocker) = transaction.blocker.clone() {
+            self.waiting.remove(id, blocker);
+        }
+        self.fences.release(&mut transaction.claim, ahead, &mut self.waiting);
+        self.pass_row_on(transaction.blocker);
+        self.long.forget(id);
+        transaction.origin
+    }
+
+    /// Only the first in a row's queue is woken. If it did not take the row, the next must have the chance.
+    fn pass_row_on(&mut self, previous: Option<Blocker>) {
+        if let Some(Blocker::Row(row)) =
+            previous.filter(|it| matches!(it, Blocker::Row(row) if !self.fences.is_taken(row)))
+        {
+            self.waiting.wake_first(Blocker::Row(row));
+        }
+    }
+
+    fn refuse_where(&mut self, turn: &mut Turn, refusal: impl Fn(&Self, &Turn, &Transaction) -> Option<Refusal>) {
+        let refused =
+            self.transactions.iter().filter_map(|(&id, transaction)| Some((id, refusal(self, turn, transaction)?)));
+        for (id, refusal) in refused.collect::<Vec<_>>() {
+            let transaction = self.transactions.remove(&id).expect("it was just listed");
+            self.carry_out(turn, id, transaction, Decision::End(Outcome::Refused(refusal)));
+        }
+    }
+
+    /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
+    fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
+        let is_lost = |&&peer: &&SiteId| turn.contacts.is_silent(turn.now, peer) || turn.sender.is_reseeding(peer);
+        if let Some(&peer) = transaction.peers.iter().find(is_lost) {
+            return Some(Refusal::Unreachable(peer));
+        }
+        let limit = transaction.limit?;
+        let has_stalled = match limit.fence {
+            Some(_) => turn.contacts.is_silent(turn.now, limit.writer),
+            None => turn.clock.has_given_up_on(turn.now, turn.time, limit.writer),
+        };
+        has_stalled.then(|| limit.refusal(turn.time))
+    }
+
+    /// The refusal for a transaction whose time is up.
+    fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
+        let refusal = match &transaction.blocker {
+            _ if transaction.has_timeout => None,
+            Some(Blocker::Grants(fence)) => self.fences.missing_peer(*fence).map(Refusal::Unreachable),
+            Some(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|limit| limit.refusal(turn.time)),
+            Some(Blocker::Clock(_)) => {
+                let site = turn.clock.slowest().unwrap_or(self.context.site);
+                Some(Refusal::Behind { owner: None, site, lag: turn.time.since(turn.ahead.frontier.clock()) })
+            }
+            Some(Blocker::Row(_) | Blocker::Room | Blocker::Aside) | None => None,
+        };
+        refusal.unwrap_or(Refusal::TimedOut)
+    }
+}

@@ -1,0 +1,80 @@
+//! The transactions that have been set aside, by what each is waiting for. They hold no locks that others wait on
+//! across sites, and have had no effect.
+
+use std::collections::BTreeSet;
+use std::ops::RangeBounds;
+
+use bytes::Bytes;
+use tidemark_base::{SiteId, Tick};
+
+use crate::stream::FenceId;
+
+/// Transactions are numbered as they come, and the earliest goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TransactionId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Blocker {
+    /// The site's clock reaching a tick. It is first, so that all that are due form a range.
+    Clock(Tick),
+    /// Anything more from a writer whose copy is behind.
+    Mark(SiteId),
+    /// The lift of a fence that a writer has here.
+    Lift(SiteId, FenceId),
+    /// The last grant of a fence that this site has asked for.
+    Grants(FenceId),
+    /// Another transaction of this site, which is writing the same row.
+    Row(Bytes),
+    /// A thread, or the site to itself, for a long run.
+    Room,
+    /// The end of its long run.
+    Aside,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    blocked: BTreeSet<(Blocker, TransactionId)>,
+    woken: BTreeSet<TransactionId>,
+}
+
+impl Waiting {
+    pub fn block(&mut self, id: TransactionId, blocker: Blocker) {
+        self.blocked.insert((blocker, id));
+    }
+
+    /// Forgets a transaction that was last blocked by `blocker`.
+    pub fn remove(&mut self, id: TransactionId, blocker: Blocker) {
+        self.blocked.remove(&(blocker, id));
+        self.woken.remove(&id);
+    }
+
+    pub fn wake(&mut self, blocker: Blocker) {
+        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId(u64::MAX)), usize::MAX);
+    }
+
+    pub fn wake_first(&mut self, blocker: Blocker) {
+        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId(u64::MAX)), 1);
+    }
+
+    pub fn wake_clock(&mut self, tick: Tick) {
+        self.wake_range(..=(Blocker::Clock(tick), TransactionId(u64::MAX)), usize::MAX);
+    }
+
+    pub fn wake_lifts(&mut self, writer: SiteId) {
+        let fence = |serial| FenceId { term: crate::Term(serial), serial };
+        let (first, last) = (Blocker::Lift(writer, fence(0)), Blocker::Lift(writer, fence(u64::MAX)));
+        self.wake_range((first, TransactionId(0))..=(last, TransactionId(u64::MAX)), usize::MAX);
+    }
+
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty()
+    }
+
+    pub fn next_woken(&mut self) -> Option<TransactionId> {
+        self.woken.pop_first()
+    }
+
+    fn wake_range(&mut self, range: impl RangeBounds<(Blocker, TransactionId)>, most: usize) {
+        self.woken.extend(self.blocked.extract_if(range, |_| true).take(most).map(|(_, id)| id));
+    }
+}

@@ -1,0 +1,112 @@
+//! The reads and buffered writes of an open BEGIN...COMMIT.
+//!
+//! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
+
+use bytes::Bytes;
+use tidemark_base::{Access, Moment, Position, Stop};
+
+use super::{Answer, Pin, ReadRequest, View};
+use crate::run::{Run, WriteSet};
+use crate::site::Limit;
+use crate::{Budget, Refusal};
+
+/// Statements that all read at one position, whose versions are kept for as long as this is.
+pub struct Snapshot {
+    request: ReadRequest,
+    can_write: bool,
+    position: Option<Position>,
+    /// What last made it move back.
+    limit: Option<Limit>,
+    pin: Option<Pin>,
+    writes: WriteSet,
+    newest_seen: Position,
+    seen: Vec<(Bytes, Position)>,
+}
+
+/// What came of one statement on a [`Snapshot`].
+pub enum Step<T> {
+    /// The snapshot may have moved back, if that changed nothing that was read before.
+    Done(T),
+    /// The snapshot has been emptied and moved. Run the earlier statements again, compare their answers, and retry.
+    Replay,
+    /// As [`crate::Attempt::Wait`]. The snapshot has been emptied, so replay after the wait.
+    Wait(Refusal),
+    Refused(Refusal),
+}
+
+impl Snapshot {
+    /// It takes its position at its first statement.
+    pub fn new(request: ReadRequest, can_write: bool) -> Self {
+        Self {
+            request,
+            can_write,
+            position: None,
+            limit: None,
+            pin: None,
+            writes: WriteSet::default(),
+            newest_seen: Position::MIN,
+            seen: Vec::new(),
+        }
+    }
+
+    /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.
+    pub fn run<T>(
+        &mut self,
+        view: &View,
+        now: Moment,
+        budget: Budget,
+        statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
+    ) -> Step<T> {
+        let before = std::mem::replace(self, Self::new(self.request, self.can_write));
+        let at = before.position.unwrap_or(view.position());
+        // A new store, from a snapshot of another node, knows nothing of the old pin.
+        let Some(pin) = view.readers.pin(at) else {
+            let refusal = view.accept(now, self.request, at, before.limit).err();
+            return refusal.filter(|_| before.position.is_none()).map_or(Step::Replay, Step::Wait);
+        };
+        let mut run = Run::on_snapshot(view, now, at, budget);
+        (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.limit);
+        (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
+        let result = statement(&mut run);
+        let pin = run.pin.or_else(|| view.readers.pin(run.at));
+        match (result, view.accept(now, self.request, run.at, run.limit)) {
+            (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
+            (Err(stop @ Stop::OutOfTime), _) => {
+                // The caller will try again with more time, and the earlier statements should see what they saw.
+                (self.position, self.limit, self.pin) = (before.position, before.limit, before.pin);
+                Step::Refused(Refusal::Stopped(stop))
+            }
+            (_, Err(refusal)) => Step::Wait(refusal),
+            (Err(Stop::Incomplete), Ok(())) => {
+                (self.position, self.limit, self.pin) = (Some(run.at), run.limit, pin);
+                Step::Replay
+            }
+            (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
+            (Ok(value), Ok(())) => {
+                (self.position, self.limit, self.pin) = (Some(run.at), run.limit, pin);
+                (self.writes, self.newest_seen, self.seen) =
+                    (run.writes, run.newest_seen, run.seen.unwrap_or_default());
+                Step::Done(value)
+            }
+        }
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Where the statements so far stand, if they are to commit as a read-only transaction.
+    pub fn answer(&self, view: &View) -> Answer<()> {
+        view.answer(self.request, self.position.unwrap_or(view.position()), self.limit, ())
+    }
+
+    /// The keys of users' rows that were read with [`Access::get`] or found by a scan, up to a few hundred, with the
+    /// position of the version seen. It serves to name the row in a `40001`.
+    pub fn seen(&self) -> &[(Bytes, Position)] {
+        &self.seen
+    }
+}

@@ -1,0 +1,294 @@
+//! One run of a transaction: [`Access`] on a node's rows, at one position, with its writes held back.
+
+mod footprint;
+mod overlay;
+mod rows;
+
+use bytes::Bytes;
+use tidemark_base::{
+    Access, Changes, CopyState, Direction, Fragment, Holding, Mode, Moment, OwnerId, Placement, Position, Row, SiteId,
+    Span, Stop, TableId, Verdict,
+};
+
+pub(crate) use self::footprint::{Keys, ReadIndex, Reads, WriteSet};
+pub(crate) use self::overlay::Overlay;
+use self::rows::Rows;
+use crate::read::{Pin, View};
+use crate::site::{Frontier, Limit, read_feed};
+use crate::{DiskError, Version};
+
+/// What reads and writes cost, in units of [`Access::spend`].
+const GET_UNITS: u32 = 20;
+const SCANNED_ROW_UNITS: u32 = 4;
+/// How often a long run looks up to see whether it should stop.
+const UNITS_BETWEEN_CHECKS: u64 = 10_000;
+const SEEN_MAX: usize = 512;
+
+/// How much one run may do before it gets [`Stop::OutOfTime`].
+#[derive(Clone, Copy)]
+pub struct Budget<'a> {
+    /// In units of [`Access::spend`].
+    pub units: u64,
+    /// Asked now and then; true ends the run.
+    pub interrupted: &'a dyn Fn() -> bool,
+}
+
+/// How a run keeps the read rule.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Discipline {
+    /// At each read. Where a copy is not complete, the run's position moves back to where it is.
+    Snapshot,
+    /// Afterwards, from a note of the reads of other writers' rows. The run goes on past an incomplete copy, since
+    /// what it then writes is a good guess at the fences that it will need.
+    Serial,
+    /// Afterwards, from a note of every read, which must also not have changed meanwhile.
+    Optimistic,
+}
+
+pub(crate) struct Run<'a> {
+    view: &'a View,
+    frontier: &'a Frontier,
+    rows: Rows<'a>,
+    discipline: Discipline,
+    now: Moment,
+    budget: Budget<'a>,
+    pub can_write: bool,
+    pub at: Position,
+    pub writes: WriteSet,
+    pub reads: Reads,
+    /// The newest version that was read, deletions included. The run would have gone the same at any position since.
+    pub newest_seen: Position,
+    /// The users' rows that were read, if anyone wants to know.
+    pub seen: Option<Vec<(Bytes, Position)>>,
+    /// What last made a snapshot move back.
+    pub limit: Option<Limit>,
+    /// Keeps a long run's versions from being collected.
+    pub pin: Option<Pin>,
+    pub spent: u64,
+    failure: Option<DiskError>,
+}
+
+/// All that came of a run at the leader.
+pub(crate) struct Ran {
+    pub result: Result<Verdict, Stop>,
+    pub writes: WriteSet,
+    pub reads: Reads,
+    pub newest_seen: Position,
+    /// A copy that was read but was not complete. If there is one, the rest is only a guess.
+    pub limit: Option<Limit>,
+    pub spent: u64,
+}
+
+impl<'a> Run<'a> {
+    pub fn on_snapshot(view: &'a View, now: Moment, at: Position, budget: Budget<'a>) -> Self {
+        Self { can_write: false, at, ..Self::new(view, &view.frontier, None, Discipline::Snapshot, now, budget) }
+    }
+
+    /// A run at the site's next position. `overlay` has what `frontier` has seen and `view` has not.
+    pub fn new(
+        view: &'a View,
+        frontier: &'a Frontier,
+        overlay: Option<&'a Overlay>,
+        discipline: Discipline,
+        now: Moment,
+        budget: Budget<'a>,
+    ) -> Self {
+        Self {
+            view,
+            frontier,
+            rows: Rows { placement: view.context.placement(), store: &*view.store, schema: &frontier.schema, overlay },
+            discipline,
+            now,
+            budget,
+            can_write: true,
+            at: if discipline == Discipline::Optimistic { Position::MAX } else { frontier.next_position() },
+            writes: WriteSet::default(),
+            reads: Reads::default(),
+            newest_seen: Position::MIN,
+            seen: None,
+            limit: None,
+            pin: None,
+            spent: 0,
+            failure: None,
+        }
+    }
+
+    pub fn execute(mut self, program: &[u8]) -> Result<Ran, DiskError> {
+        let context = &self.view.context;
+        let result = context.executor.run(program, &mut self);
+        if let Some(failure) = self.failure {
+            return Err(failure);
+        }
+        if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
+            self.writes = WriteSet::default();
+        }
+        let is_serial = self.discipline == Discipline::Serial;
+        let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
+        let Self { writes, reads, newest_seen, spent, .. } = self;
+        Ok(Ran { result, writes, reads, newest_seen, limit, spent })
+    }
+
+    fn readable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
+        let holding = self.view.context.holding(fragment);
+        holding.filter(|holding| !self.can_write || holding.mode != Mode::Report).ok_or(Stop::NotHeld(fragment))
+    }
+
+    /// Notes that `keys` were read, and keeps the read rule for them.
+    fn note_read(&mut self, holding: &Holding, keys: Keys) -> Result<(), Stop> {
+        match self.discipline {
+            Discipline::Snapshot | Discipline::Serial if holding.mode == Mode::Own => {}
+            Discipline::Serial | Discipline::Optimistic => self.reads.push(keys),
+            Discipline::Snapshot => {
+                if let Some(limit) = self.frontier.limit(self.rows.placement, holding, keys, self.at) {
+                    return self.move_back(limit);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// If nothing that was read is newer than the new position, the run can go on as if it had begun there.
+    fn move_back(&mut self, limit: Limit) -> Result<(), Stop> {
+        self.limit = Some(limit);
+        self.at = self.view.retention.readable_at_or_before(limit.through).unwrap_or(Position::MIN);
+        self.pin = None;
+        let is_unchanged = self.newest_seen <= self.at && !self.frontier.has_gap_at(self.at);
+        if is_unchanged && self.at > Position::MIN { Ok(()) } else { Err(Stop::Incomplete) }
+    }
+
+    fn note_version(&mut self, key: &[u8], version: Version) -> Option<Row> {
+        self.newest_seen = self.newest_seen.max(version.position);
+        if let Some(seen) = self.seen.as_mut().filter(|seen| seen.len() < SEEN_MAX && !Fragment::of(key).is_schema()) {
+            seen.push((Bytes::copy_from_slice(key), version.position));
+        }
+        Some(Row { value: version.value?, version: version.number, position: version.position })
+    }
+
+    /// The row as others have left it.
+    fn committed(&mut self, holding: &Holding, key: &[u8]) -> Result<Option<Row>, Stop> {
+        self.spend(if Fragment::of(key).is_schema() { 1 } else { GET_UNITS })?;
+        // The check goes first, since it may move the position at no cost.
+        self.note_read(holding, Keys::One(key))?;
+        let version = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
+        let row = version.and_then(|version| self.note_version(key, version));
+        self.writes.note_read(key, row.as_ref().map(|row| row.version));
+        Ok(row)
+    }
+
+    fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
+        let fragment = Fragment::of(&key);
+        if !self.can_write {
+            return Err(Stop::ReadOnly);
+        }
+        let holding = self.view.context.holding(fragment).filter(|holding| holding.is_writable());
+        let holding = holding.ok_or(Stop::NotOwned(fragment))?;
+        let before = match self.writes.version_before(&key) {
+            Some(known) => known,
+            None => self.committed(holding, &key)?.map(|row| row.version),
+        };
+        self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
+        let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
+        self.writes.insert(key, before, number, value);
+        let tuning = &self.view.context.tuning;
+        if self.writes.len() > tuning.transaction_rows_max || self.writes.bytes() > tuning.transaction_bytes_max {
+            return Err(Stop::TooLarge);
+        }
+        Ok(number)
+    }
+
+    fn fail(&mut self, error: DiskError) -> Stop {
+        Stop::Disk(self.failure.insert(error).to_string())
+    }
+}
+
+impl Access for Run<'_> {
+    fn placement(&self) -> &Placement {
+        self.rows.placement
+    }
+
+    fn site(&self) -> SiteId {
+        self.view.site()
+    }
+
+    fn owners(&self, table: TableId) -> Vec<OwnerId> {
+        self.placement().owners().filter(|&owner| self.readable(Fragment { table, owner }).is_ok()).collect()
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        let holding = self.readable(Fragment::of(key))?;
+        match self.writes.get(key) {
+            Some(own) => self.spend(1).map(|()| own),
+            None => self.committed(holding, key),
+        }
+    }
+
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+        let holding = self.readable(span.fragment())?;
+        let (mut found, mut rest) = (Vec::new(), span.clone());
+        // Deletions may hide any number of rows, so it goes a page at a time and accounts for each.
+        while found.len() < limit && !rest.is_empty() {
+            let page =
+                self.rows.scan(&rest, self.at, direction, limit - found.len()).map_err(|error| self.fail(error))?;
+            self.spend(GET_UNITS + SCANNED_ROW_UNITS * page.versions.len() as u32)?;
+            let committed = page.versions.into_iter().filter_map(|(key, version)| {
+                let row = self.note_version(&key, version)?;
+                Some((key, row))
+            });
+            let committed = committed.collect();
+            self.note_read(holding, Keys::Span(&page.covered.start, &page.covered.end))?;
+            found.extend(self.writes.merge(committed, &page.covered, direction, limit - found.len()));
+            match direction {
+                Direction::Forward => rest.start = page.covered.end,
+                Direction::Backward => rest.end = page.covered.start,
+            }
+        }
+        Ok(found)
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        self.write(key, Some(value))
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        self.write(key, None).map(drop)
+    }
+
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
+        let holding = self.readable(fragment)?;
+        self.spend(5_000 + SCANNED_ROW_UNITS * limit.min(100_000) as u32)?;
+        if self.discipline == Discipline::Snapshot {
+            let span = fragment.span();
+            self.note_read(holding, Keys::Span(&span.start, &span.end))?;
+        }
+        // At the leader, the feed is as far as the store shows it: a prefix, though perhaps not the longest.
+        let through = self.at.min(self.view.frontier.complete_through(self.placement(), holding, fragment));
+        let writers = self.rows.placement.writers(fragment.owner);
+        let changes = read_feed(self.rows.store, fragment, writers, through, after_seq, limit);
+        let changes = changes.map_err(|error| self.fail(error))?;
+        if let Changes::Found(found) = &changes {
+            self.newest_seen = self.newest_seen.max(found.last().map_or(Position::MIN, |change| change.position));
+        }
+        Ok(changes)
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        self.view.copy_state(self.now, fragment)
+    }
+
+    fn spend(&mut self, units: u32) -> Result<(), Stop> {
+        let before = self.spent;
+        self.spent += u64::from(units);
+        if self.spent > self.budget.units {
+            return Err(Stop::OutOfTime);
+        }
+        if before / UNITS_BETWEEN_CHECKS < self.spent / UNITS_BETWEEN_CHECKS {
+            if (self.budget.interrupted)() {
+                return Err(Stop::OutOfTime);
+            }
+            if self.discipline == Discipline::Snapshot && self.pin.is_none() {
+                self.pin = self.view.readers.pin(self.at);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! Finds the newest version of a row among the three places that have them: the store, the leader's overlay, and for
+//! the schema, memory.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Fragment, Placement, Position, Span};
+
+use super::Overlay;
+use crate::memory::{newest, range};
+use crate::{DiskError, Store, Version};
+
+/// The most versions, deletions included, that one step of a scan visits.
+const PAGE_VERSIONS_MAX: usize = 1024;
+
+pub(super) struct Rows<'a> {
+    pub placement: &'a Placement,
+    pub store: &'a dyn Store,
+    pub schema: &'a BTreeMap<Bytes, Vec<Version>>,
+    pub overlay: Option<&'a Overlay>,
+}
+
+pub(super) struct Page {
+    /// Deletions included.
+    pub versions: Vec<(Bytes, Version)>,
+    /// The part of the span in which there are no others.
+    pub covered: Span,
+}
+
+impl Rows<'_> {
+    pub fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
+        let fragment = Fragment::of(key);
+        if fragment.is_schema() {
+            return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
+        }
+        let Some(ahead) = self.overlay.and_then(|overlay| newest(overlay.rows.get(key)?, at)) else {
+            return self.store.get(key, at);
+        };
+        // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
+        if self.placement.writers(fragment.owner).len() == 1 && ahead.position.site == at.site {
+            return Ok(Some(ahead));
+        }
+        Ok(Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)))
+    }
+
+    /// Scans from one end of `span` until it has `limit` rows that exist, or a page of versions.
+    pub fn scan(&self, span: &Span, at: Position, direction: Direction, limit: usize) -> Result<Page, DiskError> {
+        let is_schema = span.fragment().is_schema();
+        let mut stored = PageBuilder { versions: Vec::new(), rows_left: limit };
+        if !is_schema {
+            self.store
+                .scan(span, at, direction, &mut |key, version| stored.push(Bytes::copy_from_slice(key), version))?;
+        }
+        let stored = stored.finish(span, direction);
+        let Some(memory) = (if is_schema { Some(self.schema) } else { self.overlay.map(|overlay| &overlay.rows) })
+        else {
+            return Ok(stored);
+        };
+        let in_memory = range(memory, &stored.covered.start, &stored.covered.end, direction)
+            .filter_map(|(key, versions)| Some((key.clone(), newest(versions, at)?)));
+        let mut page = PageBuilder { versions: Vec::new(), rows_left: limit };
+        let _ = merge_by_key(stored.versions.into_iter(), in_memory, direction, newer)
+            .try_for_each(|(key, version)| page.push(key, version));
+        Ok(page.finish(&stored.covered, direction))
+    }
+}
+
+struct PageBuilder {
+    versions: Vec<(Bytes, Version)>,
+    rows_left: usize,
+}
+
+impl PageBuilder {
+    fn push(&mut self, key: Bytes, version: Version) -> ControlFlow<()> {
+        self.rows_left -= usize::from(version.value.is_some());
+        self.versions.push((key, version));
+        if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn is_full(&self) -> bool {
+        self.rows_left == 0 || self.versions.len() >= PAGE_VERSIONS_MAX
+    }
+
+    fn finish(self, span: &Span, direction: Direction) -> Page {
+        let mut covered = span.clone();
+        match (self.versions.last().filter(|_| self.is_full()), direction) {
+            (Some((last, _)), Direction::Forward) => covered.end = covered.end.min([last, &[0][..]].concat().into()),
+            (Some((last, _)), Direction::Backward) => covered.start = last.clone(),
+            (None, _) => {}
+        }
+        Page { versions: self.versions, covered }
+    }
+}
+
+fn newer(one: Version, other: Version) -> Version {
+    std::cmp::max_by_key(one, other, |version| version.position)
+}
+
+/// Merges two runs of keys that both go in `direction`. Where they share a key, `choose` decides.
+pub(super) fn merge_by_key<T>(
+    left: impl Iterator<Item = (Bytes, T)>,
+    right: impl Iterator<Item = (Bytes, T)>,
+    direction: Direction,
+    choose: impl Fn(T, T) -> T,
+) -> impl Iterator<Item = (Bytes, T)> {
+    let (mut left, mut right) = (left.peekable(), right.peekable());
+    std::iter::from_fn(move || {
+        let order = match (left.peek(), right.peek()) {
+            (Some(left), Some(right)) if direction == Direction::Forward => left.0.cmp(&right.0),
+            (Some(left), Some(right)) => right.0.cmp(&left.0),
+            (Some(_), None) => Ordering::Less,
+            (None, _) => Ordering::Greater,
+        };
+        match order {
+            Ordering::Less => left.next(),
+            Ordering::Greater => right.next(),
+            Ordering::Equal => {
+                left.next().zip(right.next()).map(|((key, left), (_, right))| (key, choose(left, right)))
+            }
+        }
+    })
+}

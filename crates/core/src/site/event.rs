@@ -1,0 +1,78 @@
+//! What a site's log carries: effects, never SQL. An entry is a list of events.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Position, SiteId, Tick};
+
+use crate::Outcome;
+use crate::consensus::Incarnation;
+use crate::message::Origin;
+use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// The site's first event.
+    Found(Lineage),
+    /// Proposed after this run of a member started. See the restart rule.
+    Admit {
+        member: u8,
+        incarnation: Incarnation,
+    },
+    /// The site's clock moves forward.
+    Advance(Tick),
+    /// The site commits an update, or gives notice of a fence. Whatever of it concerns other sites joins the stream.
+    Publish(Item),
+    /// What became of a request. It is in the same entry as the request's update, so whoever sees neither knows that
+    /// there was none.
+    Conclude {
+        origin: Origin,
+        outcome: Outcome,
+        changes_schema: bool,
+    },
+    /// Every site can now see the schema as of this position, or has had its time to.
+    Spread(Position),
+    /// The next stretch of another site's stream, cut down to what concerns this one.
+    Receive {
+        writer: SiteId,
+        lineage: Lineage,
+        items: Vec<Item>,
+        through: StreamNumber,
+        mark: Tick,
+    },
+    Reseed {
+        writer: SiteId,
+        chunk: ReseedChunk,
+    },
+    Tidy(Tidy),
+}
+
+/// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tidy {
+    /// The time since the last one, by the leader's monotonic clock.
+    pub elapsed: Duration,
+    pub confirmed: Vec<(SiteId, StreamNumber)>,
+    pub window: Duration,
+    pub stream_bytes_max: u64,
+    pub feed_age_max: Duration,
+    pub feed_bytes_max: u64,
+    pub request_age_max: Duration,
+}
+
+impl Event {
+    /// The updates that this installs in the site's rows.
+    pub fn updates(&self) -> impl Iterator<Item = &Update> {
+        let (items, reseeded): (&[Item], &[Update]) = match self {
+            Self::Publish(item) => (std::slice::from_ref(item), &[]),
+            Self::Receive { items, .. } => (items, &[]),
+            Self::Reseed { chunk, .. } => (&[], &chunk.updates),
+            _ => (&[], &[]),
+        };
+        let streamed = items.iter().filter_map(|item| match item {
+            Item::Update(update) => Some(update),
+            Item::Notice { .. } => None,
+        });
+        streamed.chain(reseeded)
+    }
+}

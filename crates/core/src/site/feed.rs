@@ -1,0 +1,152 @@
+//! Keeps the change feed. [`super::feed_reader`] reads it.
+//!
+//! Each writer's changes to a fragment are counted and kept apart, in the order that they arrive, which is position
+//! order. A change's `seq` is how many changes by all writers are at or before it. That is worked out when the feed is
+//! read, as far as the fragment is complete, so it is the same at every copy and costs a write almost nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Fragment, LayoutId, Position, SiteId, Span};
+
+use super::Tidy;
+use crate::RecordWrite;
+use crate::codec::encode;
+use crate::stream::{Update, Write};
+
+/// Keeps pages small enough to decode many times in a search.
+const PAGE_CHANGES_MAX: usize = 256;
+/// The feed is trimmed in this many steps.
+const SEGMENTS: u32 = 8;
+
+/// One writer's changes to one fragment.
+pub(super) type Strand = (Fragment, SiteId);
+
+/// How many changes a strand has up to some point, and where the last of them is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FeedEnd {
+    pub count: u64,
+    pub position: Position,
+}
+
+/// Consecutive changes of a strand, stored under the end that they reach.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Page<W> {
+    pub count_before: u64,
+    pub changes: Vec<(Position, W)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    ends: BTreeMap<Strand, FeedEnd>,
+    /// How much of each strand is no longer kept.
+    gone: BTreeMap<Strand, FeedEnd>,
+    closed: VecDeque<Segment>,
+    open_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Segment {
+    age: Duration,
+    bytes: u64,
+    ends: BTreeMap<Strand, FeedEnd>,
+}
+
+impl Feed {
+    pub fn append<'a>(&mut self, updates: impl Iterator<Item = &'a Update>, writes: &mut Vec<RecordWrite>) {
+        let mut strands: BTreeMap<Strand, Vec<(Position, &Write)>> = BTreeMap::new();
+        for update in updates {
+            for write in &update.writes {
+                let fragment = Fragment::of(&write.key);
+                if fragment.table.layout >= LayoutId::PRIVATE {
+                    strands.entry((fragment, update.position.site)).or_default().push((update.position, write));
+                }
+            }
+        }
+        for (strand, changes) in strands {
+            let end = self.ends.entry(strand).or_default();
+            for changes in changes.chunks(PAGE_CHANGES_MAX) {
+                let value = encode(&Page { count_before: end.count, changes: changes.to_vec() });
+                *end = FeedEnd { count: end.count + changes.len() as u64, position: changes[changes.len() - 1].0 };
+                let key = page_key(strand, *end);
+                self.open_bytes += (key.len() + value.len()) as u64;
+                writes.push(RecordWrite::Put { key, value });
+            }
+        }
+    }
+
+    /// Where the strands of `writer` stand.
+    pub fn ends_of(&self, writer: SiteId) -> impl Iterator<Item = (Fragment, FeedEnd)> {
+        self.ends.iter().filter(move |(strand, _)| strand.1 == writer).map(|(strand, end)| (strand.0, *end))
+    }
+
+    /// After a reseed, a strand goes on from `end`, and the changes before it cannot be had here.
+    pub fn skip_to(&mut self, strand: Strand, end: FeedEnd, writes: &mut Vec<RecordWrite>) {
+        if self.ends.get(&strand).is_none_or(|current| *current < end) {
+            self.ends.insert(strand, end);
+            self.trim(strand, end, writes);
+        }
+    }
+
+    /// `age` is how long the site has been running in all.
+    pub fn tidy(&mut self, tidy: &Tidy, age: Duration, writes: &mut Vec<RecordWrite>) {
+        let open_for = age - self.closed.back().map_or(Duration::ZERO, |segment| segment.age);
+        let is_full = self.open_bytes >= tidy.feed_bytes_max / u64::from(SEGMENTS);
+        if self.open_bytes > 0 && (is_full || open_for >= tidy.feed_age_max / SEGMENTS) {
+            self.closed.push_back(Segment {
+                age,
+                bytes: std::mem::take(&mut self.open_bytes),
+                ends: self.ends.clone(),
+            });
+        }
+        let mut bytes: u64 = self.closed.iter().map(|segment| segment.bytes).sum();
+        while let Some(segment) =
+            self.closed.pop_front_if(|oldest| bytes > tidy.feed_bytes_max || age - oldest.age > tidy.feed_age_max)
+        {
+            bytes -= segment.bytes;
+            for (strand, end) in segment.ends {
+                if self.ends.contains_key(&strand) {
+                    self.trim(strand, end, writes);
+                }
+            }
+        }
+    }
+
+    pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool, writes: &mut Vec<RecordWrite>) {
+        for (strand, _) in self.ends.extract_if(.., |strand, _| is_gone(strand.0)) {
+            self.gone.remove(&strand);
+            for Span { start, end } in [pages(strand), Span::prefix(&gone_key(strand))] {
+                writes.push(RecordWrite::DeleteRange { start, end });
+            }
+        }
+    }
+
+    fn trim(&mut self, strand: Strand, through: FeedEnd, writes: &mut Vec<RecordWrite>) {
+        if self.gone.get(&strand).is_none_or(|gone| *gone < through) {
+            self.gone.insert(strand, through);
+            let end = Span::after(&page_key(strand, through));
+            writes.push(RecordWrite::DeleteRange { start: pages(strand).start, end });
+            writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&through) });
+        }
+    }
+}
+
+/// The records that hold a strand's pages.
+pub(super) fn pages(strand: Strand) -> Span {
+    Span::prefix(&strand_key(b'f', strand))
+}
+
+pub(super) fn page_key(strand: Strand, end: FeedEnd) -> Bytes {
+    [&strand_key(b'f', strand)[..], &end.position.to_bytes(), &end.count.to_be_bytes()].concat().into()
+}
+
+/// The record that says how much of a strand is gone. It changes in the same batch as the pages go.
+pub(super) fn gone_key(strand: Strand) -> Bytes {
+    strand_key(b'g', strand).into()
+}
+
+fn strand_key(kind: u8, (fragment, writer): Strand) -> Vec<u8> {
+    [&[kind][..], &fragment.prefix(), &writer.0.to_be_bytes()].concat()
+}

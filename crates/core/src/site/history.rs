@@ -1,0 +1,64 @@
+//! Decides how much history a site keeps: a window of the last few seconds, and a pin for each stalled copy.
+//!
+//! A reader of a stalled copy must read everything else at the same old position. Keeping every version since then
+//! would fill the disk in a long outage, so only the snapshot at that position is kept.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Placement, Position};
+
+use super::{Frontier, Tidy};
+use crate::Retention;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub retention: Retention,
+    /// How long the site has been running in all. Unlike its clock, this cannot jump.
+    pub age: Duration,
+    /// Where the site stood at some earlier ages, to tell which request ids are old enough to forget.
+    milestones: VecDeque<(Duration, Position)>,
+}
+
+impl History {
+    /// `unsettled_from` is the oldest position that another site may still need from this one.
+    pub fn tidy(&mut self, tidy: &Tidy, placement: &Placement, frontier: &mut Frontier, unsettled_from: Position) {
+        self.age += tidy.elapsed;
+        if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= tidy.request_age_max / 64) {
+            self.milestones.push_back((self.age, frontier.position));
+        }
+        let mut requests_from = self.retention.requests_from;
+        while let Some((_, position)) = self.milestones.pop_front_if(|(age, _)| self.age - *age > tidy.request_age_max)
+        {
+            requests_from = position;
+        }
+
+        let horizon =
+            self.retention.horizon.max(Position::end_of(frontier.clock() - tidy.window - Duration::from_micros(1)));
+        let horizon = horizon.min(frontier.position);
+        let limits = limits(placement, frontier);
+        // A limit that is already outside the window keeps the pin that its readers have been using.
+        let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
+        let mut pins: BTreeSet<_> = stalled.filter(|&pin| pin < horizon).collect();
+        // A reader that one copy sends back into another's gap goes on back to the start of that gap.
+        for inbox in frontier.inboxes.iter_mut().rev() {
+            let Some((from, to)) = inbox.gap else { continue };
+            if pins.first().map_or(horizon, |&oldest| oldest.min(horizon)) >= to {
+                (inbox.gap, inbox.floor) = (None, to);
+            } else {
+                pins.extend(self.retention.readable_at_or_before(from).filter(|&pin| pin < horizon));
+            }
+        }
+        let settled = limits.into_iter().fold(unsettled_from.min(horizon), Position::min);
+        self.retention = Retention { horizon, pins: pins.into_iter().collect(), settled, requests_from };
+    }
+}
+
+/// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
+fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
+    let holdings = placement.holdings(frontier.position.site);
+    let marked: BTreeSet<_> = holdings.flat_map(|(_, _, holding)| &holding.marked_writers).collect();
+    let marks = marked.into_iter().map(|&writer| Position::end_of(frontier.inbox(writer).mark));
+    marks.chain(frontier.inboxes.iter().flat_map(|inbox| inbox.fences.iter().map(|fence| fence.start))).collect()
+}

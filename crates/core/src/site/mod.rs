@@ -1,0 +1,133 @@
+//! A site's replicated state: what every member makes of the committed log.
+//!
+//! Applying an entry is deterministic and reads no disk, and its writes can be made twice without harm. So the state
+//! is saved in the store only when the site is tidied, and a restart replays the log from there.
+
+mod event;
+mod feed;
+mod feed_reader;
+mod frontier;
+mod history;
+mod outbox;
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableId};
+
+pub(crate) use self::event::{Event, Tidy};
+use self::feed::Feed;
+pub(crate) use self::feed::FeedEnd;
+pub(crate) use self::feed_reader::read_feed;
+pub(crate) use self::frontier::{Frontier, Limit};
+use self::history::History;
+pub(crate) use self::outbox::Outbox;
+use crate::codec::{decode, encode};
+use crate::stream::Record;
+use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
+
+const STATE_KEY: &[u8] = b"s";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SiteState {
+    pub applied: EntryId,
+    pub frontier: Frontier,
+    pub outbox: Outbox,
+    pub feed: Feed,
+    pub history: History,
+    /// The dropped tables whose rows have been removed.
+    reclaimed: BTreeSet<TableId>,
+}
+
+impl SiteState {
+    pub fn load(store: &dyn Store, placement: &Placement, site: SiteId) -> Result<Self, DiskError> {
+        let mut state = Self::saved_in(store)?.unwrap_or_else(|| Self {
+            applied: EntryId::default(),
+            frontier: Frontier::new(site, placement.site_count()),
+            outbox: Outbox::default(),
+            feed: Feed::default(),
+            history: History::default(),
+            reclaimed: BTreeSet::new(),
+        });
+        let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::DROPPED.span().end };
+        store.versions(&schema, &mut |key, version| {
+            state.frontier.add_schema_version(Bytes::copy_from_slice(key), version);
+            ControlFlow::Continue(())
+        })?;
+        Ok(state)
+    }
+
+    /// The state as last saved, without the schema.
+    pub fn saved_in(store: &dyn Store) -> Result<Option<Self>, DiskError> {
+        store.record(STATE_KEY)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Applies one entry, adding its writes to `batch`. Returns the record that it adds to the stream, if any.
+    pub fn apply(
+        &mut self,
+        placement: &Placement,
+        id: EntryId,
+        events: Vec<Event>,
+        batch: &mut Batch,
+    ) -> Option<Record> {
+        let since = self.frontier.position;
+        for update in events.iter().flat_map(Event::updates) {
+            batch
+                .versions
+                .extend(update.writes.iter().map(|write| (write.key.clone(), write.version(update.position))));
+        }
+        // The feed must skip to the end of a reseed before it counts what follows.
+        for run in events.split_inclusive(|event| matches!(event, Event::Reseed { .. })) {
+            let streamed = run.iter().filter(|event| !matches!(event, Event::Reseed { .. }));
+            self.feed.append(streamed.flat_map(Event::updates), &mut batch.records);
+            if let Some(Event::Reseed { writer, chunk }) = run.last() {
+                for &(fragment, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
+                    self.feed.skip_to((fragment, *writer), end, &mut batch.records);
+                }
+            }
+        }
+
+        let (mut items, mut tidy) = (Vec::new(), None);
+        for event in events {
+            self.frontier.apply(&event, &mut items);
+            match event {
+                Event::Publish(item) => items.push(item),
+                Event::Tidy(limits) => tidy = Some(limits),
+                _ => {}
+            }
+        }
+        let record = self.outbox.append(placement, since, items, self.frontier.mark(), &mut batch.records);
+        (self.applied, batch.applied) = (id, id.index);
+        if let Some(tidy) = tidy {
+            self.tidy(placement, &tidy, batch);
+        }
+        record
+    }
+
+    fn tidy(&mut self, placement: &Placement, tidy: &Tidy, batch: &mut Batch) {
+        self.outbox.tidy(tidy, &mut batch.records);
+        self.history.tidy(tidy, placement, &mut self.frontier, self.outbox.unsettled_from());
+        self.feed.tidy(tidy, self.history.age, &mut batch.records);
+        batch.retention = Some(self.history.retention.clone());
+        batch.records.push(RecordWrite::Put { key: Bytes::from_static(STATE_KEY), value: encode(self) });
+    }
+
+    /// Removes the rows of tables that were dropped before `oldest_read` and to which no more updates can come.
+    /// Open readers differ between members, and so may the time at which this happens: nothing else depends on it.
+    pub fn reclaim_dropped(&mut self, oldest_read: Position, batch: &mut Batch) {
+        let before = oldest_read.min(self.history.retention.settled);
+        let schema = self.frontier.schema.clone();
+        for (key, versions) in schema.range(Fragment::DROPPED.span().start..) {
+            let Some(rest) = key.get(Fragment::BYTES..2 * Fragment::BYTES) else { continue };
+            let table = Fragment::of(rest).table;
+            if versions[0].position < before && self.reclaimed.insert(table) {
+                let start = Fragment { table, owner: OwnerId(0) }.span().start;
+                batch.dropped.push(Span { start, end: Fragment { table, owner: OwnerId(u16::MAX) }.span().end });
+                self.frontier.forget_fragments(|fragment| fragment.table == table);
+                self.feed.forget_fragments(|fragment| fragment.table == table, &mut batch.records);
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The part of this site's stream that some holder may still need.
+//!
+//! Records live in the store. They go once every holder that they concern has confirmed them, or, at the size limit,
+//! regardless; a holder that is cut short like that is noted, and must be reseeded.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Direction, Fragment, Placement, Position, SiteId, Tick};
+
+use super::Tidy;
+use crate::codec::{decode, encode};
+use crate::stream::{Item, Notice, Record, StreamNumber};
+use crate::{DiskError, RecordWrite, Store};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    pub last: StreamNumber,
+    /// Records up to and including this one are gone.
+    pub trimmed: StreamNumber,
+    pub holders: BTreeMap<SiteId, Holder>,
+    /// The kept records, in runs that are trimmed whole.
+    segments: VecDeque<Segment>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    /// The last record with anything for it.
+    pub addressed: StreamNumber,
+    /// The last number that it confirmed, as of the last tidying.
+    pub confirmed: StreamNumber,
+    /// It needs nothing up to here. Past `confirmed` when the records in between were not for it.
+    needless: StreamNumber,
+    /// Whether it may hold fences for this site.
+    pub has_fences: bool,
+    pub cut_short: Option<CutShort>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CutShort {
+    /// A holder that has less than this cannot go on from the stream.
+    pub through: StreamNumber,
+    /// It has all that this site committed before this position.
+    pub since: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Segment {
+    last: StreamNumber,
+    bytes: u64,
+    /// Nothing in it is before this.
+    since: Position,
+    is_open: bool,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    /// A deletion from this position on may yet have to be told to a holder by a reseed.
+    pub fn unsettled_from(&self) -> Position {
+        let cut_short = self.holders.values().filter_map(|holder| Some(holder.cut_short?.since));
+        cut_short.chain(self.segments.front().map(|segment| segment.since)).min().unwrap_or(Position::MAX)
+    }
+
+    /// Adds a record of whatever in `items` concerns another site. `since` is the site's position before them.
+    pub fn append(
+        &mut self,
+        placement: &Placement,
+        since: Position,
+        mut items: Vec<Item>,
+        mark: Tick,
+        writes: &mut Vec<RecordWrite>,
+    ) -> Option<Record> {
+        let number = StreamNumber(self.last.0 + 1);
+        items.retain_mut(|item| self.address(placement, since.site, item, number));
+        if items.is_empty() {
+            return None;
+        }
+        self.last = number;
+        let record = Record { number, items, mark };
+        let value = encode(&record);
+        if !self.segments.back().is_some_and(|segment| segment.is_open) {
+            self.segments.push_back(Segment { last: number, bytes: 0, since, is_open: true });
+        }
+        let segment = self.segments.back_mut().expect("one was just opened");
+        (segment.last, segment.bytes) = (number, segment.bytes + value.len() as u64);
+        writes.push(RecordWrite::Put { key: key(number), value });
+        Some(record)
+    }
+
+    pub fn tidy(&mut self, tidy: &Tidy, writes: &mut Vec<RecordWrite>) {
+        for &(site, confirmed) in &tidy.confirmed {
+            let holder = self.holders.entry(site).or_default();
+            holder.confirmed = holder.confirmed.max(confirmed);
+            holder.needless = holder.needless.max(confirmed);
+            holder.cut_short.take_if(|cut| cut.through <= confirmed);
+        }
+        let before = self.trimmed;
+        while let Some(&Segment { last, since, .. }) = self.segments.front() {
+            let is_over_limit = self.bytes() > tidy.stream_bytes_max;
+            let needs = |holder: &Holder| holder.needless < holder.addressed.min(last);
+            if !is_over_limit && self.holders.values().any(needs) {
+                break;
+            }
+            for holder in self.holders.values_mut().filter(|holder| needs(holder)) {
+                let since = holder.cut_short.map_or(since, |cut| cut.since);
+                holder.cut_short = Some(CutShort { through: holder.addressed.min(last), since });
+            }
+            self.segments.pop_front();
+            self.trimmed = last;
+        }
+        if self.trimmed > before {
+            writes.push(RecordWrite::DeleteRange { start: key(before), end: key(StreamNumber(self.trimmed.0 + 1)) });
+        }
+        // Short segments while holders keep up, so that little is kept; a bounded number of long ones in an outage.
+        let are_few = self.segments.len() < 8;
+        if let Some(segment) = self.segments.back_mut() {
+            segment.is_open &= !are_few && segment.bytes < tidy.stream_bytes_max / 128;
+        }
+    }
+
+    /// Reads the records that follow `after` from the store, until they come to `bytes_max`.
+    pub fn read(store: &dyn Store, after: StreamNumber, bytes_max: usize) -> Result<Vec<Record>, DiskError> {
+        let (mut values, mut bytes) = (Vec::new(), 0);
+        let (start, end) = (key(StreamNumber(after.0 + 1)), key(StreamNumber(u64::MAX)));
+        store.records(&start, &end, Direction::Forward, &mut |_, value| {
+            bytes += value.len();
+            values.push(value);
+            if bytes < bytes_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        let records = values.iter().map(|value| decode(value)).collect::<Result<Vec<Record>, _>>()?;
+        if records.is_empty() || records.iter().zip(after.0 + 1..).any(|(record, number)| record.number.0 != number) {
+            return Err(DiskError::Corrupt(format!("the stream has a hole after {after:?}")));
+        }
+        Ok(records)
+    }
+
+    /// Notes who `item` is for, drops the writes that are for nobody, and says whether anything is left.
+    fn address(&mut self, placement: &Placement, site: SiteId, item: &mut Item, number: StreamNumber) -> bool {
+        match item {
+            Item::Notice { to, notice } => {
+                for &site in to.iter() {
+                    let holder = self.owe(site, number);
+                    match notice {
+                        Notice::Ask { .. } => holder.has_fences = true,
+                        Notice::LiftAll => holder.has_fences = false,
+                        _ => {}
+                    }
+                }
+                !to.is_empty()
+            }
+            Item::Update(update) => {
+                let mut previous = None;
+                update.writes.retain(|write| {
+                    let fragment = Fragment::of(&write.key);
+                    let audience = &placement.holding(site, fragment).expect("a site holds what it writes").audience;
+                    if previous.replace(fragment) != Some(fragment) {
+                        for &site in audience {
+                            self.owe(site, number);
+                        }
+                    }
+                    !audience.is_empty()
+                });
+                !update.writes.is_empty()
+            }
+        }
+    }
+
+    fn owe(&mut self, site: SiteId, number: StreamNumber) -> &mut Holder {
+        let holder = self.holders.entry(site).or_default();
+        if holder.addressed <= holder.needless {
+            holder.needless = StreamNumber(number.0 - 1);
+        }
+        holder.addressed = number;
+        holder
+    }
+}
+
+fn key(number: StreamNumber) -> Bytes {
+    [&b"o"[..], &number.0.to_be_bytes()].concat().into()
+}

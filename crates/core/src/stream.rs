@@ -1,0 +1,213 @@
+//! A site's stream: its committed updates in position order, with its dealings in fences among them.
+//!
+//! Each log entry that has something to tell other sites makes one numbered [`Record`]. Only the writer keeps the
+//! stream. A holder takes a [`Packet`] only if it follows on from what the holder has, so any route is safe, and so is
+//! losing, repeating or reordering packets.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Moment, Operation, Placement, Position, SiteId, Span, Tick};
+
+use crate::site::FeedEnd;
+use crate::{Term, Version};
+
+pub(crate) type Sites = SmallVec<[SiteId; 8]>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StreamNumber(pub u64);
+
+/// Drawn at random when a site first starts. A site that has lost every disk draws another, and so cannot pass off
+/// its new stream as the old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lineage(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub number: StreamNumber,
+    pub items: Vec<Item>,
+    /// The writer commits nothing after this record at or before this tick.
+    pub mark: Tick,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// For every holder of each row.
+    Update(Update),
+    Notice {
+        to: Sites,
+        notice: Notice,
+    },
+}
+
+/// What one transaction wrote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub position: Position,
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub key: Bytes,
+    pub operation: Operation,
+    /// The row's `_version` afterwards.
+    pub number: u64,
+    /// Empty for a delete.
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    /// Asks for a fence that starts no earlier than `wanted`.
+    Ask {
+        fence: FenceId,
+        spans: Arc<[Span]>,
+        wanted: Tick,
+    },
+    /// The answer, in the holder's own stream.
+    Grant {
+        fence: FenceId,
+        start: Position,
+    },
+    Lift(FenceId),
+    /// A new leader lifts all of its predecessors' fences.
+    LiftAll,
+}
+
+/// Unique among one writer's fences, across failovers too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FenceId {
+    pub term: Term,
+    pub serial: u64,
+}
+
+/// A stretch of one writer's stream, cut down to what its destinations hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Packet {
+    pub writer: SiteId,
+    pub lineage: Lineage,
+    /// The term of the leader that sent it, and when, on that leader's clock.
+    pub sent: (Term, Moment),
+    pub destinations: Vec<Destination>,
+    pub records: Vec<Record>,
+    pub through: StreamNumber,
+    pub mark: Tick,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Destination {
+    pub site: SiteId,
+    /// The packet has all that is for this site after this number. `None` if it is only a test of the route.
+    pub after: Option<StreamNumber>,
+}
+
+/// Part of what a holder has missed, taken from the writer's rows since the stream no longer has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReseedChunk {
+    pub lineage: Lineage,
+    pub place: ReseedProgress,
+    pub updates: Vec<Update>,
+    pub end: Option<ReseedEnd>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ReseedProgress {
+    /// With `base`, tells one reseed from another. A later one is greater.
+    pub term: Term,
+    /// The reseed stands in for the stream up to this number.
+    pub base: StreamNumber,
+    pub chunk: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReseedEnd {
+    /// The writer's position at the base.
+    pub position: Position,
+    /// The writer may have collected versions that a read before this position would need.
+    pub exact_from: Position,
+    /// Where the writer's change feeds stood at the base.
+    pub feeds: Vec<(Fragment, FeedEnd)>,
+}
+
+impl Write {
+    pub fn version(&self, position: Position) -> Version {
+        let value = (self.operation != Operation::Delete).then(|| self.value.clone());
+        Version { position, number: self.number, value }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.key.len() + self.value.len() + 8
+    }
+}
+
+impl Item {
+    /// The part of this that any of `sites` needs.
+    pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
+        match self {
+            Self::Notice { to, .. } => to.iter().any(|site| sites.contains(site)).then(|| self.clone()),
+            Self::Update(update) => {
+                let is_held = |write: &&Write| {
+                    sites.iter().any(|&site| placement.holding(site, Fragment::of(&write.key)).is_some())
+                };
+                let writes: Vec<_> = update.writes.iter().filter(is_held).cloned().collect();
+                (!writes.is_empty()).then_some(Self::Update(Update { position: update.position, writes }))
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Update(update) => Position::BYTES + update.writes.iter().map(Write::bytes).sum::<usize>(),
+            Self::Notice { .. } => 64,
+        }
+    }
+
+    fn is_well_formed(&self, writer: SiteId, placement: &Placement) -> bool {
+        match self {
+            Self::Update(update) => update.is_from(writer, placement),
+            Self::Notice { notice: Notice::Ask { spans, .. }, .. } => {
+                spans.iter().all(|span| is_writable(&span.start, writer, placement))
+            }
+            Self::Notice { .. } => true,
+        }
+    }
+}
+
+impl Update {
+    /// Whether `writer` could have committed this.
+    pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+        self.position.site == writer && self.writes.iter().all(|write| is_writable(&write.key, writer, placement))
+    }
+}
+
+impl Record {
+    pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
+        let items: Vec<_> = self.items.iter().filter_map(|item| item.part_for(sites, placement)).collect();
+        (!items.is_empty()).then_some(Self { number: self.number, items, mark: self.mark })
+    }
+
+    pub fn bytes(&self) -> usize {
+        16 + self.items.iter().map(Item::bytes).sum::<usize>()
+    }
+}
+
+impl Packet {
+    /// Whether this names only sites that exist, and rows that its writer may write.
+    pub fn is_well_formed(&self, placement: &Placement) -> bool {
+        let exists = |site: SiteId| site.index() < placement.site_count();
+        exists(self.writer)
+            && self.destinations.iter().all(|destination| exists(destination.site) && destination.site != self.writer)
+            && self
+                .records
+                .iter()
+                .flat_map(|record| &record.items)
+                .all(|item| item.is_well_formed(self.writer, placement))
+    }
+}
+
+fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
+    key.len() >= Fragment::BYTES && placement.holding(writer, Fragment::of(key)).is_some_and(|held| held.is_writable())
+}
