@@ -79,6 +79,7 @@ async fn connections_are_limited_in_number_and_in_time_to_log_in() {
 
 #[tokio::test]
 async fn a_node_with_a_certificate_speaks_only_tls() {
+    #[allow(deprecated, reason = "ring is the one provider that we build")]
     let provider = Arc::new(tidemark_front::rustls::crypto::ring::default_provider());
     let issued = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(issued.signing_key.serialize_der().into());
