@@ -45,7 +45,7 @@ pub enum Failure {
     #[error("{code}: {message}")]
     Error { code: String, message: String },
     #[error("connection lost: {0}")]
-    Lost(#[from] io::Error),
+    Lost(io::Error),
 }
 
 impl Answer {
@@ -58,6 +58,12 @@ impl Answer {
 impl Outcome {
     pub fn value(&self) -> Option<&str> {
         self.rows.first()?.first()?.as_deref()
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Lost(error)
     }
 }
 
