@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Moment, Position};
+use tidemark_base::Moment;
 use tidemark_core::{Outcome, Request, Ticket, View};
 use tokio::sync::{oneshot, watch};
 
@@ -19,9 +19,6 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The time on the clock that drives the node.
     fn now(&self) -> Moment;
-
-    /// Keeps every version that a read at `position` needs, until the guard is dropped.
-    fn pin(&self, position: Position) -> PinGuard;
 }
 
 /// A request on its way.
@@ -30,6 +27,3 @@ pub struct Submitted {
     /// A sender that is dropped unused means [`Outcome::Unknown`].
     pub outcome: oneshot::Receiver<Outcome>,
 }
-
-/// Anything that releases a pin when it is dropped.
-pub type PinGuard = Box<dyn Send + Sync>;

@@ -18,7 +18,7 @@ mod registry;
 mod session;
 mod settings;
 
-pub use backend::{Backend, PinGuard, Submitted};
+pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Limits};
 pub use listener::serve;
 pub use panics::will_catch_panic;

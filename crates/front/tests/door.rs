@@ -9,7 +9,7 @@ use tidemark_base::{Moment, Position};
 use tidemark_core::{Request, Ticket, View};
 use tidemark_front::rustls::pki_types::PrivateKeyDer;
 use tidemark_front::rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tidemark_front::{Backend, FrontConfig, PinGuard, Submitted, serve};
+use tidemark_front::{Backend, FrontConfig, Submitted, serve};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -32,10 +32,6 @@ impl Backend for CatchingUp {
 
     fn now(&self) -> Moment {
         Moment(0)
-    }
-
-    fn pin(&self, _: Position) -> PinGuard {
-        Box::new(())
     }
 }
 

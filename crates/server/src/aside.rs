@@ -4,26 +4,23 @@ use std::sync::Arc;
 
 use tidemark_core::{AsideJob, Input};
 
-use crate::disk::Readers;
 use crate::mailbox::{Event, Mailbox};
 use crate::queue::Queue;
 use crate::{clock, process};
 
 /// Each job stands for an open request, and the core bounds those.
 pub struct AsidePool {
-    /// Each with the token that keeps its versions from being collected.
-    jobs: Arc<Queue<(AsideJob, Arc<()>)>>,
-    readers: Arc<Readers>,
+    jobs: Arc<Queue<AsideJob>>,
 }
 
 impl AsidePool {
-    pub fn start(threads: usize, mailbox: &Arc<Mailbox>, readers: Arc<Readers>) -> std::io::Result<Self> {
-        let pool = Self { jobs: Arc::default(), readers };
+    pub fn start(threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Self> {
+        let pool = Self { jobs: Arc::default() };
         for _ in 0..threads {
             let (jobs, mailbox) = (pool.jobs.clone(), mailbox.clone());
             process::spawn("aside", move || {
                 loop {
-                    let (job, _token) = jobs.take_one();
+                    let job = jobs.take_one();
                     mailbox.post(Event::Input(Input::AsideFinished(job.run(&clock::now))));
                 }
             })?;
@@ -32,8 +29,6 @@ impl AsidePool {
     }
 
     pub fn run(&self, job: AsideJob) {
-        let token = Arc::new(());
-        self.readers.admit(&token);
-        self.jobs.push((job, token));
+        self.jobs.push(job);
     }
 }

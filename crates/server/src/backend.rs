@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position};
+use tidemark_base::Moment;
 use tidemark_core::{Input, Request, Ticket, View};
-use tidemark_front::{Backend, PinGuard, Submitted};
+use tidemark_front::{Backend, Submitted};
 use tokio::sync::{oneshot, watch};
 
 use crate::clock;
-use crate::disk::Readers;
 use crate::mailbox::{Event, Mailbox};
 
 /// A submission does not wake a core that will wake by itself this soon.
@@ -19,13 +18,12 @@ const SUBMIT_PATIENCE: Duration = Duration::from_micros(500);
 pub struct NodeBackend {
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
-    readers: Arc<Readers>,
     next_ticket: AtomicU64,
 }
 
 impl NodeBackend {
-    pub fn new(mailbox: Arc<Mailbox>, views: watch::Receiver<Option<Arc<View>>>, readers: Arc<Readers>) -> Self {
-        Self { mailbox, views, readers, next_ticket: AtomicU64::new(1) }
+    pub fn new(mailbox: Arc<Mailbox>, views: watch::Receiver<Option<Arc<View>>>) -> Self {
+        Self { mailbox, views, next_ticket: AtomicU64::new(1) }
     }
 }
 
@@ -47,9 +45,5 @@ impl Backend for NodeBackend {
 
     fn now(&self) -> Moment {
         clock::now()
-    }
-
-    fn pin(&self, position: Position) -> PinGuard {
-        Box::new(self.readers.pin(position))
     }
 }

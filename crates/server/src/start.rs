@@ -15,7 +15,7 @@ use crate::admin::Admin;
 use crate::aside::AsidePool;
 use crate::backend::NodeBackend;
 use crate::config::Config;
-use crate::disk::{Disk, Readers, Writers, watch_space};
+use crate::disk::{Disk, Writers, watch_space};
 use crate::driver::{Driver, Surroundings};
 use crate::lifetime::Lifetime;
 use crate::listeners::Listeners;
@@ -73,7 +73,6 @@ impl Parts {
         let executor = Arc::new(SqlExecutor::new());
         let node = self.start_node(executor.clone());
         let Self { arguments, config, mailbox, injector, disk } = self;
-        let readers = Arc::new(Readers::default());
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
         let switchboard =
@@ -85,8 +84,8 @@ impl Parts {
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
-            writers: Writers::start(&disk, &mailbox, readers.clone(), publisher)?,
-            aside: AsidePool::start(arguments.aside_threads.get(), &mailbox, readers.clone())?,
+            writers: Writers::start(&disk, &mailbox, publisher)?,
+            aside: AsidePool::start(arguments.aside_threads.get(), &mailbox)?,
         };
         process::spawn("core", move || Driver::new(node, around).run())?;
 
@@ -103,7 +102,7 @@ impl Parts {
         };
         tokio::spawn(admin.serve(TcpListener::from_std(listeners.admin)?));
 
-        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views, readers));
+        let backend = Arc::new(NodeBackend::new(mailbox.clone(), views));
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
             let listener = TcpListener::from_std(listeners.client)?;

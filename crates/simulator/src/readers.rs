@@ -111,7 +111,7 @@ impl Simulation {
         let snapshot = reader.snapshot.as_mut().expect("it has several statements");
         let pinned = self.process(node).pins.remove(&reader.id).is_some();
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
-        let transcript = match snapshot.run(view, now, pinned, BUDGET, &mut run) {
+        let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
             Step::Refused(refusal) => return self.count_refusal(&refusal).map(|()| None),
             step @ (Step::Replay | Step::Wait(_)) => {

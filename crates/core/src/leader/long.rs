@@ -107,7 +107,10 @@ impl LongRuns {
         if let Stage::Prepared(ran, _) = &mut long.stage {
             match ran.take().filter(|ran| ran.newest_seen < at) {
                 Some(ran) => {
-                    return Next::Judge(Ran { limit: ran.reads.limit(&self.context, &turn.ahead.frontier, at), ..*ran });
+                    return Next::Judge(Ran {
+                        limit: ran.reads.limit(&self.context, &turn.ahead.frontier, at),
+                        ..*ran
+                    });
                 }
                 None => long.stage = Stage::Conflicted,
             }

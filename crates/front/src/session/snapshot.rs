@@ -32,7 +32,6 @@ impl Session {
             let read_only = work.program.calls.iter().all(|call| call.read_only);
             work.open = Some(Box::new(Open {
                 snapshot: Snapshot::new(work.request, !read_only),
-                pin: None,
                 must_replay: true,
                 is_long: false,
                 needs_leader: false,
@@ -67,17 +66,13 @@ impl Work {
         let run = look.run(true);
         loop {
             let from = if open.must_replay { 0 } else { self.answered };
-            let step = open.snapshot.run(look.view, look.now, open.pin.is_some(), look.budget, &mut |access| {
+            let step = open.snapshot.run(look.view, look.now, look.budget, &mut |access| {
                 if let Some(setback) = open.setback.as_ref().filter(|_| from == 0) {
                     run.program(setback, 0, access)?;
                 }
                 run.program(&self.program, from, access)
             });
             open.must_replay = !matches!(step, Step::Done(_));
-            let position = open.snapshot.position();
-            if open.pin.as_ref().map(|pin| pin.0) != position {
-                open.pin = position.map(|position| (position, look.front.backend.pin(position)));
-            }
             return match step {
                 Step::Done(report) => {
                     let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tidemark_base::Position;
 use tidemark_core::{ReadRequest, Snapshot};
 use tidemark_value::{Result, Timestamp};
 
 use super::Session;
 use super::pending::{Pending, Style};
-use crate::PinGuard;
 use crate::program::{Call, Input, Program, Reads, Statement};
 
 /// What noting a call costs, beyond the messages that made it.
@@ -36,7 +34,6 @@ pub struct Work {
 /// What a transaction needs once the client has asked for an answer before its end.
 pub struct Open {
     pub snapshot: Snapshot,
-    pub pin: Option<(Position, PinGuard)>,
     /// The snapshot has been emptied, so the answered calls must run again.
     pub must_replay: bool,
     /// Some run was too long for the session's own thread, so a replay would be too.

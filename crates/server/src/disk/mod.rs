@@ -3,7 +3,6 @@
 //! A full disk loses nothing, so a write waits until there is room. A corrupt one is discarded, if other nodes have the
 //! data. Any other failure, a failed sync above all, stops the node: what the disk holds is no longer known.
 
-mod readers;
 mod space;
 mod watched;
 mod writers;
@@ -15,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
-pub use readers::Readers;
 pub use space::watch_space;
 use tidemark_core::{DiskError, Store};
 use tidemark_store::{DataFolder, DiskStore, Identity, OpenError};

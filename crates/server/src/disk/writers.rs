@@ -8,7 +8,7 @@ use tidemark_base::Moment;
 use tidemark_core::{Batch, Input, LogWrite, Outcome, View};
 use tokio::sync::{oneshot, watch};
 
-use super::{Disk, Readers};
+use super::Disk;
 use crate::mailbox::{Event, Mailbox};
 use crate::process;
 use crate::queue::Queue;
@@ -31,7 +31,6 @@ impl Writers {
     pub fn start(
         disk: &Arc<Disk>,
         mailbox: &Arc<Mailbox>,
-        readers: Arc<Readers>,
         views: watch::Sender<Option<Arc<View>>>,
     ) -> std::io::Result<Self> {
         let writers = Self::default();
@@ -39,7 +38,7 @@ impl Writers {
         let (own, disk, mailbox) = share();
         process::spawn("log", move || own.run_log(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
-        process::spawn("apply", move || own.run_applies(&disk, &mailbox, &readers, &views))?;
+        process::spawn("apply", move || own.run_applies(&disk, &mailbox, &views))?;
         let (own, disk, mailbox) = share();
         process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
         Ok(writers)
@@ -68,21 +67,19 @@ impl Writers {
         }
     }
 
-    fn run_applies(&self, disk: &Disk, mailbox: &Mailbox, readers: &Readers, views: &watch::Sender<Option<Arc<View>>>) {
+    fn run_applies(&self, disk: &Disk, mailbox: &Mailbox, views: &watch::Sender<Option<Arc<View>>>) {
         loop {
             let ApplyJob { mut batch, view, answers } = self.applies.take_one();
             // The store is replaced only while no apply is open.
             let store = disk.folder.store();
             disk.insist(|| store.write(&batch));
-            let retention_changed = batch.retention.take().map(|retention| readers.advance(retention)).is_some();
-            view.iter().for_each(|view| readers.admit(view));
             views.send_replace(view);
             for (reply, outcome) in answers {
                 // The client may have gone.
                 let _ = reply.send(outcome);
             }
-            if retention_changed {
-                store.set_retention(readers.retention());
+            if let Some(retention) = batch.retention.take() {
+                store.set_retention(retention);
             }
             mailbox.post_by(Moment::MAX, Event::Applied(batch.applied));
         }
