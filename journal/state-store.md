@@ -39,5 +39,9 @@ RocksDB cannot be given the end of a span. Without an end, a scan would walk any
 within 5 s, with nothing lost. But a caller that retried `flush` never got going again: each try queued a job that
 failed and slept for a second, and RocksDB waits for that queue before it resumes. Now `flush` tries an empty write first.
 
+**One flipped bit hung RocksDB.** A long run of the test that damages files timed out once, and then passed 18 times. The
+folder that it left showed why: with a record's type changed from 1 to 5, RocksDB reads its manifest in an endless loop.
+The store now checks the types first, and reports corruption.
+
 **Not solved.** A backward scan steps over a hot row's tombstones one by one, until compactions have taken them to the
 last level. A dropped table's space comes back only as compactions reach it.

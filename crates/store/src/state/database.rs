@@ -9,6 +9,7 @@ use tidemark_core::{Batch, DiskError, LogIndex, RecordWrite, Retention};
 
 use super::collection::Collector;
 use super::encoding::{self, PROGRESS_KEY, Progress};
+use super::manifest;
 use super::options::{self, RECORDS, ROWS};
 use super::recent::Recent;
 use crate::budget::Budget;
@@ -44,6 +45,7 @@ pub enum Mode {
 
 impl Database {
     pub fn open(path: &Path, budget: &Budget, mode: Mode) -> Result<Self, DiskError> {
+        manifest::check(path)?;
         let collector = Arc::new(Collector::new(budget.sweep_bytes));
         let (mut options, families) = (options::database(budget), options::column_families(budget, &collector));
         options.create_if_missing(mode == Mode::Create);

@@ -6,6 +6,7 @@
 mod collection;
 mod database;
 mod encoding;
+mod manifest;
 mod options;
 mod read;
 mod recent;

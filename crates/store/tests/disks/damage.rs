@@ -137,3 +137,13 @@ fn a_store_that_is_older_than_the_start_of_the_log_is_corrupt() {
     files.extend(AGES[2].clone().into_iter().filter(|(path, _)| path.starts_with("raft-log")));
     assert_eq!(survey(&files), None);
 }
+
+#[test]
+fn a_manifest_record_of_the_wrong_type_is_corrupt_and_does_not_hang() {
+    const HEADER_BYTES: usize = 7;
+    let mut files = AGES[2].clone();
+    let (_, manifest) = files.iter_mut().find(|(path, _)| path.to_str().unwrap().contains("MANIFEST")).unwrap();
+    let second_record = HEADER_BYTES + usize::from(u16::from_le_bytes([manifest[4], manifest[5]]));
+    manifest[second_record + HEADER_BYTES - 1] ^= 4;
+    assert_eq!(survey(&files), None);
+}
