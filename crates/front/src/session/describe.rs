@@ -81,7 +81,7 @@ fn answer(question: &mut Question, look: &Look) -> Try<Finding> {
     // A snapshot of its own, so that a transaction that is still in one piece stays so.
     let mut scratch = Snapshot::new(question.request, true);
     loop {
-        return match scratch.run(look.view, look.now, false, look.budget, &mut describe) {
+        return match scratch.run(look.view, look.now, look.budget, &mut describe) {
             Step::Done(found) => Try::Done((found, scratch.position().unwrap_or_default())),
             Step::Replay => continue,
             Step::Wait(refusal) => Try::Wait(refusal),
