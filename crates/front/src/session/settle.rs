@@ -103,8 +103,10 @@ impl Session {
                 let before = work.open.as_ref().and_then(|open| open.reads.get(call));
                 let key = first_difference(before.unwrap_or(&reads), &reads);
                 let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(key, access)));
-                if self.is_read_only() && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
+                let has_only_read = !work.can_write && work.open.as_ref().is_some_and(|open| !open.needs_leader);
+                if has_only_read && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
                     work.program.calls.drain(..work.answered);
+                    work.program.calls.iter_mut().for_each(|call| call.read_only = true);
                     self.setback = Some(Box::new(work.program));
                 }
                 return (Vec::new(), Some(errors::answer_changed(call + 1, row)));

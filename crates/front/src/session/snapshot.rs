@@ -36,7 +36,7 @@ impl Session {
                 is_long: false,
                 needs_leader: false,
                 reads: Vec::new(),
-                setback: self.setback.take().filter(|_| read_only),
+                setback: self.setback.take(),
             }));
         }
         let is_long =
@@ -68,7 +68,10 @@ impl Work {
             let from = if open.must_replay { 0 } else { self.answered };
             let step = open.snapshot.run(look.view, look.now, look.budget, &mut |access| {
                 if let Some(setback) = open.setback.as_ref().filter(|_| from == 0) {
-                    run.program(setback, 0, access)?;
+                    match run.program(setback, 0, access) {
+                        Ok(_) | Err(Stop::NotHeld(_)) => {}
+                        Err(stop) => return Err(stop),
+                    }
                 }
                 run.program(&self.program, from, access)
             });
