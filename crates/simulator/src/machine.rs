@@ -1,6 +1,6 @@
 //! The driver of one node: the other side of the contract in the core's `driver.rs`, with every liberty that it allows.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{ BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +37,7 @@ pub struct Process {
     /// Whether it has been told that it is about to stop.
     pub is_leaving: bool,
     pub view: Option<Arc<View>>,
-    /// The positions of open snapshots, by reader.
-    pub pins: BTreeMap<u64, Position>,
+    
     /// Requests with no outcome yet.
     pub open: BTreeSet<u64>,
     /// What the store has last been told to keep.
@@ -81,7 +80,7 @@ impl Process {
             backlog: None,
             is_leaving: false,
             view: None,
-            pins: BTreeMap::new(),
+            
             open: BTreeSet::new(),
             retention: Retention::default(),
             wake: None,
@@ -297,9 +296,7 @@ impl Simulation {
             self.coverage.reach_if(damage == Some(Return::Empty), Path::EmptyDiskCaughtUp);
         }
         if self.dice.chance(self.mix.collection) {
-            let process = self.process(node);
-            let mut retention = process.retention.clone();
-            process.pins.values().for_each(|&pin| retention.pin(pin));
+            let retention = self.process(node).retention.clone();
             self.coverage.reach_if(retention.horizon > Position::MIN, Path::VersionsCollected);
             self.machine(node).disk.store.collect(&retention);
         }
@@ -322,7 +319,7 @@ impl Simulation {
         self.machine_mut(node).disk.install(store);
         let process = self.process(node);
         process.applied = applied;
-        process.pins.clear();
+        
         process.retention = Retention::default();
         self.input(node, Input::SnapshotInstalled(self.machine(node).disk.store.clone()))
     }

@@ -74,10 +74,7 @@ impl Simulation {
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
-        match next {
-            Some(delay) => self.assign(node, delay, Task::Read(reader)),
-            None => drop(self.process(node).pins.remove(&reader.id)),
-        }
+        if let Some(delay) = next { self.assign(node, delay, Task::Read(reader)); }
         Ok(())
     }
 
@@ -109,7 +106,7 @@ impl Simulation {
     fn run_statement(&mut self, node: NodeId, view: &View, reader: &mut Reader) -> Result<Option<Duration>, Violation> {
         let now = self.process(node).clock.read(self.now);
         let snapshot = reader.snapshot.as_mut().expect("it has several statements");
-        let pinned = self.process(node).pins.remove(&reader.id).is_some();
+        
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
@@ -137,10 +134,7 @@ impl Simulation {
             self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
             return Ok(None);
         }
-        let keeps_pin = pinned || (reader.held == 1 && self.dice.chance(0.75));
-        if let Some(position) = snapshot.position().filter(|_| keeps_pin) {
-            self.process(node).pins.insert(reader.id, position);
-        }
+        
         let longest = if reader.held < reader.answers.len() { 0 } else { self.dice.pick(&[5, 100, 100, 2000]) };
         Ok(Some(self.dice.millis(0..=longest)))
     }
