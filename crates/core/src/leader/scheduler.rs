@@ -191,6 +191,7 @@ impl Scheduler {
         // A run that had the site to itself must be settled before anything else moves.
         let decision = match self.long.finish(turn, result, Some(&mut transaction))? {
             Some(ran) => self.judge(turn, id, &mut transaction, ran),
+            None if self.long.has_site() => Decision::Wait(Blocker::Room),
             None => self.attempt(turn, id, &mut transaction)?,
         };
         self.carry_out(turn, id, transaction, decision);
