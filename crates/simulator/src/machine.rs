@@ -1,6 +1,6 @@
 //! The driver of one node: the other side of the contract in the core's `driver.rs`, with every liberty that it allows.
 
-use std::collections::{ BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ pub struct Process {
     /// Whether it has been told that it is about to stop.
     pub is_leaving: bool,
     pub view: Option<Arc<View>>,
-    
+
     /// Requests with no outcome yet.
     pub open: BTreeSet<u64>,
     /// What the store has last been told to keep.
@@ -80,7 +80,7 @@ impl Process {
             backlog: None,
             is_leaving: false,
             view: None,
-            
+
             open: BTreeSet::new(),
             retention: Retention::default(),
             wake: None,
@@ -319,7 +319,7 @@ impl Simulation {
         self.machine_mut(node).disk.install(store);
         let process = self.process(node);
         process.applied = applied;
-        
+
         process.retention = Retention::default();
         self.input(node, Input::SnapshotInstalled(self.machine(node).disk.store.clone()))
     }

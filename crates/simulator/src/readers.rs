@@ -74,7 +74,9 @@ impl Simulation {
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
-        if let Some(delay) = next { self.assign(node, delay, Task::Read(reader)); }
+        if let Some(delay) = next {
+            self.assign(node, delay, Task::Read(reader));
+        }
         Ok(())
     }
 
@@ -106,7 +108,7 @@ impl Simulation {
     fn run_statement(&mut self, node: NodeId, view: &View, reader: &mut Reader) -> Result<Option<Duration>, Violation> {
         let now = self.process(node).clock.read(self.now);
         let snapshot = reader.snapshot.as_mut().expect("it has several statements");
-        
+
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
@@ -134,7 +136,7 @@ impl Simulation {
             self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
             return Ok(None);
         }
-        
+
         let longest = if reader.held < reader.answers.len() { 0 } else { self.dice.pick(&[5, 100, 100, 2000]) };
         Ok(Some(self.dice.millis(0..=longest)))
     }

@@ -53,6 +53,10 @@ impl Simulation {
         let (state, owed) = (machine.disk.log_state(), self.members.owed[&node]);
         let Some(new) = write.hard_state.filter(|new| new.vote != 0 && *new != state.hard_state) else { return Ok(()) };
         let candidate = NodeId { site: node.site, member: (new.vote - 1) as u8 };
+        // A node spends its vote on itself so as not to give it twice. That elects nobody.
+        if candidate == node {
+            return Ok(());
+        }
         let reach = |node| {
             let disk = &self.machine(node).disk;
             let unsynced = disk.unsynced.iter().flat_map(|write| &write.entries).map(|entry| entry.id.index);
@@ -60,7 +64,7 @@ impl Simulation {
         };
         let is_blind = machine.damage.is_some() && reach(node) < owed;
         ensure!(
-            !is_blind || reach(candidate) >= owed || (candidate != node && self.machine(candidate).damage.is_some()),
+            !is_blind || reach(candidate) >= owed,
             Membership,
             "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which lacks it too",
             self.name(node),
