@@ -1,0 +1,184 @@
+//! What is promised when sites are slow, lost or cut off.
+
+use std::time::Duration;
+
+use tidemark_base::SiteId;
+use tidemark_core::{Freshness, Outcome, Refusal};
+use tidemark_simulator::{Fault, Observation, Op, Path, Return, Simulation, Violation};
+
+use crate::cluster::*;
+
+#[test]
+fn a_dead_interior_site_leaves_those_below_under_a_second_behind() -> Script {
+    let mut cluster = start()?;
+    members(MIDDLE).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    let worst = worst_lag_below(&mut cluster)?;
+    assert!(worst < millis(1000), "{worst:?}");
+    assert!(cluster.coverage().count(Path::Bypassed) > 0);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_slow_interior_site_leaves_those_below_under_three_seconds_behind() -> Script {
+    for delay in [100, 400, 1500, 2500, 8000] {
+        let mut cluster = start()?;
+        cluster.inject(Fault::SlowSite(MIDDLE, millis(delay)))?;
+        let worst = worst_lag_below(&mut cluster)?;
+        assert!(worst < millis(3000), "{worst:?} with {delay} ms added");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_interior_site_that_slows_by_degrees_is_left_behind_too() -> Script {
+    let mut cluster = start()?;
+    let berths = cluster.place("berths", "TOP");
+    for step in 1..=100 {
+        cluster.inject(Fault::SlowSite(MIDDLE, millis(50 * step)))?;
+        cluster.run_for(millis(100))?;
+        let lag = cluster.scan(members(LOW)[0], berths).lag;
+        assert!(lag < millis(3000), "{lag:?} at step {step}");
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_write_that_starts_500_ms_after_its_eager_peer_is_cut_off_is_refused_at_once() -> Script {
+    for (from, to) in [(TOP, LOW), (LOW, TOP)] {
+        let mut cluster = start()?;
+        let slots = cluster.place("slots", "LOW");
+        cluster.commit(members(LOW)[0], slots, 0)?;
+        let others = if from == TOP { (members(TOP), everyone_but(TOP)) } else { (everyone_but(TOP), members(TOP)) };
+        cluster.inject(Fault::Cut(others.0, others.1))?;
+        cluster.run_for(millis(500))?;
+        for (node, key) in members(LOW).into_iter().zip(0..) {
+            let began = cluster.now();
+            let outcome = cluster.write(node, vec![Op::put(slots, key)])?;
+            assert_eq!(outcome, Outcome::Refused(Refusal::Unreachable(TOP)), "cut from {from:?} to {to:?}");
+            assert!(cluster.now() - began < millis(200), "cut from {from:?}: {:?}", cluster.now() - began);
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cut_off_port_goes_on_with_writes_that_need_no_other() -> Script {
+    for (site, name) in [(TOP, "TOP"), (MIDDLE, "MIDDLE"), (LOW, "LOW")] {
+        let mut cluster = start()?;
+        cluster.separate(members(site), everyone_but(site))?;
+        for key in 0..80 {
+            let node = members(site)[usize::from(key) % 3];
+            cluster.commit(node, cluster.place("notes", name), key)?;
+            cluster.commit(node, cluster.place("berths", name), key)?;
+            cluster.run_for(millis(100))?;
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stalled_copy_answers_reads_with_its_lag_and_refuses_writes_that_read_it() -> Script {
+    let mut cluster = start()?;
+    let (berths, notes) = (cluster.place("berths", "MIDDLE"), cluster.place("notes", "LOW"));
+    cluster.commit(members(MIDDLE)[0], berths, 1)?;
+    cluster.run_for(millis(500))?;
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    cluster.commit(members(MIDDLE)[0], berths, 2)?;
+    // Longer than old versions are kept, so the reads need the pin.
+    cluster.run_for(millis(12_000))?;
+    for node in members(LOW) {
+        let read = cluster.scan(node, berths);
+        assert_eq!(keys(&read), [1]);
+        assert!((millis(11_900)..millis(12_500)).contains(&read.lag), "{:?}", read.lag);
+        let fresh = Freshness { max_lag: Some(millis(5000)), after: None };
+        assert!(matches!(
+            cluster.read(node, vec![Op::Get(berths, 1)], fresh),
+            Err(Refusal::Behind { site: MIDDLE, .. })
+        ));
+    }
+    let outcome = cluster.write(members(LOW)[0], vec![Op::Get(berths, 1), Op::put(notes, 0)])?;
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Behind { site: MIDDLE, .. })), "{outcome:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_fence_holds_while_its_writer_is_lost_and_goes_when_it_recovers() -> Script {
+    let mut cluster = start()?;
+    let (slots, notes, holder) = (cluster.place("slots", "LOW"), cluster.place("notes", "TOP"), members(TOP)[0]);
+    cluster.submit(members(LOW)[0], vec![Op::put(slots, 0)])?;
+    assert!(cluster.run_until(millis(1000), |cluster| !cluster.status(holder).unwrap().fences.is_empty())?);
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    cluster.run_for(millis(8000))?;
+    assert!(cluster.scan(holder, slots).lag > millis(7900));
+    let outcome = cluster.write(holder, vec![Op::Get(slots, 0), Op::put(notes, 0)])?;
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Behind { site: LOW, .. } | Refusal::Unreachable(LOW))));
+    cluster.commit(holder, notes, 1)?;
+
+    members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+    cluster.run_for(millis(3000))?;
+    assert!(cluster.status(holder).unwrap().fences.is_empty());
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_holder_that_falls_off_the_stream_is_reseeded_and_never_shows_a_gap() -> Script {
+    let mut mix = mix();
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes) = (1000, 500);
+    let mut cluster = start_with(mix)?;
+    let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
+    (0..20).try_for_each(|key| cluster.commit(writer, berths, key).map(drop))?;
+    cluster.run_for(millis(500))?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for key in 0..200 {
+        cluster.write(writer, vec![Op::Delete(berths, key), Op::put(berths, key + 20)])?;
+        cluster.run_for(millis(50))?;
+    }
+    cluster.heal()?;
+    // Each of these reads is replayed at the end, so a half-seeded copy would show.
+    for _ in 0..1000 {
+        assert_eq!(keys(&cluster.scan(holder, berths)).len(), 20);
+        cluster.run_for(millis(10))?;
+    }
+    assert!(cluster.coverage().count(Path::Reseeded) > 0);
+    assert_eq!(keys(&cluster.scan(holder, berths)), Vec::from_iter(200..220));
+    let feed = vec![Op::Changes { place: berths, after_seq: 419, limit: 10 }];
+    cluster.commit(writer, berths, 0)?;
+    cluster.run_for(millis(1000))?;
+    match &cluster.read(holder, feed, Freshness::default()).unwrap().transcript[0] {
+        Observation::Fed { changes, .. } => assert_eq!(changes.len(), 2),
+        other => assert!(matches!(other, Observation::FeedGone { through_seq: 420, .. }), "{other:?}"),
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_schema_cannot_change_while_any_site_is_away() -> Script {
+    let mut cluster = start()?;
+    let create = vec![Op::CreateOrDrop { name: 9, layout: cluster.placement().layout("berths") }];
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    cluster.run_for(millis(500))?;
+    assert_eq!(cluster.write(members(TOP)[0], create.clone())?, Outcome::Refused(Refusal::Unreachable(LOW)));
+    cluster.heal()?;
+    cluster.settle()?;
+    assert!(matches!(cluster.write(members(TOP)[0], create)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+/// The worst lag of TOP's berths at LOW, and of LOW's own rows, over ten seconds in which both write.
+fn worst_lag_below(cluster: &mut Simulation) -> Result<Duration, Violation> {
+    let node = |site: SiteId, key: u8| members(site)[usize::from(key) % 3];
+    let (berths, notes) = (cluster.place("berths", "TOP"), cluster.place("notes", "LOW"));
+    let mut worst = Duration::ZERO;
+    for key in 0..200 {
+        cluster.submit(node(TOP, key), vec![Op::put(berths, key)])?;
+        cluster.submit(node(LOW, key), vec![Op::Get(berths, key), Op::put(notes, key)])?;
+        cluster.run_for(millis(50))?;
+        worst = worst.max(cluster.scan(node(LOW, key), berths).lag).max(cluster.scan(node(LOW, key), notes).lag);
+    }
+    let outcome = cluster.write(node(LOW, 0), vec![Op::Get(berths, 0), Op::put(notes, 0)])?;
+    assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+    Ok(worst)
+}

@@ -1,0 +1,111 @@
+//! The cluster that the scripts run on, and words to write them in.
+//!
+//! ```text
+//! TOP ──▶ MIDDLE ──▶ LOW      `berths`: TOP's are copied at both others, relayed by MIDDLE; MIDDLE's at LOW.
+//!  ▲──────────────────┘       `slots`: LOW's are copied at TOP, on a backedge. `notes` are copied nowhere.
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId};
+use tidemark_core::{Freshness, Outcome};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Read, Simulation, Violation};
+
+pub type Script = Result<(), Violation>;
+
+pub const TOP: SiteId = SiteId(0);
+pub const MIDDLE: SiteId = SiteId(1);
+pub const LOW: SiteId = SiteId(2);
+
+pub fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn mix() -> Mix {
+    let copies = |owner: &str, holders: &[&str]| {
+        (owner.to_string(), holders.iter().map(|holder| holder.to_string()).collect::<BTreeSet<_>>())
+    };
+    let berths = BTreeMap::from([copies("TOP", &["MIDDLE", "LOW"]), copies("MIDDLE", &["LOW"])]);
+    let spec = PlacementSpec {
+        sites: ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into(),
+        copies: [("berths".into(), berths), ("slots".into(), [copies("LOW", &["TOP"])].into())].into(),
+        ..PlacementSpec::default()
+    };
+    Mix::quiet(Plan {
+        placement: Placement::new(spec),
+        round_trips: [[0, 80, 150], [80, 0, 80], [150, 80, 0]].map(|row| row.map(millis).into()).into(),
+        relays: [((TOP, LOW), vec![MIDDLE])].into(),
+        lags: [0, 45, 90].map(millis).into(),
+        settings: Settings::default(),
+    })
+}
+
+/// A cluster that is up and at rest.
+pub fn start() -> Result<Simulation, Violation> {
+    start_with(mix())
+}
+
+pub fn start_with(mix: Mix) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(mix, 0)?;
+    simulation.settle()?;
+    simulation.run_for(millis(2000))?;
+    simulation.settle()?;
+    Ok(simulation)
+}
+
+pub fn members(site: SiteId) -> Vec<NodeId> {
+    (0..3).map(|member| NodeId { site, member }).collect()
+}
+
+pub fn everyone_but(site: SiteId) -> Vec<NodeId> {
+    [TOP, MIDDLE, LOW].into_iter().filter(|&other| other != site).flat_map(members).collect()
+}
+
+pub trait Words {
+    /// The leader, then the followers.
+    fn roles(&self, site: SiteId) -> [NodeId; 3];
+    /// Cuts both ways.
+    fn separate(&mut self, some: Vec<NodeId>, others: Vec<NodeId>) -> Script;
+    /// Writes one row, which must commit.
+    fn commit(&mut self, node: NodeId, place: Place, key: u8) -> Result<Position, Violation>;
+    /// Reads all of a place, which must answer.
+    fn scan(&mut self, node: NodeId, place: Place) -> Read;
+    /// Whether a node refuses to answer anything.
+    fn is_silent(&mut self, node: NodeId, place: Place) -> bool;
+}
+
+impl Words for Simulation {
+    fn roles(&self, site: SiteId) -> [NodeId; 3] {
+        let leader = self.leader(site).expect("the site has a leader").member;
+        [0, 1, 2].map(|step| NodeId { site, member: (leader + step) % 3 })
+    }
+
+    fn separate(&mut self, some: Vec<NodeId>, others: Vec<NodeId>) -> Script {
+        self.inject(Fault::Cut(some.clone(), others.clone()))?;
+        self.inject(Fault::Cut(others, some))
+    }
+
+    #[track_caller]
+    fn commit(&mut self, node: NodeId, place: Place, key: u8) -> Result<Position, Violation> {
+        match self.write(node, vec![Op::put(place, key)])? {
+            Outcome::Finished(finished) => Ok(finished.position),
+            other => panic!("at {:?}, a write to {node:?} ended with {other:?}", self.now()),
+        }
+    }
+
+    #[track_caller]
+    fn scan(&mut self, node: NodeId, place: Place) -> Read {
+        self.read(node, vec![Op::scan_all(place)], Freshness::default()).expect("reads go on")
+    }
+
+    fn is_silent(&mut self, node: NodeId, place: Place) -> bool {
+        self.read(node, vec![Op::scan_all(place)], Freshness::default()).is_err()
+    }
+}
+
+/// The keys that a [`Words::scan`] found.
+pub fn keys(read: &Read) -> Vec<u8> {
+    let [Observation::Scanned { rows, .. }] = &read.transcript[..] else { panic!("not a scan: {read:?}") };
+    rows.iter().map(|(key, _)| key[key.len() - 1]).collect()
+}

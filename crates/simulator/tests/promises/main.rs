@@ -1,0 +1,6 @@
+//! One script for each promise, with the real timers, in simulated time. Each ends as a random run does: it is healed,
+//! must get well, and has its whole history judged.
+
+mod between_sites;
+mod cluster;
+mod within_a_site;

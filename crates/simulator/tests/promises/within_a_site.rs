@@ -1,0 +1,156 @@
+//! What is promised when a site's own nodes and disks fail.
+
+use tidemark_core::{Outcome, Refusal};
+use tidemark_simulator::{Fault, Op, Path, Return};
+
+use crate::cluster::*;
+
+#[test]
+fn writes_are_back_within_a_second_of_a_leader_being_killed() -> Script {
+    for (site, name, table) in [(TOP, "TOP", "berths"), (LOW, "LOW", "slots")] {
+        let mut cluster = start()?;
+        let [leader, follower, _] = cluster.roles(site);
+        cluster.inject(Fault::Kill(leader))?;
+        cluster.run_for(millis(750))?;
+        cluster.commit(follower, cluster.place(table, name), 0)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_starts_500_ms_after_its_node_loses_the_majority_is_refused() -> Script {
+    for (role, outward) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut cluster = start()?;
+        let (notes, mut others) = (cluster.place("notes", "TOP"), cluster.roles(TOP).to_vec());
+        let node = others.remove(role);
+        cluster.commit(node, notes, 0)?;
+        cluster.inject(if outward { Fault::Cut(vec![node], others) } else { Fault::Cut(others, vec![node]) })?;
+        cluster.run_for(millis(500))?;
+        for _ in 0..4 {
+            let outcome = cluster.write(node, vec![Op::put(notes, 1)])?;
+            assert_eq!(outcome, Outcome::Refused(Refusal::Unreachable(TOP)), "role {role}, outward {outward}");
+            assert_eq!(keys(&cluster.scan(node, notes)), [0]);
+            cluster.run_for(millis(300))?;
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_paused_old_leader_commits_nothing_and_reuses_no_position() -> Script {
+    let mut cluster = start()?;
+    let (berths, [old, follower, _]) = (cluster.place("berths", "TOP"), cluster.roles(TOP));
+    cluster.submit(old, vec![Op::put(berths, 0)])?;
+    cluster.inject(Fault::Pause(old))?;
+    let late = cluster.submit(old, vec![Op::put(berths, 0)])?;
+    cluster.run_for(millis(2000))?;
+    cluster.commit(follower, berths, 0)?;
+    cluster.separate(vec![old], members(TOP))?;
+    cluster.inject(Fault::Resume(old))?;
+    assert!(!matches!(cluster.await_outcome(late)?, Outcome::Finished(_)));
+    assert!(cluster.scan(old, berths).lag >= millis(2000));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_when_every_node_loses_power() -> Script {
+    let mut cluster = start()?;
+    let slots = cluster.place("slots", "LOW");
+    for key in 0..5 {
+        cluster.commit(members(LOW)[0], slots, key)?;
+        cluster.nodes().into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.heal()?;
+        cluster.settle()?;
+        cluster.run_for(millis(1000))?;
+        assert_eq!(keys(&cluster.scan(members(TOP)[0], slots)), Vec::from_iter(0..=key));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_bad_disk_does_not_elect_a_node_that_missed_the_last_writes() -> Script {
+    for disk in [Return::Empty, Return::Old] {
+        let mut cluster = start()?;
+        let (notes, [leader, forgetful, behind]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.inject(Fault::BackUp(forgetful))?;
+        cluster.separate(vec![leader], vec![behind])?;
+        cluster.commit(leader, notes, 7)?;
+        cluster.inject(Fault::Pause(leader))?;
+        cluster.inject(Fault::Crash(forgetful))?;
+        cluster.inject(Fault::Start(forgetful, disk))?;
+        cluster.run_for(millis(5000))?;
+        assert!(cluster.is_silent(forgetful, notes) && !cluster.status(forgetful).unwrap().voter);
+        assert!(matches!(cluster.write(behind, vec![Op::put(notes, 8)])?, Outcome::Refused(_)));
+
+        cluster.heal()?;
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(forgetful, notes)), [7]);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_deposed_leader_cannot_vouch_for_a_bad_disk() -> Script {
+    for disk in [Return::Empty, Return::Old] {
+        let mut cluster = start()?;
+        let (notes, [deposed, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::BackUp(node)))?;
+        cluster.separate(vec![deposed], members(TOP))?;
+        cluster.inject(Fault::Pause(deposed))?;
+        cluster.run_for(millis(2000))?;
+        let leader = cluster.leader(TOP).unwrap();
+        let forgetful = members(TOP).into_iter().find(|node| ![leader, deposed].contains(node)).unwrap();
+        cluster.commit(leader, notes, 7)?;
+
+        cluster.inject(Fault::Pause(leader))?;
+        cluster.inject(Fault::Crash(forgetful))?;
+        cluster.inject(Fault::Start(forgetful, disk))?;
+        cluster.inject(Fault::Mend(vec![deposed], vec![forgetful]))?;
+        cluster.inject(Fault::Mend(vec![forgetful], vec![deposed]))?;
+        cluster.inject(Fault::Resume(deposed))?;
+        assert!(!matches!(cluster.write(deposed, vec![Op::put(notes, 8)])?, Outcome::Finished(_)));
+        cluster.run_for(millis(5000))?;
+        assert!(cluster.is_silent(forgetful, notes) && !cluster.status(forgetful).unwrap().voter);
+
+        cluster.heal()?;
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(forgetful, notes)), [7]);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_empty_node_copies_a_store_while_its_site_goes_on() -> Script {
+    let mut mix = mix();
+    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (2000, 2000);
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, emptied, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    for key in 0..250 {
+        match key {
+            20 => cluster.inject(Fault::Kill(emptied))?,
+            100 => cluster.inject(Fault::Start(emptied, Return::Empty))?,
+            _ => cluster.run_for(millis(20))?,
+        }
+        cluster.commit(leader, notes, key)?;
+    }
+    assert!(cluster.coverage().count(Path::StoreCopied) > 0);
+    assert!(keys(&cluster.scan(emptied, notes)).len() >= 249);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_full_disk_refuses_writes_until_space_is_freed() -> Script {
+    let mut cluster = start()?;
+    let (notes, node) = (cluster.place("notes", "TOP"), members(TOP)[0]);
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::DiskFull(node, true)))?;
+    assert_eq!(cluster.write(node, vec![Op::put(notes, 0)])?, Outcome::Refused(Refusal::DiskFull));
+    cluster.heal()?;
+    cluster.run_for(millis(100))?;
+    cluster.commit(node, notes, 1)?;
+    assert_eq!(keys(&cluster.scan(node, notes)), [1]);
+    cluster.finish().map(drop)
+}

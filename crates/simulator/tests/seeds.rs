@@ -1,0 +1,22 @@
+//! Random runs. `TIDEMARK_SEEDS` sets how many.
+
+use tidemark_simulator::{run_seed, run_seeds};
+
+const SEEDS: u64 = 1000;
+
+#[test]
+fn a_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let seeds = std::env::var("TIDEMARK_SEEDS").map_or(SEEDS, |seeds| seeds.parse().expect("a number of seeds"));
+    let summary = run_seeds(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), 3);
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert_eq!(summary.coverage.unreached(), [], "{summary}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports: Vec<_> = (0..8).map(|seed| run_seed(seed).unwrap()).collect();
+    for (seed, report) in (0..).zip(&reports) {
+        assert_eq!(run_seed(seed).unwrap(), *report, "seed {seed}");
+        assert_eq!(reports.iter().filter(|other| other.trace_hash == report.trace_hash).count(), 1);
+    }
+}
