@@ -50,6 +50,8 @@ impl Consensus {
             let metadata = ready.snapshot().get_metadata();
             let base = EntryId { term: Term(metadata.term), index: LogIndex(metadata.index) };
             self.raft.mut_store().reset(base);
+            // The store has these entries already. Were Raft to think them unapplied, a campaign would look for them.
+            self.raft.raft.raft_log.applied = base.index.0;
             write = LogWrite { reset: Some(base), ..LogWrite::default() };
         }
         write.entries = ready.take_entries().into_iter().map(wire::from_raft_entry).collect();
