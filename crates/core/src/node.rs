@@ -231,7 +231,11 @@ impl Node {
         if let Errand::Returned { sequences } = errand {
             self.gateway.take_back(now, &sequences);
         } else if self.leader.is_some() {
-            self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
+            let returned =
+                self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
+            if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
+                self.send_errand(now, member, Errand::Returned { sequences });
+            }
         } else if self.consensus.is_leader() && self.early_errands.len() < self.context.tuning.requests_max {
             self.early_errands.push((member, incarnation, errand));
         }

@@ -16,7 +16,7 @@ mod scheduler;
 mod sender;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Moment, NodeId, Position};
@@ -69,7 +69,14 @@ pub(crate) struct Surroundings<'a> {
 struct Received {
     incarnation: Incarnation,
     oldest_open: u64,
-    sequences: BTreeSet<u64>,
+    sequences: BTreeMap<u64, Fate>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Taken,
+    /// Given back without running. The word of that may be lost, so every repeat is answered the same.
+    Returned,
 }
 
 impl Leader {
@@ -125,36 +132,55 @@ impl Leader {
         }
     }
 
-    pub fn handle_errand(&mut self, around: &mut Surroundings, member: u8, incarnation: Incarnation, errand: Errand) {
+    /// Returns the requests among these that have been given back before.
+    pub fn handle_errand(
+        &mut self,
+        around: &mut Surroundings,
+        member: u8,
+        incarnation: Incarnation,
+        errand: Errand,
+    ) -> Vec<u64> {
         let origin = |sequence| Origin { member, incarnation, sequence };
         let (oldest_open, requests) = match errand {
             Errand::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
             Errand::Cancel { sequence } => {
-                return self.with_scheduler(around, |scheduler, turn| scheduler.cancel(turn, origin(sequence)));
+                self.with_scheduler(around, |scheduler, turn| scheduler.cancel(turn, origin(sequence)));
+                return Vec::new();
             }
-            _ => return,
+            _ => return Vec::new(),
         };
-        let fresh = || Received { incarnation, oldest_open, sequences: BTreeSet::new() };
+        let fresh = || Received { incarnation, oldest_open, sequences: BTreeMap::new() };
         let mut received =
             self.received.remove(&member).filter(|it| it.incarnation == incarnation).unwrap_or_else(fresh);
         received.oldest_open = received.oldest_open.max(oldest_open);
-        while received.sequences.first().is_some_and(|&first| first < received.oldest_open) {
+        while received.sequences.first_key_value().is_some_and(|(&first, _)| first < received.oldest_open) {
             received.sequences.pop_first();
         }
-        for request in requests {
-            if request.sequence >= received.oldest_open && received.sequences.insert(request.sequence) {
-                self.with_scheduler(around, |scheduler, turn| {
-                    scheduler.submit(turn, origin(request.sequence), request)
-                });
+        let mut returned = Vec::new();
+        for request in requests.into_iter().filter(|request| request.sequence >= received.oldest_open) {
+            let sequence = request.sequence;
+            match received.sequences.get(&sequence) {
+                Some(Fate::Taken) => {}
+                Some(Fate::Returned) => returned.push(sequence),
+                None => {
+                    received.sequences.insert(sequence, Fate::Taken);
+                    self.with_scheduler(around, |scheduler, turn| scheduler.submit(turn, origin(sequence), request));
+                }
             }
         }
         self.received.insert(member, received);
+        returned
     }
 
     /// Gives up every request that has not run, and says whose they are.
     pub fn return_requests(&mut self) -> Vec<(u8, Incarnation, Vec<u64>)> {
         let mut by_gateway: BTreeMap<_, Vec<u64>> = BTreeMap::new();
         for origin in self.scheduler.clear(&mut self.ahead) {
+            if let Some(received) =
+                self.received.get_mut(&origin.member).filter(|it| it.incarnation == origin.incarnation)
+            {
+                received.sequences.insert(origin.sequence, Fate::Returned);
+            }
             by_gateway.entry((origin.member, origin.incarnation)).or_default().push(origin.sequence);
         }
         by_gateway.into_iter().map(|((member, incarnation), sequences)| (member, incarnation, sequences)).collect()
