@@ -15,6 +15,8 @@ mod gateway;
 mod leader;
 mod memory;
 mod message;
+#[cfg(debug_assertions)]
+mod mistake;
 mod network_time;
 mod node;
 mod read;
@@ -35,6 +37,8 @@ pub use disk::{
 pub use driver::{Apply, Input, Output, Setup};
 pub use memory::{MemoryLog, MemoryStore};
 pub use message::Message;
+#[cfg(debug_assertions)]
+pub use mistake::Mistake;
 pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;

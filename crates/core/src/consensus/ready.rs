@@ -66,6 +66,10 @@ impl Consensus {
         let number = ready.number();
         self.raft.advance_append_async(ready);
         self.write_then_send(write, number, messages, outputs);
+        #[cfg(debug_assertions)]
+        if crate::Mistake::AcknowledgeBeforeSync.is_planted() {
+            self.log_synced(u64::MAX);
+        }
 
         if let Some(last) = committed.last() {
             self.raft.advance_apply_to(last.id.index.0);

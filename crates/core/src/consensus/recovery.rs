@@ -38,6 +38,10 @@ impl Recovery {
     }
 
     pub fn may_vote_for(&self, candidate_last: EntryId) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::VoteWithEmptyDisk.is_planted() {
+            return true;
+        }
         self.is_voter || self.most_advanced.is_some_and(|best| candidate_last >= best)
     }
 

@@ -36,6 +36,8 @@ impl Leader {
         let new =
             packet.records.iter().filter(|record| record.number > inbox.received).flat_map(|record| &record.items);
         let items: Vec<_> = new.filter_map(|item| item.part_for(&[own], self.context.placement())).collect();
+        #[cfg(debug_assertions)]
+        let (packet, items) = crate::mistake::misread(&self.context, inbox, from == writer, (packet, items));
         for item in &items {
             if let Item::Notice { notice, .. } = item {
                 self.scheduler.note_notice(writer, notice);

@@ -120,6 +120,10 @@ impl Frontier {
             if let Some(exact) = inbox.exact_before(at).filter(|_| !fragment.is_schema()) {
                 meet(exact, None);
             }
+            #[cfg(debug_assertions)]
+            if crate::Mistake::IgnoreFence.is_planted() {
+                return;
+            }
             // A fence starts just before its writer's first commit in a tick, so a read at the start itself is safe.
             for fence in inbox.fences.iter().filter(|fence| fence.start < at) {
                 if fence.spans.iter().any(|span| keys.overlaps(span)) {

@@ -21,6 +21,8 @@ pub(crate) use self::event::{Event, Tidy};
 use self::feed::Feed;
 pub(crate) use self::feed::FeedEnd;
 pub(crate) use self::feed_reader::read_feed;
+#[cfg(debug_assertions)]
+pub(crate) use self::frontier::Inbox;
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
 pub(crate) use self::outbox::Outbox;

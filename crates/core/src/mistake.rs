@@ -1,0 +1,77 @@
+//! Mistakes that the simulator plants, to show that its checkers can fail.
+//!
+//! This module and every use of it are under `cfg(debug_assertions)`, so a release build has no trace of them. A cargo
+//! feature would not do: features unify across a workspace, and would carry them into the release binary.
+
+use std::cell::Cell;
+
+use tidemark_base::Position;
+
+use crate::context::Context;
+use crate::site::Inbox;
+use crate::stream::{Item, Notice, Packet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// A holder reads keys that it has promised not to.
+    IgnoreFence,
+    /// A writer uses a fence as soon as it is granted, without waiting for its clock to reach the start.
+    SkipClockWait,
+    /// A holder takes a stream that has gone around its relays to be complete a little past its mark.
+    ReadPastMarkOnBypass,
+    /// A node counts a log write as durable as soon as it has asked for it.
+    AcknowledgeBeforeSync,
+    /// A node votes before anyone has vouched for its disk.
+    VoteWithEmptyDisk,
+    /// A holder acts on a lift at once, and takes the updates that it covered later.
+    LiftBeforeUpdate,
+}
+
+thread_local! {
+    static PLANTED: Cell<Option<Mistake>> = const { Cell::new(None) };
+}
+
+impl Mistake {
+    /// Every node that `run` drives on this thread makes this mistake.
+    pub fn plant<T>(self, run: impl FnOnce() -> T) -> T {
+        PLANTED.set(Some(self));
+        let result = run();
+        PLANTED.set(None);
+        result
+    }
+
+    pub(crate) fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+}
+
+/// The mistakes that a holder can make with a packet that came straight from its writer or not, and its new `items`.
+pub(crate) fn misread(
+    context: &Context,
+    inbox: &Inbox,
+    is_direct: bool,
+    (mut packet, mut items): (Packet, Vec<Item>),
+) -> (Packet, Vec<Item>) {
+    let is_open = |id| inbox.fences.iter().any(|fence| fence.id == id);
+    let lifts = |item: &Item| matches!(item, Item::Notice { notice: Notice::Lift(id), .. } if is_open(*id));
+    match PLANTED.get() {
+        Some(Mistake::SkipClockWait) => {
+            for item in &mut items {
+                if let Item::Notice { notice: Notice::Grant { start, .. }, .. } = item {
+                    *start = Position::MIN;
+                }
+            }
+        }
+        Some(Mistake::ReadPastMarkOnBypass)
+            if is_direct && !context.plan.relays(packet.writer, context.site).is_empty() =>
+        {
+            packet.mark = packet.mark + context.tuning.heartbeat;
+        }
+        Some(Mistake::LiftBeforeUpdate) if items.iter().any(lifts) => {
+            items.retain(lifts);
+            (packet.through, packet.mark) = (inbox.received, inbox.mark);
+        }
+        _ => {}
+    }
+    (packet, items)
+}
