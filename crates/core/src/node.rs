@@ -21,9 +21,6 @@ use crate::{
     Ticket,
 };
 
-/// How much of the log may be ahead of the store before the node takes on no more.
-const BACKLOG_BYTES_MAX: u64 = 32 << 20;
-
 /// One node. After an error from any method it must be dropped.
 pub struct Node {
     id: NodeId,
@@ -192,7 +189,8 @@ impl Node {
 
     fn is_congested(&self) -> bool {
         let (stored, applied) = (self.replica.stored, self.replica.state.applied.index);
-        self.consensus.log_bytes_after(stored) - self.consensus.log_bytes_after(applied) > BACKLOG_BYTES_MAX
+        self.consensus.log_bytes_after(stored) - self.consensus.log_bytes_after(applied)
+            > self.context.tuning.backlog_bytes_max
     }
 
     fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
@@ -362,7 +360,7 @@ impl Node {
             time: self.time,
             replica: &self.replica,
             can_propose: self.consensus.can_propose(),
-            is_congested: self.consensus.log_bytes_after(self.replica.stored) > BACKLOG_BYTES_MAX,
+            is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
             is_disk_full: self.is_disk_full,
             outputs: &mut self.outbox,
         };

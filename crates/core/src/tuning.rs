@@ -42,6 +42,14 @@ pub struct Tuning {
     pub packet_bytes: usize,
     /// How much may be on its way to one holder, unconfirmed.
     pub in_flight_bytes_max: usize,
+    /// A log entry this large goes at once.
+    pub entry_bytes: usize,
+    /// How much of the log may be ahead of the store before the node takes on no more.
+    pub backlog_bytes_max: u64,
+    /// How much of the applied log, and of the stored stream, stays in memory for those that are a little behind.
+    pub recent_bytes: usize,
+    /// The most versions, deletions included, that one step of a scan or of a reseed visits.
+    pub step_versions_max: usize,
     pub feed_age_max: Duration,
     pub feed_bytes_max: u64,
     pub request_age_max: Duration,
@@ -70,6 +78,10 @@ impl Default for Tuning {
             stream_bytes_max: 1 << 30,
             packet_bytes: 256 << 10,
             in_flight_bytes_max: 8 << 20,
+            entry_bytes: 1 << 20,
+            backlog_bytes_max: 32 << 20,
+            recent_bytes: 4 << 20,
+            step_versions_max: 1024,
             feed_age_max: Duration::from_secs(3600),
             feed_bytes_max: 1 << 30,
             request_age_max: Duration::from_secs(25 * 3600),

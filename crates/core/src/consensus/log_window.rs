@@ -12,12 +12,12 @@ use crate::{DiskError, EntryId, HardState, Log, LogEntry, LogIndex, Term};
 
 /// What an entry costs beyond its data, so that a long run of tiny ones is trimmed too.
 const ENTRY_OVERHEAD: u64 = 512;
-/// How much that is already applied stays in memory for followers that are a little behind.
-const TAIL_BYTES: u64 = 4 << 20;
 
 pub(super) struct LogWindow {
     log: Arc<dyn Log>,
     size: u8,
+    /// How much that is already applied stays in memory.
+    tail_bytes: u64,
     /// Where the log stood when the node started.
     start: (HardState, LogIndex),
     trimmed: LogIndex,
@@ -30,7 +30,12 @@ pub(super) struct LogWindow {
 
 impl LogWindow {
     /// If the log does not hold the store's `applied` entry, it is of no use, and the base to reset it to is returned.
-    pub fn open(log: Arc<dyn Log>, applied: EntryId, size: u8) -> Result<(Self, Option<EntryId>), DiskError> {
+    pub fn open(
+        log: Arc<dyn Log>,
+        applied: EntryId,
+        size: u8,
+        tail_bytes: u64,
+    ) -> Result<(Self, Option<EntryId>), DiskError> {
         let state = log.state()?;
         if state.trimmed.index > applied.index {
             return Err(DiskError::Corrupt("the rows are older than the start of the log".into()));
@@ -43,6 +48,7 @@ impl LogWindow {
         let mut window = Self {
             log: log.clone(),
             size,
+            tail_bytes,
             start: (hard_state, applied.index),
             trimmed: state.trimmed.index,
             outline: [(state.trimmed.term, 0)].into(),
@@ -113,7 +119,7 @@ impl LogWindow {
 
     /// Lets entries up to `applied`, which are synced, leave memory.
     pub fn evict_through(&mut self, applied: LogIndex) {
-        let through = applied.min(self.index_leaving(TAIL_BYTES));
+        let through = applied.min(self.index_leaving(self.tail_bytes));
         self.tail.drain(..self.tail.partition_point(|entry| entry.id.index <= through));
     }
 

@@ -54,7 +54,7 @@ pub(crate) enum News {
 impl Consensus {
     pub fn start(setup: &Setup, applied: EntryId, mut random: ChaCha8Rng) -> Result<Self, DiskError> {
         let size = setup.plan.placement.nodes(setup.node.site).len() as u8;
-        let (window, repair) = LogWindow::open(setup.log.clone(), applied, size)?;
+        let (window, repair) = LogWindow::open(setup.log.clone(), applied, size, setup.tuning.recent_bytes as u64)?;
         let election_tick = (setup.tuning.election.as_micros() / setup.tuning.heartbeat.as_micros()).max(2) as usize;
         let config = Config {
             id: raft_id(setup.node.member),

@@ -10,9 +10,6 @@ use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
 use crate::{LogIndex, Tuning};
 
-/// An entry this large goes at once.
-const ENTRY_BYTES: usize = 1 << 20;
-
 pub(super) struct Ahead {
     pub frontier: Frontier,
     pub overlay: Overlay,
@@ -52,8 +49,8 @@ impl Ahead {
         LogIndex(self.last_index.0 + 1)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= ENTRY_BYTES
+    pub fn is_full(&self, tuning: &Tuning) -> bool {
+        self.bytes >= tuning.entry_bytes
     }
 
     pub fn record(&mut self, event: Event) {
@@ -82,7 +79,7 @@ impl Ahead {
     pub fn seal_at(&self, tuning: &Tuning) -> Moment {
         match () {
             () if self.events.is_empty() => Moment::MAX,
-            () if self.is_full() => Moment(0),
+            () if self.is_full(tuning) => Moment(0),
             () if self.is_urgent => self.sealed_at + tuning.entry_interval,
             () => self.sealed_at + 2 * tuning.mark_interval,
         }

@@ -17,9 +17,6 @@ use crate::site::FeedEnd;
 use crate::stream::{ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
 use crate::{DiskError, LogIndex, Store, Term, Version};
 
-/// How many versions one poll looks at, so that the scan does not hold up transactions.
-const VERSIONS_PER_POLL: usize = 1000;
-
 pub(super) struct Reseed {
     term: Term,
     holder: SiteId,
@@ -123,7 +120,8 @@ impl Reseed {
                     self.next_key = Some(fragment.span().end);
                     return ControlFlow::Break(());
                 }
-                if visited >= VERSIONS_PER_POLL || self.gathered_bytes >= 4 * context.tuning.packet_bytes {
+                if visited >= context.tuning.step_versions_max || self.gathered_bytes >= 4 * context.tuning.packet_bytes
+                {
                     self.next_key = Some(Bytes::copy_from_slice(key));
                     return ControlFlow::Break(());
                 }

@@ -224,7 +224,7 @@ impl Scheduler {
     fn run(&mut self, turn: &mut Turn, next: impl Fn(&mut Self) -> Option<TransactionId>) -> Result<(), DiskError> {
         while self.spent < self.context.tuning.serial_units_max
             && !turn.is_congested
-            && !turn.ahead.is_full()
+            && !turn.ahead.is_full(&self.context.tuning)
             && !self.long.has_site()
         {
             let Some(id) = next(self) else { break };

@@ -18,9 +18,6 @@ use crate::site::Outbox;
 use crate::stream::{Destination, Item, Packet, Record, StreamNumber};
 use crate::{DiskError, LogIndex, StreamStatus, Term};
 
-/// How many records stay in memory after the store has them, for holders that are a little behind.
-const RECENT_BYTES: usize = 2 << 20;
-
 pub(super) struct Sender {
     context: Arc<Context>,
     term: Term,
@@ -161,9 +158,9 @@ impl Sender {
                 .outputs
                 .extend(test.zip(contacts.leader(relay)).map(|(packet, leader)| Body::Packet(packet).to(leader)));
         }
-        while let Some((.., bytes)) =
-            self.recent.pop_front_if(|(index, ..)| *index <= around.replica.stored && self.recent_bytes > RECENT_BYTES)
-        {
+        while let Some((.., bytes)) = self.recent.pop_front_if(|(index, ..)| {
+            *index <= around.replica.stored && self.recent_bytes > self.context.tuning.recent_bytes
+        }) {
             self.recent_bytes -= bytes;
         }
         Ok(has_more)

@@ -96,7 +96,13 @@ impl<'a> Run<'a> {
         Self {
             view,
             frontier,
-            rows: Rows { placement: view.context.placement(), store: &*view.store, schema: &frontier.schema, overlay },
+            rows: Rows {
+                placement: view.context.placement(),
+                store: &*view.store,
+                schema: &frontier.schema,
+                overlay,
+                page_versions_max: view.context.tuning.step_versions_max,
+            },
             discipline,
             now,
             budget,

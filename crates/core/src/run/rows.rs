@@ -12,14 +12,12 @@ use super::Overlay;
 use crate::memory::{newest, range};
 use crate::{DiskError, Store, Version};
 
-/// The most versions, deletions included, that one step of a scan visits.
-const PAGE_VERSIONS_MAX: usize = 1024;
-
 pub(super) struct Rows<'a> {
     pub placement: &'a Placement,
     pub store: &'a dyn Store,
     pub schema: &'a BTreeMap<Bytes, Vec<Version>>,
     pub overlay: Option<&'a Overlay>,
+    pub page_versions_max: usize,
 }
 
 pub(super) struct Page {
@@ -48,7 +46,7 @@ impl Rows<'_> {
     /// Scans from one end of `span` until it has `limit` rows that exist, or a page of versions.
     pub fn scan(&self, span: &Span, at: Position, direction: Direction, limit: usize) -> Result<Page, DiskError> {
         let is_schema = span.fragment().is_schema();
-        let mut stored = PageBuilder { versions: Vec::new(), rows_left: limit };
+        let mut stored = PageBuilder { versions: Vec::new(), rows_left: limit, versions_max: self.page_versions_max };
         if !is_schema {
             self.store
                 .scan(span, at, direction, &mut |key, version| stored.push(Bytes::copy_from_slice(key), version))?;
@@ -60,7 +58,7 @@ impl Rows<'_> {
         };
         let in_memory = range(memory, &stored.covered.start, &stored.covered.end, direction)
             .filter_map(|(key, versions)| Some((key.clone(), newest(versions, at)?)));
-        let mut page = PageBuilder { versions: Vec::new(), rows_left: limit };
+        let mut page = PageBuilder { versions: Vec::new(), rows_left: limit, versions_max: self.page_versions_max };
         let _ = merge_by_key(stored.versions.into_iter(), in_memory, direction, newer)
             .try_for_each(|(key, version)| page.push(key, version));
         Ok(page.finish(&stored.covered, direction))
@@ -70,6 +68,7 @@ impl Rows<'_> {
 struct PageBuilder {
     versions: Vec<(Bytes, Version)>,
     rows_left: usize,
+    versions_max: usize,
 }
 
 impl PageBuilder {
@@ -80,7 +79,7 @@ impl PageBuilder {
     }
 
     fn is_full(&self) -> bool {
-        self.rows_left == 0 || self.versions.len() >= PAGE_VERSIONS_MAX
+        self.rows_left == 0 || self.versions.len() >= self.versions_max
     }
 
     fn finish(self, span: &Span, direction: Direction) -> Page {
