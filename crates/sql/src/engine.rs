@@ -1,26 +1,54 @@
 //! The way in: from a statement's text to its answer.
+//!
+//! The caches are never invalidated. Each use of a plan reads the catalog keys that it depends on, through the
+//! transaction's own [`Access`], and compiles again if one has changed. So a plan is right for whichever position it
+//! runs at, and DDL's fences hold it back as they would any reader.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidemark_base::{Access, Fragment};
+use quick_cache::sync::Cache;
+use quick_cache::{Equivalent, Weighter};
+use tidemark_base::Access;
 use tidemark_value::{Context, Type, Value};
 
-use crate::error::unsupported;
-use crate::{Answer, Description, Error};
+use crate::catalog::{Catalog, Dependency};
+use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
+use crate::error::fail;
+use crate::plan::{Callee, Plan, Routine};
+use crate::{Answer, Description, Error, run};
+
+const CACHE_BYTES_MAX: u64 = 32 << 20;
+/// What an entry costs besides its expressions and its text.
+const ENTRY_BYTES: usize = 2048;
 
 /// Compiles and runs statements, and keeps a bounded cache of their plans. One serves a whole node, from any thread.
-#[derive(Default)]
-pub struct Engine {}
+pub struct Engine {
+    plans: Cache<(Box<str>, Box<[Type]>), Arc<Plan>, Size>,
+    /// Apart from the plans, so that a call with literals in it, which is new text each time, compiles only itself.
+    routines: Cache<Callee, Arc<Routine>, Size>,
+}
+
+/// Looks a plan up without copying its text.
+#[derive(Hash)]
+struct PlanKey<'key>(&'key str, &'key [Type]);
+
+#[derive(Clone)]
+struct Size;
 
 impl Engine {
     pub fn new() -> Self {
-        Self::default()
+        let entries = CACHE_BYTES_MAX as usize / ENTRY_BYTES / 8;
+        Self {
+            plans: Cache::with_weighter(entries, CACHE_BYTES_MAX, Size),
+            routines: Cache::with_weighter(entries / 16, CACHE_BYTES_MAX, Size),
+        }
     }
 
     /// Compiles one statement, or finds its plan. A parameter that is `Unknown` in `declared`, or past its end, has
     /// its type inferred. This reads only the catalog.
     pub fn describe(&self, text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Arc<Description>, Error> {
-        Err(unsupported("SQL", "Not yet.").into())
+        Ok(self.plan(text, declared, access)?.description.clone())
     }
 
     /// Runs one statement. `types` are the description's `parameters`, and each of `values` is NULL or of its type.
@@ -33,7 +61,7 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
-        Err(unsupported("SQL", "Not yet.").into())
+        self.execute_many(text, types, [values], context, access)
     }
 
     /// Runs the `insert` of a [`crate::Command::CopyIn`] for each of `rows`, whose values have the `types` that its
@@ -46,17 +74,95 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
-        Err(unsupported("SQL", "Not yet.").into())
+        let plan = self.plan(text, types, access)?;
+        run::run(&plan, rows, context, access)
+    }
+
+    fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>, Error> {
+        if let Some(plan) = self.plans.get(&PlanKey(text, types))
+            && Dependency::all_hold(&plan.dependencies, access)?
+        {
+            return Ok(plan);
+        }
+        let compiled = compile_statement(text, types, access)?;
+        let plan = Arc::new(self.link(compiled, access)?);
+        if !plan.dependencies.iter().any(Dependency::is_uncommitted) {
+            self.plans.insert((text.into(), types.into()), plan.clone());
+        }
+        Ok(plan)
+    }
+
+    /// Gathers every function that the statement may reach.
+    fn link(&self, Compiled { action, mut description, mut unit }: Compiled, access: &mut dyn Access) -> Result<Plan, Error> {
+        let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
+        let mut links_of = |callees: &[Callee], reached: &mut Vec<Callee>| -> Vec<usize> {
+            let mut index_of = |callee: &Callee| {
+                *indexes.entry(callee.clone()).or_insert_with(|| {
+                    reached.push(callee.clone());
+                    reached.len() - 1
+                })
+            };
+            callees.iter().map(&mut index_of).collect()
+        };
+        let links = links_of(&unit.callees, &mut reached);
+        let mut routines = Vec::new();
+        while let Some(callee) = reached.get(routines.len()) {
+            let routine = self.routine(callee, access)?;
+            unit.dependencies.extend_from_slice(&routine.unit.dependencies);
+            unit.writes |= routine.unit.writes;
+            unit.locks_rows |= routine.unit.locks_rows;
+            let links = links_of(&routine.unit.callees, &mut reached);
+            routines.push((routine, links));
+        }
+        let mut dependencies = unit.dependencies;
+        dependencies.sort_unstable();
+        dependencies.dedup();
+        (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
+        let (description, frame_slots, bytes) = (Arc::new(description), unit.frame_slots, unit.bytes);
+        Ok(Plan { description, action, frame_slots, links, routines, dependencies, bytes })
+    }
+
+    fn routine(&self, callee: &Callee, access: &mut dyn Access) -> Result<Arc<Routine>, Error> {
+        if let Some(routine) = self.routines.get(callee)
+            && Dependency::all_hold(&routine.unit.dependencies, access)?
+        {
+            return Ok(routine);
+        }
+        let mut catalog = Catalog::new(access);
+        let functions = catalog.functions(&callee.name)?;
+        let function = functions.get(callee.overload).ok_or_else(|| fail("42883", format!("function {} does not exist", callee.name)))?;
+        let mut dependencies = catalog.dependencies;
+        let routine = Arc::new(match compile_function(function, access, &mut dependencies) {
+            Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
+            compiled => compiled?,
+        });
+        if !routine.unit.dependencies.iter().any(Dependency::is_uncommitted) {
+            self.routines.insert(callee.clone(), routine.clone());
+        }
+        Ok(routine)
     }
 }
 
-/// A key, or the start of a span, in words for a message: `sailings (SGSIN, 7)`, or `table sailings` for a key of the
-/// catalog. It does the best it can, and never fails.
-pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
-    String::new()
+impl Default for Engine {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
-/// The name of a fragment's table, for a message. It does the best it can, and never fails.
-pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
-    String::new()
+impl Equivalent<(Box<str>, Box<[Type]>)> for PlanKey<'_> {
+    fn equivalent(&self, (text, types): &(Box<str>, Box<[Type]>)) -> bool {
+        self.0 == &**text && self.1 == &**types
+    }
+}
+
+impl<Key> Weighter<Key, Arc<Plan>> for Size {
+    fn weight(&self, _: &Key, plan: &Arc<Plan>) -> u64 {
+        (ENTRY_BYTES + plan.bytes) as u64
+    }
+}
+
+impl Weighter<Callee, Arc<Routine>> for Size {
+    fn weight(&self, _: &Callee, routine: &Arc<Routine>) -> u64 {
+        (ENTRY_BYTES + routine.unit.bytes) as u64
+    }
 }

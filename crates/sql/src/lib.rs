@@ -1,14 +1,30 @@
 //! SQL and PL/pgSQL, compiled to reads and writes of keys.
-#![allow(dead_code, unused)]
+//!
+//! This crate knows the store only as a [`tidemark_base::Access`], and nothing of sessions, sockets or clocks. Given the
+//! same reads and the same `Context`, a statement does and answers the same, so a transaction can be run again.
+//!
+//! A statement passes through these modules in order:
+//!
+//! - `syntax` turns text into a tree of only what is supported, and refuses the rest.
+//! - `compile` resolves that against the `catalog`, and chooses which keys to read.
+//! - `plan` is the result, which the [`Engine`] caches.
+//! - `run` executes it; `ddl` executes changes to the catalog.
 
 mod answer;
+mod catalog;
 mod command;
+mod compile;
+mod ddl;
 mod engine;
 mod error;
+mod naming;
+mod plan;
+mod run;
 mod syntax;
 
 pub use answer::{Answer, Column, Description, Notice, Severity, Tag};
 pub use command::{Command, CopyFormat, CopyOptions, Discard, Modes, Statement};
-pub use engine::{Engine, describe_key, table_name};
+pub use engine::Engine;
 pub use error::Error;
+pub use naming::{describe_key, table_name};
 pub use syntax::split;

@@ -102,7 +102,7 @@ impl Lowering {
         let is = |negated, operand: Box<Written>, truth| Ok(not(negated, Expr::Is(self.boxed(*operand)?, truth)));
         match written {
             Written::IsNull(operand) => Ok(Expr::IsNull(self.boxed(*operand)?)),
-            Written::IsNotNull(operand) => Ok(not(true, Expr::IsNull(self.boxed(*operand)?))),
+            Written::IsNotNull(operand) => Ok(Expr::IsNotNull(self.boxed(*operand)?)),
             Written::IsTrue(operand) => is(false, operand, Some(true)),
             Written::IsNotTrue(operand) => is(true, operand, Some(true)),
             Written::IsFalse(operand) => is(false, operand, Some(false)),

@@ -161,6 +161,8 @@ pub enum Expr {
         high: Box<Expr>,
     },
     IsNull(Box<Expr>),
+    /// For a record, this is not the opposite of `IsNull`.
+    IsNotNull(Box<Expr>),
     /// `IS TRUE`, `IS FALSE` or `IS UNKNOWN`.
     Is(Box<Expr>, Option<bool>),
     IsDistinct(Box<Expr>, Box<Expr>),

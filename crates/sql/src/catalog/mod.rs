@@ -1,0 +1,256 @@
+//! Tables and functions, stored as rows of [`Fragment::SCHEMA`] so that they are versioned and fenced like data.
+//!
+//! A key is a byte for the kind of object, the name, and a zero byte, which no name contains. A statement's plan is
+//! valid exactly as long as each key that it looked up, found or not, is unchanged.
+
+mod layout;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
+use tidemark_value::{Modifier, Type};
+
+use crate::error::{Checked, Error, SqlError, fail, unsupported};
+use crate::syntax::tree::{Name, TypeName};
+
+const TABLE: u8 = b't';
+const FUNCTIONS: u8 = b'f';
+const LAST_SERIAL: u8 = b's';
+
+/// The name of the hidden column.
+pub const VERSION: &str = "_version";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    pub id: TableId,
+    pub columns: Vec<TableColumn>,
+    /// The primary key, as indexes into `columns`. The first is the owner.
+    pub key: Vec<usize>,
+    pub key_name: String,
+    /// The columns that a row's value holds, in order: all that cannot be read back from its key.
+    pub stored: Vec<usize>,
+    /// Each constraint's name and source, by name, which is the order in which PostgreSQL checks them.
+    pub checks: Vec<(String, String)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TableColumn {
+    pub name: String,
+    pub of: Type,
+    pub modifier: Modifier,
+    pub not_null: bool,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Function {
+    pub name: String,
+    pub arguments: Vec<Argument>,
+    /// The columns of the result. A function that returns a plain value has one, with no name.
+    pub results: Vec<(Option<String>, Type)>,
+    pub returns_set: bool,
+    pub language: Language,
+    pub strict: bool,
+    pub volatile: bool,
+    pub body: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Argument {
+    pub name: Option<String>,
+    pub of: Type,
+    pub input: bool,
+    pub output: bool,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+/// A key that a plan looked up, with where its row was written, if it had one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Dependency {
+    key: Bytes,
+    position: Option<Position>,
+}
+
+/// Reads and writes the catalog, and remembers what it has read.
+pub struct Catalog<'run> {
+    pub access: &'run mut dyn Access,
+    pub dependencies: Vec<Dependency>,
+}
+
+/// The form on disk. A new form is a new variant at the end; the old ones must stay readable.
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    TableV1(Arc<Table>),
+    /// All the functions of one name.
+    FunctionsV1(Vec<Function>),
+    LastSerialV1(u32),
+}
+
+impl<'run> Catalog<'run> {
+    pub fn new(access: &'run mut dyn Access) -> Self {
+        Self { access, dependencies: Vec::new() }
+    }
+
+    pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>, Error> {
+        match self.read(key(TABLE, name))? {
+            None => Ok(None),
+            Some(Entry::TableV1(table)) => Ok(Some(table)),
+            Some(_) => Err(unreadable().into()),
+        }
+    }
+
+    pub fn existing_table(&mut self, name: &Name) -> Result<Arc<Table>, Error> {
+        let found = if is_public(name) { self.table(&name.name)? } else { None };
+        let system = matches!(name.qualifier.as_deref(), Some("pg_catalog" | "information_schema"));
+        match found {
+            Some(table) => Ok(table),
+            None if system || name.name.starts_with("pg_") => {
+                Err(unsupported(format!("the system table {name}"), "tidemark.copies lists the tables.").into())
+            }
+            None => Err(fail("42P01", format!("relation \"{name}\" does not exist")).into()),
+        }
+    }
+
+    /// Every table, by name. This reads a range, so no plan may depend on it.
+    pub fn tables(&mut self) -> Result<Vec<Arc<Table>>, Error> {
+        const PAGE: usize = 256;
+        let mut span = Span::prefix(&Fragment::SCHEMA.key(&[TABLE]));
+        let mut tables = Vec::new();
+        loop {
+            let page = self.access.scan(&span, Direction::Forward, PAGE)?;
+            for (key, row) in &page {
+                let Entry::TableV1(table) = decode(&row.value)? else { return Err(unreadable().into()) };
+                tables.push(table);
+                span.start = Span::after(key);
+            }
+            if page.len() < PAGE {
+                return Ok(tables);
+            }
+        }
+    }
+
+    pub fn functions(&mut self, name: &str) -> Result<Vec<Function>, Error> {
+        match self.read(key(FUNCTIONS, name))? {
+            None => Ok(vec![]),
+            Some(Entry::FunctionsV1(functions)) => Ok(functions),
+            Some(_) => Err(unreadable().into()),
+        }
+    }
+
+    pub fn put_table(&mut self, table: Arc<Table>) -> Result<(), Stop> {
+        self.write(key(TABLE, &table.name), &Entry::TableV1(table))
+    }
+
+    pub fn drop_table(&mut self, table: &Table) -> Result<(), Stop> {
+        self.access.delete(key(TABLE, &table.name))?;
+        self.access.drop_table(table.id)
+    }
+
+    pub fn put_functions(&mut self, name: &str, functions: Vec<Function>) -> Result<(), Stop> {
+        match functions.is_empty() {
+            true => self.access.delete(key(FUNCTIONS, name)),
+            false => self.write(key(FUNCTIONS, name), &Entry::FunctionsV1(functions)),
+        }
+    }
+
+    pub fn new_table_id(&mut self, name: &str) -> Result<TableId, Error> {
+        let last = match self.read(key(LAST_SERIAL, ""))? {
+            None => 0,
+            Some(Entry::LastSerialV1(last)) => last,
+            Some(_) => return Err(unreadable().into()),
+        };
+        let serial = last.checked_add(1).ok_or_else(|| fail("54000", "every table id has been used"))?;
+        self.write(key(LAST_SERIAL, ""), &Entry::LastSerialV1(serial))?;
+        Ok(TableId { layout: self.access.placement().layout(name), serial })
+    }
+
+    fn read(&mut self, key: Bytes) -> Result<Option<Entry>, Error> {
+        let row = self.access.get(&key)?;
+        self.access.spend(row.as_ref().map_or(0, |row| row.value.len() / 64) as u32)?;
+        self.dependencies.push(Dependency { key, position: row.as_ref().map(|row| row.position) });
+        Ok(row.map(|row| decode(&row.value)).transpose()?)
+    }
+
+    fn write(&mut self, key: Bytes, entry: &Entry) -> Result<(), Stop> {
+        let value = postcard::to_stdvec(entry).expect("an entry is plain data");
+        self.access.put(key, value.into()).map(drop)
+    }
+}
+
+impl Dependency {
+    /// Whether every key is as it was. Reading them also puts this run under any fence on them.
+    pub fn all_hold(dependencies: &[Self], access: &mut dyn Access) -> Result<bool, Stop> {
+        for dependency in dependencies {
+            if access.get(&dependency.key)?.map(|row| row.position) != dependency.position {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether it was written by the transaction that read it. Such a position does not identify the row.
+    pub fn is_uncommitted(&self) -> bool {
+        self.position == Some(Position::MAX)
+    }
+}
+
+impl Table {
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+}
+
+impl Function {
+    pub fn inputs(&self) -> impl Iterator<Item = &Argument> {
+        self.arguments.iter().filter(|argument| argument.input)
+    }
+
+    pub fn input_types(&self) -> Vec<Type> {
+        self.inputs().map(|argument| argument.of).collect()
+    }
+}
+
+/// A function as messages name it: `book(text, integer)`.
+pub fn signature(name: &str, types: &[Type]) -> String {
+    format!("{name}({})", types.iter().map(Type::to_string).collect::<Vec<_>>().join(", "))
+}
+
+/// Whether a name is in the one schema that users' objects live in.
+pub fn is_public(name: &Name) -> bool {
+    matches!(name.qualifier.as_deref(), None | Some("public"))
+}
+
+pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
+    let (of, modifier) = Type::from_name(&written.name, &written.modifiers)?;
+    Ok((if written.array { of.array()? } else { of }, modifier))
+}
+
+/// The object that a key of the catalog stands for, in words.
+pub fn describe_entry(rest: &[u8]) -> String {
+    match rest {
+        [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
+        [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
+        _ => "the schema".to_owned(),
+    }
+}
+
+fn key(kind: u8, name: &str) -> Bytes {
+    Fragment::SCHEMA.key(&[&[kind], name.as_bytes(), &[0]].concat())
+}
+
+fn decode(value: &[u8]) -> Checked<Entry> {
+    postcard::from_bytes(value).map_err(|_| unreadable())
+}
+
+fn unreadable() -> SqlError {
+    fail("XX001", "a catalog entry cannot be read").with_hint("It may be from a newer version of Tidemark.")
+}

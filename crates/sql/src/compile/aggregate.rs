@@ -1,0 +1,101 @@
+//! Aggregates and `GROUP BY`. Each aggregate's result and each key gets a slot, which the outputs then read.
+
+use tidemark_value::{Type, resolve_aggregate};
+
+use super::select::{Item, Output, sort_key};
+use super::{Bound, Compiler, Typed, types_of};
+use crate::error::{Checked, fail, unsupported};
+use crate::plan::{AggregateCall, Expr, Slot};
+use crate::syntax::tree::{Call, Expr as Written};
+
+impl Compiler<'_> {
+    pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
+        if let Some(clause) = self.scopes.last().map_or(Some("this context"), |scope| scope.clause) {
+            return Err(fail("42803", format!("aggregate functions are not allowed in {clause}")).into());
+        }
+        if !call.star && call.arguments.is_empty() && call.name.name == "count" {
+            return Err(fail("42809", "count(*) must be used to call a parameterless aggregate function").into());
+        }
+        self.scope().clause = Some("the arguments of an aggregate");
+        let (first_slot, first_reference) = (self.allocate(0), self.references.len());
+        let arguments = self.exprs(&call.arguments)?;
+        let aggregate = resolve_aggregate(&call.name.name, &types_of(&arguments))?;
+        let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
+        let mut sort = Vec::new();
+        for order in &call.order_by {
+            let known = call.arguments.iter().position(|argument| *argument == order.expr);
+            if known.is_none() && call.distinct {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(fail("42P10", message).into());
+            }
+            let (index, of) = match known {
+                Some(index) => (index, aggregate.arguments[index]),
+                None => {
+                    let key = self.expr(&order.expr)?;
+                    let key = self.settle(key, None)?;
+                    arguments.push(key.expr);
+                    (arguments.len() - 1, key.of)
+                }
+            };
+            sort.push(sort_key(index, of, order)?);
+        }
+        if call.distinct {
+            aggregate.arguments.iter().try_for_each(|&of| require_order(of))?;
+        }
+        let filter = self.condition(call.filter.as_ref(), "FILTER")?;
+        let read: Vec<_> = self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
+        let own = |slot: &Slot| self.scopes.iter().last().is_some_and(|scope| scope.relations.iter().any(|one| one.slots().contains(slot)));
+        if !read.is_empty() && !read.iter().any(own) {
+            return Err(unsupported("an aggregate over an outer query's rows", "Move it to that query.").into());
+        }
+        let (result, of) = (self.allocate(1), aggregate.result);
+        let (name, distinct) = (call.name.name.clone(), call.distinct);
+        let scope = self.scope();
+        scope.aggregates.push(AggregateCall { name, aggregate, arguments, distinct, sort, filter, result });
+        scope.clause = None;
+        Ok(Typed::new(Expr::Slot(result), of))
+    }
+
+    pub fn group_keys(&mut self, written: &[Written], outputs: &[Output]) -> Bound<Vec<(Expr, Slot)>> {
+        self.scope().clause = Some("GROUP BY");
+        let mut keys = Vec::new();
+        for key in written {
+            let is_column = matches!(key, Written::Name(name) if self.find_column(name)?.is_some());
+            let output = if is_column { None } else { self.find_output(key, outputs, "GROUP BY")? };
+            let own_item = Item::Written(key.clone());
+            let item = output.map_or(&own_item, |index| &outputs[index].item);
+            let typed = self.item(item)?;
+            let typed = self.settle(typed, None)?;
+            require_order(typed.of)?;
+            let column = typed.expr.as_slot().filter(|slot| self.scope().relations.iter().any(|one| one.slots().contains(slot)));
+            let slot = column.unwrap_or_else(|| self.allocate(1));
+            match item {
+                Item::Written(written) if column.is_none() => self.scope().grouped_exprs.push((written.clone(), slot, typed.of)),
+                _ => self.scope().grouped_columns.push(slot),
+            }
+            keys.push((typed.expr, slot));
+        }
+        // Grouping by a whole primary key fixes every other column of that table.
+        for relation in self.scope().relations.clone() {
+            let grouped = self.scope().grouped_columns.clone();
+            let is_grouped = |column: &usize| grouped.contains(&(relation.first + column));
+            if relation.table.as_ref().is_some_and(|table| table.key.iter().all(is_grouped)) {
+                for slot in relation.slots().filter(|slot| !grouped.contains(slot)) {
+                    self.references.push(slot);
+                    self.scope().grouped_columns.push(slot);
+                    keys.push((Expr::Slot(slot), slot));
+                }
+            }
+        }
+        Ok(keys)
+    }
+}
+
+/// For sorting, grouping and `DISTINCT`.
+pub fn require_order(of: Type) -> Checked<()> {
+    match of.element().unwrap_or(of) {
+        _ if of.is_ordered() => Ok(()),
+        Type::Jsonb => Err(unsupported("sorting or grouping jsonb", "Cast it to text.")),
+        _ => Err(fail("42883", format!("could not identify an ordering operator for type {of}"))),
+    }
+}

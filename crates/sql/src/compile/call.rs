@@ -1,0 +1,193 @@
+//! Calls: of special forms, of built-in functions, and of users' functions.
+
+use std::cmp::Ordering;
+
+use tidemark_value::{Cast, CastContext, Type, is_aggregate, is_function, resolve_function, resolve_operator};
+
+use super::{Bound, Compiler, Typed, types_of};
+use crate::catalog::{self, is_public, signature};
+use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::plan::{Callee, Expr};
+use crate::syntax::parse_expression;
+use crate::syntax::tree::{Call, Expr as Written, Name};
+
+/// What `SELECT version()` answers. Drivers read the number.
+const VERSION: &str = concat!("PostgreSQL 15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")");
+
+/// A call of a user's function.
+pub struct Invocation {
+    pub function: catalog::Function,
+    pub callee: usize,
+    pub arguments: Vec<Expr>,
+}
+
+/// What a name and its arguments turned out to mean.
+pub enum Resolved {
+    User(Invocation),
+    /// No function of a user's; the arguments are given back.
+    Other(Vec<Typed>),
+}
+
+impl Compiler<'_> {
+    pub fn call(&mut self, call: &Call) -> Bound<Typed> {
+        if is_builtin_schema(&call.name) && is_aggregate(&call.name.name) {
+            return self.aggregate(call);
+        }
+        if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+            return Err(fail("42809", format!("{} is not an aggregate function", call.name)).into());
+        }
+        let arguments = self.exprs(&call.arguments)?;
+        match self.resolve(&call.name, arguments)? {
+            Resolved::Other(arguments) => self.builtin_call(&call.name, arguments),
+            Resolved::User(Invocation { function, callee, arguments }) => match function.results[..] {
+                [(_, of)] if !function.returns_set => {
+                    Ok(Typed::new(Expr::Call { callee, volatile: function.volatile, arguments }, of))
+                }
+                _ => Err(only_in_from(&call.name).into()),
+            },
+        }
+    }
+
+    /// A built-in function comes before a user's, unless only the user's fits exactly.
+    pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Bound<Resolved> {
+        let mut functions = if is_public(name) { self.catalog.functions(&name.name)? } else { vec![] };
+        let types = types_of(&arguments);
+        let Some(overload) = best_overload(&functions, &types)? else { return Ok(Resolved::Other(arguments)) };
+        let function = functions.swap_remove(overload);
+        let wanted = function.input_types();
+        if is_builtin_schema(name)
+            && resolve_function(&name.name, &types).is_ok_and(|builtin| builtin.arguments == types || wanted != types)
+        {
+            return Ok(Resolved::Other(arguments));
+        }
+        let mut arguments = self.convert_all(arguments, &wanted)?;
+        for argument in function.inputs().skip(types.len()) {
+            arguments.push(self.argument_default(argument)?);
+        }
+        let callee = Callee { name: name.name.clone(), overload };
+        let index = self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
+            self.unit.callees.push(callee);
+            self.unit.callees.len() - 1
+        });
+        self.volatile_calls += usize::from(function.volatile);
+        self.writing_calls += usize::from(function.volatile);
+        Ok(Resolved::User(Invocation { function, callee: index, arguments }))
+    }
+
+    /// One default may not rely on another, so that compiling it cannot lead back to itself.
+    pub fn argument_default(&mut self, argument: &catalog::Argument) -> Bound<Expr> {
+        let written = parse_expression(argument.default.as_deref().unwrap_or("NULL"))?;
+        if std::mem::replace(&mut self.in_argument_default, true) {
+            return Err(unsupported("a default that relies on another default", "Pass every argument.").into());
+        }
+        let default = self.isolated(vec![], "DEFAULT expressions", |compiler| compiler.expr_as(&written, argument.of, "DEFAULT"));
+        self.in_argument_default = false;
+        default
+    }
+
+    pub fn builtin_call(&mut self, written: &Name, mut arguments: Vec<Typed>) -> Bound<Typed> {
+        let (name, types) = (written.name.as_str(), types_of(&arguments));
+        if !is_builtin_schema(written) {
+            return Err(match written.qualifier.as_deref() {
+                Some("tidemark") if name == "changes" => only_in_from(written),
+                _ => fail("42883", format!("function {} does not exist", signature(&written.to_string(), &types))),
+            }
+            .into());
+        }
+        Ok(match (name, &types[..]) {
+            ("coalesce" | "greatest" | "least", []) => return Err(syntax_error("syntax error at or near \")\"").into()),
+            ("coalesce", _) => self.unify("COALESCE", arguments).map(|(all, of)| Typed::new(Expr::Coalesce(all), of))?,
+            ("greatest" | "least", _) => {
+                let (operands, of) = self.unify(&name.to_uppercase(), arguments)?;
+                resolve_operator("<", &[of, of])?;
+                Typed::new(Expr::Extreme(if name == "least" { Ordering::Less } else { Ordering::Greater }, operands), of)
+            }
+            ("nullif", [_, _]) => self.null_if(arguments.remove(0), arguments.remove(0))?,
+            ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
+            ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
+            ("pg_typeof", [of]) => Typed::constant(of.to_string(), Type::Text),
+            ("version", []) => Typed::constant(VERSION, Type::Text),
+            ("current_schema", []) => Typed::constant("public", Type::Text),
+            ("current_database" | "current_catalog", []) => Typed::constant("tidemark", Type::Text),
+            ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
+            ("current_setting", [_]) if let Some(value) = fixed_setting(&arguments[0].expr) => {
+                Typed::constant(value, Type::Text)
+            }
+            ("current_setting" | "set_config", _) => return Err(unsupported(name, "Use SHOW and SET.").into()),
+            _ if !is_function(name) && needs_a_session(name) => {
+                return Err(unsupported(name, "A transaction may run again on another node, without its session.").into());
+            }
+            _ => self.builtin(name, resolve_function(name, &types)?, arguments)?,
+        })
+    }
+
+    fn null_if(&mut self, value: Typed, marker: Typed) -> Bound<Typed> {
+        let of = match value.of {
+            Type::Unknown => resolve_operator("=", &[value.of, marker.of])?.arguments[0],
+            of if of.is_integer() && marker.of.is_integer() => of,
+            of => resolve_operator("=", &[of, marker.of])?.arguments[0],
+        };
+        let value = Typed::new(self.convert(value, of, CastContext::Implicit)?, of);
+        self.with_value(value, |compiler, value| {
+            let equal = compiler.operator("=", vec![value(), marker])?.expr;
+            Ok(Typed::new(Expr::Case(vec![equal, Expr::NULL, value().expr]), of))
+        })
+    }
+
+    /// Whether `written` is a call that gives a set of rows.
+    pub fn returns_set(&mut self, written: &Written) -> Bound<bool> {
+        let Written::Call(call) = written else { return Ok(false) };
+        if matches!(call.name.name.as_str(), "generate_series" | "unnest") {
+            return Ok(true);
+        }
+        let functions = self.catalog.functions(&call.name.name)?;
+        Ok(!functions.is_empty() && functions.iter().all(|function| function.returns_set && function.results.len() == 1))
+    }
+}
+
+pub fn is_builtin_schema(name: &Name) -> bool {
+    matches!(name.qualifier.as_deref(), None | Some("pg_catalog"))
+}
+
+/// Of those that can take the arguments: the most exact matches, then the most preferred types.
+fn best_overload(functions: &[catalog::Function], types: &[Type]) -> Checked<Option<usize>> {
+    let score = |function: &catalog::Function| {
+        let wanted = function.input_types();
+        let pairs = || types.iter().copied().zip(wanted.iter().copied());
+        let fits = types.len() <= wanted.len()
+            && function.inputs().skip(types.len()).all(|argument| argument.default.is_some())
+            && pairs().all(|(from, to)| Cast::resolve(from, to, CastContext::Implicit).is_some());
+        let exact = pairs().filter(|(from, to)| from == to).count();
+        let text = pairs().filter(|&pair| pair == (Type::Unknown, Type::Text)).count();
+        fits.then_some((exact, text, pairs().filter(|&(from, to)| from != to && to == Type::Float8).count()))
+    };
+    let scores: Vec<_> = functions.iter().map(score).collect();
+    let Some(best) = scores.iter().copied().max().flatten() else { return Ok(None) };
+    let mut winners = (0..scores.len()).filter(|&index| scores[index] == Some(best));
+    match (winners.next(), winners.next()) {
+        (Some(_), Some(_)) => Err(fail("42725", format!("function {} is not unique", signature(&functions[0].name, types)))),
+        (winner, _) => Ok(winner),
+    }
+}
+
+/// The settings that are the same in every session.
+fn fixed_setting(name: &Expr) -> Option<&'static str> {
+    Some(match name.as_constant()?.as_str()?.to_ascii_lowercase().as_str() {
+        "server_version" => "15.0",
+        "server_version_num" => "150000",
+        "server_encoding" => "UTF8",
+        "transaction_isolation" | "default_transaction_isolation" => "serializable",
+        "standard_conforming_strings" | "integer_datetimes" => "on",
+        "max_identifier_length" => "63",
+        _ => return None,
+    })
+}
+
+fn needs_a_session(name: &str) -> bool {
+    ["pg_", "txid_"].iter().any(|prefix| name.starts_with(prefix))
+        || ["current_user", "current_role", "session_user", "user", "current_schemas", "nextval"].contains(&name)
+}
+
+fn only_in_from(name: &Name) -> crate::error::SqlError {
+    unsupported(format!("{name}, which returns rows, in an expression"), &format!("Write SELECT * FROM {name}(...)."))
+}

@@ -1,0 +1,227 @@
+//! Gives each expression its type, as PostgreSQL would.
+
+use std::sync::Arc;
+
+use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
+
+use super::{Bound, Compiler, Restriction, Typed, types_of};
+use crate::Column;
+use crate::catalog::resolve_type;
+use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::plan::{Expr, Subquery, SubqueryKind};
+use crate::syntax::tree::{self, Expr as Written, TypeName};
+
+impl Compiler<'_> {
+    pub fn expr(&mut self, written: &Written) -> Bound<Typed> {
+        self.count_nodes(1)?;
+        if let Some(scope) = self.scopes.last().filter(|scope| scope.clause.is_none())
+            && let Some(&(_, slot, of)) = scope.grouped_exprs.iter().find(|(grouped, ..)| grouped == written)
+        {
+            return Ok(Typed::new(Expr::Slot(slot), of));
+        }
+        stacker::maybe_grow(256 << 10, 2 << 20, || self.any_expr(written))
+    }
+
+    pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Bound<Vec<Typed>> {
+        written.into_iter().map(|written| self.expr(written)).collect()
+    }
+
+    /// An expression that `construct` needs to be of type `to`.
+    pub fn expr_as(&mut self, written: &Written, to: Type, construct: &str) -> Bound<Expr> {
+        let typed = self.expr(written)?;
+        let of = typed.of;
+        let mismatch = || fail("42804", format!("argument of {construct} must be type {to}, not type {of}"));
+        Ok(self.cast(typed, to, CastContext::Assignment)?.ok_or_else(mismatch)?)
+    }
+
+    pub fn condition(&mut self, written: Option<&Written>, clause: &str) -> Bound<Option<Expr>> {
+        written.map(|written| self.expr_as(written, Type::Bool, clause)).transpose()
+    }
+
+    /// Casts the branches of `construct` to the type that they have in common.
+    pub fn unify(&mut self, construct: &str, branches: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
+        let of = common_type(construct, &types_of(&branches))?;
+        let to = vec![of; branches.len()];
+        Ok((self.convert_all(branches, &to)?, of))
+    }
+
+    /// Puts a value in a slot, for `body` to use as often as it likes.
+    pub fn with_value(
+        &mut self,
+        value: Typed,
+        body: impl FnOnce(&mut Self, &dyn Fn() -> Typed) -> Bound<Typed>,
+    ) -> Bound<Typed> {
+        let (value, slot) = (self.settle(value, None)?, self.allocate(1));
+        let body = body(self, &|| Typed::new(Expr::Slot(slot), value.of))?;
+        Ok(Typed::new(Expr::Let(slot, Box::new([value.expr, body.expr])), body.of))
+    }
+
+    /// A subquery, with its first column unless it is for `EXISTS`.
+    pub fn subquery(&mut self, written: &tree::Select, kind: SubqueryKind) -> Bound<(Subquery, Option<Column>)> {
+        if self.restriction == Restriction::NoSubqueries {
+            return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
+        }
+        let (first_slot, first_reference, volatile_calls) = (self.allocate(0), self.references.len(), self.volatile_calls);
+        let (mut select, mut columns) = self.select(written, &[])?;
+        if kind != SubqueryKind::Exists && columns.len() != 1 {
+            return Err(syntax_error("subquery must return only one column").into());
+        }
+        if kind == SubqueryKind::Exists && !select.distinct {
+            (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
+        }
+        let outer: Vec<_> = self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
+        let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
+        self.memos.iter_mut().for_each(|memos| memos.extend(memo));
+        let volatile = self.volatile_calls > volatile_calls;
+        Ok((Subquery { kind, select, cast: None, outer, volatile, memo }, columns.pop()))
+    }
+
+    fn any_expr(&mut self, written: &Written) -> Bound<Typed> {
+        Ok(match written {
+            Written::Null => Typed::constant(Value::Null, Type::Unknown),
+            Written::Boolean(truth) => Typed::constant(*truth, Type::Bool),
+            Written::Number(digits) => wire::read_number_literal(digits).map(|(value, of)| Typed::constant(value, of))?,
+            Written::String(text) => Typed::constant(wire::read_utf8(text.as_bytes())?, Type::Unknown),
+            Written::Parameter(index) => match self.parameters.get(*index) {
+                Some(&(slot, of)) => Typed::new(Expr::Slot(slot), of),
+                None => return Err(fail("42P02", format!("there is no parameter ${}", index + 1)).into()),
+            },
+            Written::Name(name) => self.name(name)?,
+            Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
+            Written::Row(_) => return Err(unsupported("a row as a value", "Rows can only be compared.").into()),
+            Written::Not(operand) => Typed::boolean(Expr::Not(Box::new(self.expr_as(operand, Type::Bool, "NOT")?))),
+            Written::And(operands) => Typed::boolean(Expr::And(self.conditions(operands, "AND")?)),
+            Written::Or(operands) => Typed::boolean(Expr::Or(self.conditions(operands, "OR")?)),
+            Written::IsNull(operand) => Typed::boolean(self.null_test(operand, true)?),
+            Written::IsNotNull(operand) => Typed::boolean(self.null_test(operand, false)?),
+            Written::Is(operand, truth) => {
+                let operands = [self.expr_as(operand, Type::Bool, "IS")?, Expr::Constant((*truth).into())];
+                Typed::boolean(Expr::Same(Box::new(operands)))
+            }
+            Written::IsDistinct(left, right) => {
+                let (left, right) = (self.expr(left)?, self.expr(right)?);
+                Typed::boolean(Expr::Not(Box::new(Expr::Same(self.comparable(left, right)?.0))))
+            }
+            Written::Prefix { operator, operand } => {
+                let operand = self.expr(operand)?;
+                self.operator(operator, vec![operand])?
+            }
+            Written::Binary { operator, left, right } => self.binary(operator, left, right)?,
+            Written::Between { operand, low, high } => {
+                let bounds = [self.binary(">=", operand, low)?.expr, self.binary("<=", operand, high)?.expr];
+                Typed::boolean(Expr::And(bounds.into()))
+            }
+            Written::Quantified { operator, all, left, set } => self.quantified(operator, *all, left, set)?,
+            Written::Cast(operand, to) => self.explicit_cast(operand, to)?,
+            Written::Case { operand, arms, otherwise } => self.case(operand.as_deref(), arms, otherwise.as_deref())?,
+            Written::Call(call) => self.call(call)?,
+            Written::Array(elements) => self.array(elements)?,
+            Written::Element { array, index } => {
+                let (array, element) = self.subscripted(array)?;
+                let operands = Box::new([array.expr, self.subscript(index)?]);
+                Typed { expr: self.fold(Expr::Element(operands)), of: element, modifier: array.modifier }
+            }
+            Written::Slice { array, low, high } => self.slice(array, low.as_deref(), high.as_deref())?,
+            Written::Exists(select) => self.subquery_value(select, SubqueryKind::Exists)?,
+            Written::Scalar(select) => self.subquery_value(select, SubqueryKind::Scalar)?,
+            Written::ArrayOf(select) => self.subquery_value(select, SubqueryKind::Array)?,
+        })
+    }
+
+    fn conditions(&mut self, written: &[Written], construct: &str) -> Bound<Vec<Expr>> {
+        written.iter().map(|written| self.expr_as(written, Type::Bool, construct)).collect()
+    }
+
+    /// A row or a record is NULL if all its fields are, and NOT NULL if none is.
+    fn null_test(&mut self, operand: &Written, null: bool) -> Bound<Expr> {
+        let fields = match operand {
+            Written::Row(fields) => self.exprs(fields)?,
+            Written::Name(name) if self.is_record(name) => self.record_or_null(&name.name)?,
+            _ => vec![self.expr(operand)?],
+        };
+        let test = |field: Typed| {
+            let is_null = Expr::Same(Box::new([field.expr, Expr::NULL]));
+            if null { is_null } else { Expr::Not(Box::new(is_null)) }
+        };
+        Ok(Expr::And(fields.into_iter().map(test).collect()))
+    }
+
+    fn explicit_cast(&mut self, operand: &Written, to: &TypeName) -> Bound<Typed> {
+        let (of, modifier) = resolve_type(to)?;
+        let convert = |compiler: &mut Self, operand, to| {
+            let typed = compiler.expr(operand)?;
+            Cast::explicit(typed.of, to)?;
+            Bound::Ok(compiler.convert(typed, to, CastContext::Explicit)?)
+        };
+        let expr = match (operand, of.element()) {
+            (Written::Array(elements), Some(element)) => {
+                let elements = elements.iter().map(|one| convert(self, one, element)).collect::<Bound<_>>()?;
+                self.fold(Expr::Array(elements))
+            }
+            _ => convert(self, operand, of)?,
+        };
+        Ok(Typed { expr: self.fit(expr, modifier, CastContext::Explicit), of, modifier })
+    }
+
+    fn case(&mut self, operand: Option<&Written>, arms: &[(Written, Written)], otherwise: Option<&Written>) -> Bound<Typed> {
+        let build = |compiler: &mut Self, operand: Option<&dyn Fn() -> Typed>| {
+            let mut conditions = Vec::new();
+            for (condition, _) in arms {
+                conditions.push(match operand {
+                    None => compiler.expr_as(condition, Type::Bool, "CASE/WHEN")?,
+                    Some(operand) => {
+                        let choice = compiler.expr(condition)?;
+                        compiler.operator("=", vec![operand(), choice])?.expr
+                    }
+                });
+            }
+            // PostgreSQL looks at the ELSE first when it chooses the type.
+            let results = [otherwise.unwrap_or(&Written::Null)].into_iter().chain(arms.iter().map(|(_, result)| result));
+            let results = compiler.exprs(results)?;
+            let (mut results, of) = compiler.unify("CASE", results)?;
+            let otherwise = results.remove(0);
+            let parts = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from).chain([otherwise]);
+            Ok(Typed::new(Expr::Case(parts.collect()), of))
+        };
+        let Some(operand) = operand else { return build(self, None) };
+        let operand = self.expr(operand)?;
+        self.with_value(operand, |compiler, operand| build(compiler, Some(operand)))
+    }
+
+    fn array(&mut self, elements: &[Written]) -> Bound<Typed> {
+        if elements.is_empty() {
+            let error = fail("42P18", "cannot determine type of empty array");
+            return Err(error.with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].").into());
+        }
+        let elements = self.exprs(elements)?;
+        let (elements, of) = self.unify("ARRAY", elements)?;
+        Ok(Typed::new(self.fold(Expr::Array(elements)), of.array()?))
+    }
+
+    fn subscripted(&mut self, array: &Written) -> Bound<(Typed, Type)> {
+        let array = self.expr(array)?;
+        let message = || format!("cannot subscript type {} because it does not support subscripting", array.of);
+        let element = array.of.element().ok_or_else(|| fail("42804", message()))?;
+        Ok((array, element))
+    }
+
+    pub fn subscript(&mut self, index: &Written) -> Bound<Expr> {
+        self.expr_as(index, Type::Int4, "an array subscript")
+    }
+
+    fn slice(&mut self, array: &Written, low: Option<&Written>, high: Option<&Written>) -> Bound<Typed> {
+        let (array, _) = self.subscripted(array)?;
+        let mut bound = |bound: Option<_>, missing: i32| bound.map_or(Ok(Expr::Constant(missing.into())), |bound| self.subscript(bound));
+        Ok(Typed::new(Expr::Slice(Box::new([array.expr, bound(low, 1)?, bound(high, i32::MAX)?])), array.of))
+    }
+
+    fn subquery_value(&mut self, select: &tree::Select, kind: SubqueryKind) -> Bound<Typed> {
+        let (subquery, column) = self.subquery(select, kind)?;
+        let expr = Expr::Subquery(Arc::new(subquery));
+        Ok(match (kind, column) {
+            (SubqueryKind::Scalar, Some(Column { of, modifier, .. })) => Typed { expr, of, modifier },
+            (SubqueryKind::Array, Some(column)) => Typed::new(expr, column.of.array()?),
+            _ => Typed::boolean(expr),
+        })
+    }
+}

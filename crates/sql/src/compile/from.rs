@@ -1,0 +1,146 @@
+//! What may follow `FROM`.
+
+use tidemark_value::{Cast, CastContext, Modifier, Type, common_type, resolve_operator};
+
+use super::call::{Invocation, Resolved, is_builtin_schema};
+use super::scope::Relation;
+use super::{Bound, Compiler, Restriction, Typed, types_of};
+use crate::Column;
+use crate::catalog::signature;
+use crate::error::{Checked, SqlError, fail, unsupported};
+use crate::plan::{Expr, Generator, Scan, Source};
+use crate::syntax::tree::{self, Name};
+
+const COPIES: [(&str, Type); 5] = [
+    ("table_name", Type::Text),
+    ("owner", Type::Text),
+    ("mode", Type::Text),
+    ("complete_through", Type::Text),
+    ("lag_ms", Type::Int8),
+];
+const CHANGES_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
+const CHANGES: [(&str, Type); 5] =
+    [("seq", Type::Int8), ("position", Type::Text), ("op", Type::Text), ("key", Type::Json), ("new_row", Type::Json)];
+
+/// A generator, its arguments and its columns.
+type Generated = (Generator, Vec<Expr>, Vec<Column>);
+
+impl Compiler<'_> {
+    pub fn from(&mut self, from: Option<&tree::From>) -> Bound<(Source, Option<Relation>)> {
+        let Some(tree::From { source, alias, column_aliases }) = from else { return Ok((Source::Nothing, None)) };
+        let (source, mut relation) = match source {
+            tree::Source::Table(name) if is_ours(name, "copies") => {
+                let source = Source::Function { generator: Generator::Copies, arguments: vec![], ordinality: false };
+                (source, self.relation(&name.name, columns(&COPIES)))
+            }
+            tree::Source::Table(name) => {
+                let table = self.catalog.existing_table(name)?;
+                if self.restriction == Restriction::NoReadsOf(table.id) {
+                    let what = "reading the table being written, in RETURNING or ON CONFLICT,";
+                    return Err(unsupported(what, "Read it in a statement of its own.").into());
+                }
+                let relation = self.table_relation(&table, None)?;
+                (Source::Table(Scan::whole(table, relation.first)), relation)
+            }
+            tree::Source::Function { name, arguments, ordinality } => {
+                let arguments = self.exprs(arguments)?;
+                let (generator, arguments, mut columns) = self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
+                columns.extend(ordinality.then(|| column("ordinality", Type::Int8)));
+                (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
+            }
+            tree::Source::Select(select) => {
+                let (select, columns) = self.select(select, &[])?;
+                (Source::Select(Box::new(select)), self.relation("", columns))
+            }
+            tree::Source::Values(rows) => self.values(rows)?,
+        };
+        if let Some(alias) = alias {
+            relation.name.clone_from(alias);
+        }
+        if column_aliases.len() + usize::from(relation.table.is_some()) > relation.columns.len() {
+            return Err(fail("42P10", format!("table \"{}\" has fewer columns than are named", relation.name)).into());
+        }
+        relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
+        Ok((source, Some(relation)))
+    }
+
+    fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {
+        Relation { name: name.to_owned(), first: self.allocate(columns.len()), columns, table: None }
+    }
+
+    fn values(&mut self, written: &[Vec<tree::Expr>]) -> Bound<(Source, Relation)> {
+        let rows = written.iter().map(|row| self.exprs(row)).collect::<Bound<Vec<_>>>()?;
+        let common = |index: usize| common_type("VALUES", &rows.iter().map(|row| row[index].of).collect::<Vec<_>>());
+        let types = (0..written[0].len()).map(common).collect::<Checked<Vec<_>>>()?;
+        let rows = rows.into_iter().map(|row| self.convert_all(row, &types)).collect::<Checked<_>>()?;
+        let columns = types.iter().zip(1..).map(|(&of, number)| column(&format!("column{number}"), of)).collect();
+        Ok((Source::Values(rows), self.relation("", columns)))
+    }
+
+    /// A function that gives one nameless column has it named `label`.
+    fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Bound<Generated> {
+        let arguments = match self.resolve(name, arguments)? {
+            Resolved::Other(arguments) => arguments,
+            Resolved::User(Invocation { function, callee, arguments }) => {
+                let columns = function.results.iter().map(|(name, of)| column(name.as_deref().unwrap_or(label), *of));
+                return Ok((Generator::Routine(callee), arguments, columns.collect()));
+            }
+        };
+        let types = types_of(&arguments);
+        let missing = || fail("42883", format!("function {} does not exist", signature(&name.to_string(), &types)));
+        if is_ours(name, "changes") {
+            let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
+            return Ok((Generator::Changes, arguments, columns(&CHANGES)));
+        }
+        match name.name.as_str() {
+            "generate_series" if is_builtin_schema(name) => Ok(self.series(label, arguments, missing)?),
+            "unnest" if is_builtin_schema(name) && !types.is_empty() => {
+                let label = if types.len() == 1 { label } else { "unnest" };
+                let columns = types.iter().map(|of| Some(column(label, of.element()?))).collect::<Option<_>>();
+                let arrays = arguments.into_iter().map(|array| array.expr).collect();
+                Ok((Generator::Unnest, arrays, columns.ok_or_else(missing)?))
+            }
+            _ => {
+                let Typed { expr, of, .. } = self.builtin_call(name, arguments)?;
+                Ok((Generator::Single, vec![expr], vec![column(label, of)]))
+            }
+        }
+    }
+
+    fn series(&mut self, label: &str, mut arguments: Vec<Typed>, missing: impl Fn() -> SqlError) -> Checked<Generated> {
+        let types = types_of(&arguments);
+        if types.iter().all(|&of| of == Type::Unknown) {
+            return Err(fail("42725", format!("function {} is not unique", signature("generate_series", &types))));
+        }
+        let of = [Type::Timestamptz, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));
+        let (of, step) = match of.unwrap_or(Type::Int4) {
+            of if of == Type::Timestamptz || types.contains(&Type::Interval) => (Type::Timestamptz, Type::Interval),
+            of => (of, of),
+        };
+        if arguments.len() == 2 {
+            arguments.push(Typed::constant(1, Type::Int4));
+        }
+        let arguments = self.convert_arguments(arguments, &[of, of, step], missing)?;
+        Ok((Generator::Series(resolve_operator("+", &[of, step])?), arguments, vec![column(label, of)]))
+    }
+
+    fn convert_arguments(&mut self, arguments: Vec<Typed>, to: &[Type], missing: impl Fn() -> SqlError) -> Checked<Vec<Expr>> {
+        let fits = |(argument, &to): (&Typed, &Type)| Cast::resolve(argument.of, to, CastContext::Implicit).is_some();
+        if arguments.len() != to.len() || !arguments.iter().zip(to).all(fits) {
+            return Err(missing());
+        }
+        self.convert_all(arguments, to)
+    }
+}
+
+fn is_ours(name: &Name, expected: &str) -> bool {
+    name.qualifier.as_deref() == Some("tidemark") && name.name == expected
+}
+
+fn column(name: &str, of: Type) -> Column {
+    Column { name: name.to_owned(), of, modifier: Modifier::None }
+}
+
+fn columns(all: &[(&str, Type)]) -> Vec<Column> {
+    all.iter().map(|&(name, of)| column(name, of)).collect()
+}

@@ -1,0 +1,250 @@
+//! From syntax to plans: resolves names and types, folds constants, and chooses the keys to read.
+//!
+//! A statement or a function is compiled by itself, as a [`Unit`]. It needs the signatures of the functions that it
+//! calls, but not their bodies, which the engine links in afterwards. So recursion needs no care here.
+
+mod aggregate;
+mod call;
+mod expr;
+mod from;
+mod operator;
+mod routine;
+mod scope;
+mod seek;
+mod select;
+mod step;
+mod variable;
+mod write;
+
+
+use tidemark_base::{Access, TableId};
+use tidemark_value::{Cast, CastContext, Modifier, Type, Value};
+
+pub use routine::{compile_function, failing_routine};
+use scope::Scope;
+use variable::Variable;
+pub use write::check_table;
+
+use crate::catalog::Catalog;
+use crate::error::{Checked, Error, fail, too_complex};
+use crate::plan::{Action, Data, Expr, Slot, Unit};
+use crate::run::evaluate_constant;
+use crate::syntax::scan::{self, Piece};
+use crate::syntax::tree::{self, InsertRows, Statement};
+use crate::{Column, Description, syntax};
+
+/// Some forms repeat an operand, so a plan can be far larger than its text.
+const NODES_MAX: usize = 2_000_000;
+const NODE_BYTES: usize = 128;
+/// Past this much of the plan's size, constants are left to be computed when they are needed.
+const FOLDED_BYTES_MAX: usize = 16 << 20;
+
+type Bound<T> = Result<T, Error>;
+
+/// A compiled statement, before its callees are linked in.
+pub struct Compiled {
+    pub action: Action,
+    pub description: Description,
+    pub unit: Unit,
+}
+
+struct Compiler<'run> {
+    catalog: Catalog<'run>,
+    unit: Unit,
+    /// `$1` and so on. One whose type is still unknown is in the slot with its own index.
+    parameters: Vec<(Slot, Type)>,
+    /// Innermost last, as are the `variables`.
+    scopes: Vec<Scope>,
+    variables: Vec<Variable>,
+    /// Whether a column hides a variable of the same name, as in SQL functions. If not, the name is ambiguous.
+    columns_win: bool,
+    /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
+    references: Vec<Slot>,
+    /// Counted in the same way: all volatile calls, and those to users' functions, which may write.
+    volatile_calls: usize,
+    writing_calls: usize,
+    /// Of the statement being compiled, if one is.
+    memos: Option<Vec<Slot>>,
+    restriction: Restriction,
+    in_argument_default: bool,
+    nodes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Restriction {
+    None,
+    /// In a `CHECK` or a `DEFAULT`.
+    NoSubqueries,
+    /// In a clause that runs between a statement's writes, where a subquery would see some of them.
+    NoReadsOf(TableId),
+}
+
+/// An expression with its type. If that is `Unknown`, the expression is a literal or a parameter.
+struct Typed {
+    expr: Expr,
+    of: Type,
+    modifier: Modifier,
+}
+
+pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Bound<Compiled> {
+    let statement = syntax::parse_statement(text)?;
+    let mut compiler = Compiler::new(access);
+    let (action, columns) = match statement {
+        Statement::Data(data) => {
+            let mut types = declared.to_vec();
+            types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
+            compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
+            let (plan, columns) = compiler.data(&data, &[])?;
+            match data {
+                tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => (Action::Copy(plan), None),
+                _ => (Action::Data(plan), columns),
+            }
+        }
+        Statement::Schema(schema) => {
+            compiler.unit.writes = true;
+            (Action::Schema(schema), None)
+        }
+        Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
+    };
+    let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
+    if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
+        return Err(fail("42P18", format!("could not determine data type of parameter ${}", index + 1)).into());
+    }
+    let unit = compiler.finish(text);
+    let changes_schema = matches!(action, Action::Schema(_));
+    let description = Description { parameters, columns, can_write: false, locks_rows: false, changes_schema };
+    Ok(Compiled { action, description, unit })
+}
+
+impl<'run> Compiler<'run> {
+    fn new(access: &'run mut dyn Access) -> Self {
+        Self {
+            catalog: Catalog::new(access),
+            unit: Unit::default(),
+            parameters: vec![],
+            scopes: vec![],
+            variables: vec![],
+            columns_win: false,
+            references: vec![],
+            volatile_calls: 0,
+            writing_calls: 0,
+            memos: None,
+            restriction: Restriction::None,
+            in_argument_default: false,
+            nodes: 0,
+        }
+    }
+
+    fn finish(self, source: &str) -> Unit {
+        let bytes = self.unit.bytes + 2 * source.len() + self.nodes * NODE_BYTES;
+        Unit { dependencies: self.catalog.dependencies, bytes, ..self.unit }
+    }
+
+    /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.
+    fn data(&mut self, data: &tree::Data, hints: &[Type]) -> Bound<(Data, Option<Vec<Column>>)> {
+        if let tree::Data::Select(select) = data {
+            let (select, columns) = self.select(select, hints)?;
+            return Ok((Data::Select(select), Some(columns)));
+        }
+        self.unit.writes = true;
+        self.memos = Some(vec![]);
+        let (mut write, columns) = match data {
+            tree::Data::Insert(insert) => self.insert(insert)?,
+            tree::Data::Update(update) => self.update(update)?,
+            tree::Data::Delete(delete) => self.delete(delete)?,
+            tree::Data::Select(_) => unreachable!("compiled above"),
+        };
+        write.memos = self.memos.take().unwrap_or_default();
+        Ok((Data::Write(write), (!columns.is_empty()).then_some(columns)))
+    }
+
+    /// The first of `count` new slots.
+    fn allocate(&mut self, count: usize) -> Slot {
+        self.unit.frame_slots += count;
+        self.unit.frame_slots - count
+    }
+
+    fn count_nodes(&mut self, count: usize) -> Bound<()> {
+        self.nodes += count;
+        if self.nodes > NODES_MAX {
+            return Err(too_complex().into());
+        }
+        Ok(self.catalog.access.spend(count as u32)?)
+    }
+
+    /// None if there is no such cast in this context.
+    fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Checked<Option<Expr>> {
+        let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
+        Ok(Some(match (typed.of, typed.expr) {
+            (Type::Unknown, Expr::Constant(literal)) => Expr::Constant(cast.apply(literal)?),
+            (Type::Unknown, Expr::Slot(index)) => {
+                let inferred = &mut self.parameters[index].1;
+                if *inferred != Type::Unknown && *inferred != to {
+                    return Err(fail("42P08", format!("inconsistent types deduced for parameter ${}", index + 1)));
+                }
+                *inferred = to;
+                Expr::Slot(index)
+            }
+            (_, expr) if cast.is_identity() => expr,
+            (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr))),
+        }))
+    }
+
+    /// A cast that resolution has already found to exist, or that exists between any two types.
+    fn convert(&mut self, typed: Typed, to: Type, context: CastContext) -> Checked<Expr> {
+        let from = typed.of;
+        self.cast(typed, to, context)?.ok_or_else(|| fail("42846", format!("cannot cast type {from} to {to}")))
+    }
+
+    fn convert_all(&mut self, all: Vec<Typed>, to: &[Type]) -> Checked<Vec<Expr>> {
+        all.into_iter().zip(to).map(|(typed, &to)| self.convert(typed, to, CastContext::Implicit)).collect()
+    }
+
+    /// Gives a type to an expression whose context did not: `wanted`, or else text.
+    fn settle(&mut self, typed: Typed, wanted: Option<Type>) -> Checked<Typed> {
+        if typed.of != Type::Unknown {
+            return Ok(typed);
+        }
+        let of = wanted.unwrap_or(Type::Text);
+        Ok(Typed::new(self.convert(typed, of, CastContext::Implicit)?, of))
+    }
+
+    fn fit(&mut self, expr: Expr, modifier: Modifier, context: CastContext) -> Expr {
+        if modifier == Modifier::None { expr } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
+    }
+
+    fn fold(&mut self, expr: Expr) -> Expr {
+        match (self.unit.bytes < FOLDED_BYTES_MAX).then(|| evaluate_constant(&expr)).flatten() {
+            Some(value) => {
+                self.unit.bytes += value.footprint();
+                Expr::Constant(value)
+            }
+            None => expr,
+        }
+    }
+}
+
+impl Typed {
+    fn new(expr: Expr, of: Type) -> Self {
+        Self { expr, of, modifier: Modifier::None }
+    }
+
+    fn boolean(expr: Expr) -> Self {
+        Self::new(expr, Type::Bool)
+    }
+
+    fn constant(value: impl Into<Value>, of: Type) -> Self {
+        Self::new(Expr::Constant(value.into()), of)
+    }
+}
+
+fn types_of(all: &[Typed]) -> Vec<Type> {
+    all.iter().map(|typed| typed.of).collect()
+}
+
+/// The highest `$n`. Parameters take the first slots, so this must be known before anything else has one.
+fn parameter_count(text: &str) -> usize {
+    let number = |after: &str| after[..after.bytes().take_while(u8::is_ascii_digit).count()].parse::<u16>().ok();
+    let signs = scan::pieces(text).filter(|(piece, _)| *piece == Piece::Symbol(b'$'));
+    signs.filter_map(|(_, range)| number(&text[range.end..])).max().map_or(0, usize::from)
+}

@@ -1,0 +1,125 @@
+//! Operators, including those on rows and sets. Comparisons stay visible in the plan, so that they can become seeks.
+
+use std::sync::Arc;
+
+use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
+
+use super::{Bound, Compiler, Typed, types_of};
+use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
+use crate::syntax::tree::{Expr as Written, Set};
+
+impl Compiler<'_> {
+    pub fn operator(&mut self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
+        let function = resolve_operator(name, &types_of(&operands))?;
+        let Some(comparison) = Comparison::named(name) else { return self.builtin(name, function, operands) };
+        Ok(Typed::boolean(Expr::Compare(comparison, self.pair(operands, &function)?)))
+    }
+
+    pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Checked<Typed> {
+        self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
+        let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
+        Ok(Typed::new(self.fold(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))), of))
+    }
+
+    /// Two operands, cast so that they can be tested for equality, and the type that the first then has.
+    pub fn comparable(&mut self, left: Typed, right: Typed) -> Checked<(Box<[Expr; 2]>, Type)> {
+        let function = resolve_operator("=", &[left.of, right.of])?;
+        Ok((self.pair(vec![left, right], &function)?, function.arguments[0]))
+    }
+
+    pub fn binary(&mut self, operator: &str, left: &Written, right: &Written) -> Bound<Typed> {
+        if let (Written::Row(left), Written::Row(right)) = (left, right) {
+            return self.compare_rows(operator, left, right).map(Typed::boolean);
+        }
+        let operands = self.exprs([left, right])?;
+        Ok(self.operator(operator, operands)?)
+    }
+
+    pub fn quantified(&mut self, operator: &str, all: bool, left: &Written, set: &Set) -> Bound<Typed> {
+        if let (Written::Row(_), Set::List(rows)) = (left, set) {
+            let tests = rows.iter().map(|row| Ok(self.binary("=", left, row)?.expr));
+            return Ok(Typed::boolean(Expr::Or(tests.collect::<Bound<_>>()?)));
+        }
+        let left = self.expr(left)?;
+        let (function, mut array) = self.set(operator, left.of, set)?;
+        if function.result != Type::Bool {
+            return Err(fail("42809", "op ANY/ALL (array) requires operator to yield boolean").into());
+        }
+        let [left_type, element_type] = [function.arguments[0], function.arguments[1]];
+        let left = self.convert(left, left_type, CastContext::Implicit)?;
+        if !matches!((operator, all), ("=", false) | ("<>", true)) {
+            return self.with_value(Typed::new(left, left_type), |compiler, left| {
+                let element = compiler.allocate(1);
+                let test = compiler.operator(operator, vec![left(), Typed::new(Expr::Slot(element), element_type)])?;
+                Ok(Typed::boolean(Expr::Quantified { all, element, operands: Box::new([array, test.expr]) }))
+            });
+        }
+        let mut sorted = matches!(set, Set::Select(_));
+        if let Expr::Constant(Value::Array(elements)) = &mut array {
+            Arc::make_mut(elements).sort_unstable();
+            sorted = true;
+        }
+        let member = Expr::Member { operands: Box::new([left, array]), sorted };
+        Ok(Typed::boolean(if all { Expr::Not(Box::new(member)) } else { member }))
+    }
+
+    /// The operator between a value of type `left` and the members of `set`, and an array of those that suits it.
+    fn set(&mut self, operator: &str, left: Type, set: &Set) -> Bound<(Function, Expr)> {
+        match set {
+            Set::Array(array) => {
+                let array = self.expr(array)?;
+                let element = array.of.element().or((array.of == Type::Unknown).then_some(Type::Unknown));
+                let element = element.ok_or_else(|| fail("42809", "op ANY/ALL (array) requires array on right side"))?;
+                let function = resolve_operator(operator, &[left, element])?;
+                let array = self.convert(array, function.arguments[1].array()?, CastContext::Implicit)?;
+                Ok((function, array))
+            }
+            Set::List(list) => {
+                let members = self.exprs(list)?;
+                let mut types = types_of(&members);
+                types.insert(0, left);
+                let common = common_type("IN", &types).map_err(|mismatch| {
+                    types.iter().find_map(|&of| resolve_operator(operator, &[left, of]).err()).unwrap_or(mismatch)
+                })?;
+                let function = resolve_operator(operator, &[left, common])?;
+                let members = self.convert_all(members, &vec![function.arguments[1]; list.len()])?;
+                Ok((function, self.fold(Expr::Array(members))))
+            }
+            Set::Select(select) => {
+                let (mut subquery, column) = self.subquery(select, SubqueryKind::SortedArray)?;
+                let of = column.map_or(Type::Unknown, |column| column.of);
+                let function = resolve_operator(operator, &[left, of])?;
+                subquery.cast = Cast::resolve(of, function.arguments[1], CastContext::Implicit);
+                Ok((function, Expr::Subquery(Arc::new(subquery))))
+            }
+        }
+    }
+
+    /// `(a, b) < (c, d)` is `a < c OR a = c AND b < d`, and each arm of that is a range of keys.
+    fn compare_rows(&mut self, operator: &str, left: &[Written], right: &[Written]) -> Bound<Expr> {
+        if left.len() != right.len() || left.is_empty() {
+            return Err(syntax_error("unequal number of entries in row expressions").into());
+        }
+        let mut field = |operator, index: usize| Bound::Ok(self.binary(operator, &left[index], &right[index])?.expr);
+        let fields = 0..left.len();
+        Ok(match Comparison::named(operator) {
+            None => return Err(unsupported(format!("{operator} on rows"), "Rows can only be compared.").into()),
+            Some(Comparison::Equal) => Expr::And(fields.map(|index| field("=", index)).collect::<Bound<_>>()?),
+            Some(Comparison::NotEqual) => Expr::Or(fields.map(|index| field("<>", index)).collect::<Bound<_>>()?),
+            Some(_) => {
+                let arm = |decides: usize| {
+                    let decisive = if decides + 1 == left.len() { operator } else { &operator[..1] };
+                    let tests = (0..=decides).map(|index| field(if index < decides { "=" } else { decisive }, index));
+                    tests.collect::<Bound<_>>().map(Expr::And)
+                };
+                Expr::Or(fields.map(arm).collect::<Bound<_>>()?)
+            }
+        })
+    }
+
+    fn pair(&mut self, operands: Vec<Typed>, function: &Function) -> Checked<Box<[Expr; 2]>> {
+        let operands = self.convert_all(operands, &function.arguments)?;
+        operands.try_into().map_err(|_| syntax_error("a comparison takes two operands"))
+    }
+}

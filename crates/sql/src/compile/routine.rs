@@ -1,0 +1,118 @@
+//! Compiles a function: its arguments and results, and its body if that is plain SQL.
+
+use tidemark_base::Access;
+use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
+
+use super::step::{Body, Returns, plain_target};
+use super::variable::{Kind, Place};
+use super::{Bound, Compiler};
+use crate::catalog::{Dependency, Function, Language, signature};
+use crate::error::{Error, fail, unsupported};
+use crate::plan::{Expr, Head, Routine, Rows, Step, Target, Unit};
+use crate::syntax::tree::Statement;
+use crate::syntax::{parse_block, parse_statement, scan};
+
+/// Fails with the errors that `CREATE FUNCTION` reports. The rest are in the steps that they belong to.
+///
+/// What it read of the catalog is added to `dependencies` either way.
+pub fn compile_function(function: &Function, access: &mut dyn Access, dependencies: &mut Vec<Dependency>) -> Bound<Routine> {
+    let mut compiler = Compiler::new(access);
+    let compiled = compiler.function(function);
+    dependencies.append(&mut compiler.catalog.dependencies);
+    let (results, body) = compiled?;
+    let unit = Unit { dependencies: dependencies.clone(), ..compiler.finish(&function.body) };
+    if !function.volatile && (unit.writes || unit.locks_rows) {
+        return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
+    }
+    let results = results.iter().map(|place| place.slot).collect();
+    Ok(Routine { title: title(function), strict: function.strict, returns_set: function.returns_set, results, body, unit })
+}
+
+/// Stands for a function that no longer compiles, such as one whose table has been dropped.
+pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<Dependency>) -> Routine {
+    let unit = Unit { frame_slots: function.arguments.len(), dependencies, ..Unit::default() };
+    Routine { title: title(function), strict: false, returns_set: true, results: vec![], body: vec![Step::Fail(error)], unit }
+}
+
+pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Bound<Vec<Step>> {
+    Body::compile(compiler, &parse_block(source)?, Returns::Nothing, &[], false)
+}
+
+impl Compiler<'_> {
+    /// The places of the results, and the steps.
+    fn function(&mut self, function: &Function) -> Bound<(Vec<Place>, Vec<Step>)> {
+        let sql = function.language == Language::Sql;
+        let mut next_input = self.allocate(function.inputs().count());
+        let mut outputs = Vec::new();
+        for argument in &function.arguments {
+            let mut place = self.place(argument.name.as_deref().unwrap_or_default(), argument.of, Modifier::None);
+            if argument.input {
+                self.argument_default(argument)?;
+                (place.slot, next_input) = (next_input, next_input + 1);
+            }
+            if argument.input || !sql {
+                self.parameters.push((place.slot, argument.of));
+                self.declare(&place.column.name, Some(&function.name), Kind::Scalar(place.clone()));
+            }
+            outputs.extend(argument.output.then_some(place));
+        }
+        let mut returns = Returns::Outputs;
+        if outputs.is_empty() || sql {
+            let place = |(name, of): &(Option<String>, Type)| self.place(name.as_deref().unwrap_or_default(), *of, Modifier::None);
+            outputs = function.results.iter().map(place).collect();
+            returns = if outputs[0].column.of == Type::Void { Returns::Nothing } else { Returns::Value };
+        }
+        let mut steps = Vec::new();
+        if returns == Returns::Nothing {
+            steps.push(Step::Assign(plain_target(outputs[0].slot), Expr::Constant(Value::VOID)));
+        }
+        steps.extend(match function.language {
+            Language::PlPgSql => Body::compile(self, &parse_block(&function.body)?, returns, &outputs, function.returns_set)?,
+            Language::Sql => self.sql_body(function, if returns == Returns::Nothing { &[] } else { &outputs })?,
+        });
+        Ok((outputs, steps))
+    }
+
+    /// Runs each statement. The rows of the last are the result, which goes to `results` unless it is void.
+    fn sql_body(&mut self, function: &Function, results: &[Place]) -> Bound<Vec<Step>> {
+        self.columns_win = true;
+        let unused = self.allocate(1);
+        let types: Vec<_> = results.iter().map(|place| place.column.of).collect();
+        let texts = scan::statements(&function.body);
+        let (mut all, mut last_columns) = (Vec::new(), None);
+        for (index, text) in texts.iter().enumerate() {
+            let Statement::Data(data) = parse_statement(text)? else {
+                return Err(unsupported("DDL or DO in a function", "Run it as a statement of its own.").into());
+            };
+            let (statement, columns) = self.data(&data, if index + 1 == texts.len() { &types } else { &[] })?;
+            all.push(Rows { statement, targets: vec![], shape: None, found: unused, row_count: unused });
+            last_columns = columns;
+        }
+        let run = |rows| Step::Run { rows: Box::new(rows), least: 0, most: None };
+        if results.is_empty() {
+            return Ok(all.into_iter().map(run).collect());
+        }
+        let mismatch = || Error::from(fail("42P13", format!("return type mismatch in function \"{}\"", function.name)));
+        let columns = last_columns.filter(|columns| columns.len() == results.len()).ok_or_else(mismatch)?;
+        let mut last = all.pop().ok_or_else(mismatch)?;
+        for (column, place) in columns.iter().zip(results) {
+            let cast = Cast::resolve(column.of, place.column.of, CastContext::Assignment).ok_or_else(mismatch)?;
+            last.targets.push(Target { cast: Some(cast), ..plain_target(place.slot) });
+        }
+        let last = match function.returns_set {
+            false => run(last),
+            true => {
+                let body = vec![Step::Emit(results.iter().map(|place| place.slot).collect())];
+                Step::Loop { label: 0, head: Box::new(Head::Rows(last)), body }
+            }
+        };
+        Ok(all.into_iter().map(run).chain([last]).collect())
+    }
+}
+
+fn title(function: &Function) -> String {
+    match function.language {
+        Language::Sql => format!("SQL function \"{}\"", function.name),
+        Language::PlPgSql => format!("PL/pgSQL function {}", signature(&function.name, &function.input_types())),
+    }
+}

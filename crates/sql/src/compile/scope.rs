@@ -1,0 +1,155 @@
+//! What names mean: the columns of the queries around an expression, then the variables of its function.
+
+use std::sync::Arc;
+
+use tidemark_value::{Modifier, Type};
+
+use super::{Bound, Compiler, Typed};
+use crate::Column;
+use crate::catalog::{Table, VERSION};
+use crate::error::{Checked, SqlError, fail, syntax_error};
+use crate::plan::{AggregateCall, Expr, Slot};
+use crate::syntax::tree::{self, Name};
+
+/// One level of query.
+pub struct Scope {
+    pub relations: Vec<Relation>,
+    /// The clause being compiled, unless that is one in which aggregates are allowed.
+    pub clause: Option<&'static str>,
+    pub aggregates: Vec<AggregateCall>,
+    /// The columns that may be used outside aggregates, and the other expressions that are grouped by.
+    pub grouped_columns: Vec<Slot>,
+    pub grouped_exprs: Vec<(tree::Expr, Slot, Type)>,
+    /// A column that was used outside both. That is an error if the query turns out to aggregate.
+    pub ungrouped: Option<String>,
+}
+
+/// A name for a row that is in consecutive slots.
+#[derive(Clone)]
+pub struct Relation {
+    pub name: String,
+    pub first: Slot,
+    pub columns: Vec<Column>,
+    /// If it is a table's row, the last column is the hidden one.
+    pub table: Option<Arc<Table>>,
+}
+
+/// Where a column is: the indexes of its scope, of its relation in that, and of the column in that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ColumnPath(usize, usize, usize);
+
+impl Scope {
+    pub fn new(relations: Vec<Relation>, clause: &'static str) -> Self {
+        let clause = Some(clause);
+        Self { relations, clause, aggregates: vec![], grouped_columns: vec![], grouped_exprs: vec![], ungrouped: None }
+    }
+}
+
+impl Relation {
+    pub fn slots(&self) -> std::ops::Range<Slot> {
+        self.first..self.first + self.columns.len()
+    }
+}
+
+impl Compiler<'_> {
+    pub fn table_relation(&mut self, table: &Arc<Table>, name: Option<&str>) -> Bound<Relation> {
+        self.count_nodes(table.columns.len())?;
+        let column = |name: &str, of, modifier| Column { name: name.to_owned(), of, modifier };
+        let mut columns: Vec<_> = table.columns.iter().map(|one| column(&one.name, one.of, one.modifier)).collect();
+        columns.push(column(VERSION, Type::Int8, Modifier::None));
+        let name = name.unwrap_or(&table.name).to_owned();
+        Ok(Relation { name, first: self.allocate(columns.len()), columns, table: Some(table.clone()) })
+    }
+
+    /// The innermost scope, which the caller has pushed.
+    pub fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("a scope was pushed")
+    }
+
+    /// Compiles something that may use no name but the columns of `relations`.
+    pub fn isolated<T>(
+        &mut self,
+        relations: Vec<Relation>,
+        clause: &'static str,
+        compile: impl FnOnce(&mut Self) -> Bound<T>,
+    ) -> Bound<T> {
+        use std::mem::{replace, take};
+        let scopes = replace(&mut self.scopes, vec![Scope::new(relations, clause)]);
+        let restriction = replace(&mut self.restriction, super::Restriction::NoSubqueries);
+        let (variables, parameters) = (take(&mut self.variables), take(&mut self.parameters));
+        let compiled = compile(self);
+        (self.scopes, self.restriction, self.variables, self.parameters) = (scopes, restriction, variables, parameters);
+        compiled
+    }
+
+    pub fn name(&mut self, name: &Name) -> Checked<Typed> {
+        match (self.find_column(name)?, self.variable_value(name)) {
+            (Some(_), Some(_)) if !self.columns_win => {
+                Err(ambiguous(name).with_detail("It could refer to either a PL/pgSQL variable or a table column."))
+            }
+            (Some(path), _) => Ok(self.column(path)),
+            (None, Some(variable)) => variable,
+            (None, None) => Err(match &name.qualifier {
+                Some(table) if self.find_relation(table).is_none() => missing_relation(table),
+                None if self.find_relation(&name.name).is_some() => {
+                    crate::error::unsupported("a whole row as a value", "Name its columns.")
+                }
+                _ => fail("42703", format!("column \"{name}\" does not exist")),
+            }),
+        }
+    }
+
+    pub fn find_column(&self, name: &Name) -> Checked<Option<ColumnPath>> {
+        for (level, scope) in self.scopes.iter().enumerate().rev() {
+            let named = |(_, relation): &(usize, &Relation)| name.qualifier.as_ref().is_none_or(|table| *table == relation.name);
+            let mut relations = scope.relations.iter().enumerate().filter(named).peekable();
+            let hides_outer = name.qualifier.is_some() && relations.peek().is_some();
+            let mut paths = relations.flat_map(|(at, relation)| {
+                let matching = relation.columns.iter().enumerate().filter(|(_, column)| column.name == name.name);
+                matching.map(move |(index, _)| ColumnPath(level, at, index))
+            });
+            match (paths.next(), paths.next()) {
+                (Some(_), Some(_)) => return Err(ambiguous(name)),
+                (None, _) if !hides_outer => {}
+                (path, _) => return Ok(path),
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn column(&mut self, ColumnPath(level, at, index): ColumnPath) -> Typed {
+        let scope = &mut self.scopes[level];
+        let relation = &scope.relations[at];
+        let (slot, column) = (relation.first + index, &relation.columns[index]);
+        if scope.clause.is_none() && !scope.grouped_columns.contains(&slot) {
+            scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
+        }
+        self.references.push(slot);
+        Typed { expr: Expr::Slot(slot), of: column.of, modifier: column.modifier }
+    }
+
+    /// The columns that `*` or `table.*` stands for.
+    pub fn all_columns(&self, table: Option<&str>) -> Checked<Vec<(String, ColumnPath)>> {
+        let (level, at) = match table {
+            Some(table) => self.find_relation(table).ok_or_else(|| missing_relation(table))?,
+            None if self.scopes.last().is_some_and(|scope| !scope.relations.is_empty()) => (self.scopes.len() - 1, 0),
+            None => return Err(syntax_error("SELECT * with no tables specified is not valid")),
+        };
+        let relation = &self.scopes[level].relations[at];
+        let visible = relation.columns.iter().take(relation.columns.len() - usize::from(relation.table.is_some()));
+        Ok(visible.enumerate().map(|(index, column)| (column.name.clone(), ColumnPath(level, at, index))).collect())
+    }
+
+    pub fn find_relation(&self, name: &str) -> Option<(usize, usize)> {
+        let mut scopes = self.scopes.iter().enumerate().rev();
+        scopes.find_map(|(level, scope)| Some((level, scope.relations.iter().position(|one| one.name == name)?)))
+    }
+}
+
+fn ambiguous(name: &Name) -> SqlError {
+    fail("42702", format!("column reference \"{name}\" is ambiguous"))
+}
+
+fn missing_relation(name: &str) -> SqlError {
+    fail("42P01", format!("missing FROM-clause entry for table \"{name}\""))
+}

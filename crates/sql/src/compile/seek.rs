@@ -1,0 +1,243 @@
+//! Chooses which keys a scan reads, and in which order. There are no costs to weigh: fewer keys are always better.
+//!
+//! It matters beyond speed. Whatever is read must be complete at this site, so a needless read of another owner's rows
+//! can make a transaction wait for a distant port, or be refused.
+
+use std::sync::Arc;
+
+use tidemark_base::Direction;
+
+use crate::catalog::Table;
+use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan, Select, Slot, Source};
+
+/// The most probes that multiplying out `(a OR b) AND (c OR d)` may give. One long `OR` may give more.
+const PROBES_MAX: usize = 256;
+
+/// What one term of a condition says about one key column.
+#[derive(Clone, Copy)]
+enum Constraint<'expr> {
+    Compare(Comparison, &'expr Expr),
+    AnyOf(&'expr Expr),
+    Like(&'expr Expr),
+}
+
+/// How many values the condition leaves a key column.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Freedom {
+    One,
+    /// One in each range that is read.
+    OnePerRange,
+    Many,
+}
+
+/// `references` are the query's uses of columns.
+pub fn plan_select(select: &mut Select, references: &[Slot]) {
+    let Source::Table(scan) = &mut select.source else { return };
+    let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
+    let uses = |slots: &[Slot], column: usize| slots.iter().filter(|&&slot| slot == scan.row + column).count();
+    let needed = |&column: &usize| uses(references, column) > uses(&absorbed, column);
+    let (decodes_key, mut decodes) = (scan.table.key.iter().any(needed), scan.table.stored.iter().map(needed).collect::<Vec<_>>());
+    decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
+    (scan.decodes_key, scan.decodes) = (decodes_key, decodes);
+
+    match &mut select.grouping {
+        None if !select.sort.is_empty() && !select.distinct => {
+            let keys: Vec<_> = select.sort.iter().map(|key| (&select.outputs[key.index], key.descending)).collect();
+            if let Some((direction, each_range)) = plan_order(scan, &freedom, &keys) {
+                (select.direction, select.stops_early, scan.limits_each_range) = (direction, true, each_range);
+                select.sort.retain(|_| each_range);
+            }
+        }
+        Some(grouping) if grouping.keys.is_empty() => {
+            let end = |call: &crate::plan::AggregateCall| match (call.name.as_str(), &call.arguments[..], &call.filter) {
+                (name @ ("min" | "max"), [argument], None) => plan_order(scan, &freedom, &[(argument, name == "max")]),
+                _ => None,
+            };
+            for (direction, each_range) in grouping.aggregates.iter().map(end).collect::<Option<Vec<_>>>().unwrap_or_default() {
+                scan.limits_each_range |= each_range;
+                if !grouping.ends.contains(&direction) {
+                    grouping.ends.push(direction);
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+/// A scan of whole rows for a statement that writes them, and what is left of its condition.
+pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Scan, Option<Expr>) {
+    let mut scan = Scan::whole(table, row);
+    plan_keys(&mut scan, &mut filter);
+    (scan, filter)
+}
+
+impl Scan {
+    /// Every column of every row held here.
+    pub fn whole(table: Arc<Table>, row: Slot) -> Self {
+        Self {
+            guard: None,
+            probes: vec![Probe { owner: None, columns: vec![], bounds: vec![] }],
+            owner_filter: None,
+            limits_each_range: false,
+            decodes_key: true,
+            decodes: vec![true; table.stored.len()],
+            table,
+            row,
+        }
+    }
+
+    fn holds(&self, slot: Slot) -> bool {
+        (self.row..=self.row + self.table.columns.len()).contains(&slot)
+    }
+
+    /// Which key column `expr` is.
+    fn key_position(&self, expr: &Expr) -> Option<usize> {
+        let slot = expr.as_slot()?;
+        self.table.key.iter().position(|column| self.row + column == slot)
+    }
+
+    fn constraint<'expr>(&self, term: &'expr Expr) -> Option<(usize, Constraint<'expr>)> {
+        let on = |column: &Expr, value: &Expr| self.key_position(column).filter(|_| value.is_steady(&|slot| self.holds(slot)));
+        match (term, term.children()) {
+            (Expr::Compare(Comparison::NotEqual, _), _) => None,
+            (Expr::Compare(comparison, _), [left, right]) => match on(left, right) {
+                Some(position) => Some((position, Constraint::Compare(*comparison, right))),
+                None => Some((on(right, left)?, Constraint::Compare(comparison.mirrored(), left))),
+            },
+            (Expr::Member { .. }, [column, array]) => Some((on(column, array)?, Constraint::AnyOf(array))),
+            (Expr::Builtin(builtin), [column, pattern]) if builtin.name == "~~" => {
+                let is_text = builtin.function.arguments[0] == tidemark_value::Type::Text;
+                Some((on(column, pattern).filter(|_| is_text)?, Constraint::Like(pattern)))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Narrows the scan, and takes out of the filter what it then need not test. Returns each key column's freedom, and
+/// the columns that the terms taken out referred to.
+fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<Slot>) {
+    let mut terms = Vec::new();
+    filter.take().into_iter().for_each(|filter| split_terms(filter, &mut terms));
+    let (guard, terms): (Vec<_>, Vec<_>) = terms.into_iter().partition(|term| term.is_steady(&|slot| scan.holds(slot)));
+    let owner = scan.row + scan.table.key[0];
+    let on_owner = terms.iter().filter(|term| term.is_steady(&|slot| scan.holds(slot) && slot != owner));
+    let owner_filter = conjunction(on_owner.cloned().collect());
+
+    let alternatives = alternatives(scan, terms.iter().collect());
+    let (probes, mut exact): (Vec<_>, Vec<_>) = alternatives.iter().map(|terms| probe(scan, terms)).unzip();
+    // With one alternative, its terms are the condition's own, in order.
+    let exact = if probes.len() == 1 { exact.remove(0) } else { vec![] };
+
+    let mut freedom = vec![Freedom::Many; scan.table.key.len()];
+    if let [only] = &probes[..] {
+        freedom[..=only.columns.len()].fill(Freedom::OnePerRange);
+    }
+    let (mut absorbed, mut rest) = (Vec::new(), Vec::new());
+    for (index, term) in terms.into_iter().enumerate() {
+        let constraint = scan.constraint(&term);
+        if let Some((position, Constraint::Compare(Comparison::Equal, _))) = constraint {
+            freedom[position] = Freedom::One;
+        }
+        match constraint {
+            Some((position, _)) if exact.contains(&index) => absorbed.push(scan.row + scan.table.key[position]),
+            _ => rest.push(term),
+        }
+    }
+    scan.owner_filter = owner_filter.filter(|_| probes.iter().any(|probe| probe.owner.is_none()));
+    (scan.guard, scan.probes, *filter) = (conjunction(guard), probes, conjunction(rest));
+    (freedom, absorbed)
+}
+
+/// Multiplies out the `OR`s that help: every row that passes all of `terms` passes all the terms of one alternative.
+fn alternatives<'expr>(scan: &Scan, terms: Vec<&'expr Expr>) -> Vec<Vec<&'expr Expr>> {
+    let mut product = vec![terms.clone()];
+    for term in terms {
+        let Expr::Or(arms) = term else { continue };
+        let factor: Vec<_> = arms.iter().flat_map(|arm| alternatives(scan, terms_of(arm))).collect();
+        let helps = factor.iter().all(|arm| arm.iter().any(|term| scan.constraint(term).is_some()));
+        let size = product.len() * factor.len();
+        let affordable = size <= PROBES_MAX || product.len() == 1 && product[0].len() <= 16 && factor.len() == arms.len();
+        if helps && factor.len() > 1 && affordable {
+            product = product.iter().flat_map(|left| factor.iter().map(move |right| [&left[..], right].concat())).collect();
+        }
+    }
+    product
+}
+
+/// The keys that `terms` allow, and the indexes of those terms that every one of these keys satisfies.
+fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
+    let constraints: Vec<_> = terms.iter().enumerate().filter_map(|(index, term)| Some((index, scan.constraint(term)?))).collect();
+    let on = |position| constraints.iter().filter(move |(_, (at, _))| *at == position).map(|&(index, (_, one))| (index, one));
+    let choice = |position| {
+        let one = on(position).find_map(|(index, constraint)| match constraint {
+            Constraint::Compare(Comparison::Equal, value) => Some((index, Choice::One(value.clone()))),
+            _ => None,
+        });
+        one.or_else(|| {
+            on(position).find_map(|(index, constraint)| match constraint {
+                Constraint::AnyOf(array) => Some((index, Choice::AnyOf(array.clone()))),
+                _ => None,
+            })
+        })
+    };
+    let (owner_term, owner) = choice(0).unzip();
+    let (mut exact, columns): (Vec<_>, Vec<_>) = (1..).map_while(choice).unzip();
+    exact.extend(owner_term);
+    let mut bounds = Vec::new();
+    for (index, constraint) in on(columns.len() + 1) {
+        match constraint {
+            Constraint::Compare(comparison, value) => {
+                bounds.push(Bound::Compare(comparison, value.clone()));
+                exact.push(index);
+            }
+            Constraint::Like(pattern) => bounds.push(Bound::Like(pattern.clone())),
+            Constraint::AnyOf(_) => {}
+        }
+    }
+    (Probe { owner, columns, bounds }, exact)
+}
+
+/// The direction in which the scan gives its rows sorted by `keys`, each with whether it descends, and whether that is
+/// so only within each range.
+fn plan_order(scan: &Scan, freedom: &[Freedom], keys: &[(&Expr, bool)]) -> Option<(Direction, bool)> {
+    let follows = |fixed: &[Freedom]| {
+        let is_fixed = |position: usize| fixed.contains(&freedom[position]);
+        let mut free = (0..freedom.len()).filter(|&position| !is_fixed(position)).peekable();
+        let mut direction = None;
+        for &(expr, descending) in keys {
+            // Once the whole key is used, there are no ties left to break.
+            let Some(&next) = free.peek() else { break };
+            let position = scan.key_position(expr)?;
+            if is_fixed(position) {
+                continue;
+            }
+            if position != next || *direction.get_or_insert(descending) != descending {
+                return None;
+            }
+            free.next();
+        }
+        Some(if direction == Some(true) { Direction::Backward } else { Direction::Forward })
+    };
+    let whole = follows(&[Freedom::One]).map(|direction| (direction, false));
+    whole.or_else(|| Some((follows(&[Freedom::One, Freedom::OnePerRange])?, true)))
+}
+
+fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
+    match condition {
+        Expr::And(operands) => operands.into_iter().for_each(|operand| split_terms(operand, terms)),
+        Expr::Or(mut arms) if arms.len() == 1 => split_terms(arms.remove(0), terms),
+        term => terms.push(term),
+    }
+}
+
+fn terms_of(condition: &Expr) -> Vec<&Expr> {
+    match condition {
+        Expr::And(operands) => operands.iter().flat_map(terms_of).collect(),
+        term => vec![term],
+    }
+}
+
+fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
+    if terms.len() > 1 { Some(Expr::And(terms)) } else { terms.pop() }
+}

@@ -1,0 +1,237 @@
+//! Compiles a query, clause by clause in the order in which they run.
+
+use tidemark_base::Direction;
+use tidemark_value::Type;
+
+use super::aggregate::require_order;
+use super::scope::{ColumnPath, Scope};
+use super::{Bound, Compiler, Typed};
+use crate::Column;
+use crate::catalog::resolve_type;
+use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::plan::{Expr, Grouping, Select, SortKey, Source};
+use crate::syntax::tree::{self, Expr as Written, Name, Order};
+
+/// PostgreSQL's limit.
+const OUTPUTS_MAX: usize = 1664;
+
+/// A column of a select list, after `*` is expanded.
+pub struct Output {
+    pub name: String,
+    pub item: Item,
+}
+
+#[derive(PartialEq)]
+pub enum Item {
+    Written(Written),
+    Column(ColumnPath),
+}
+
+impl Compiler<'_> {
+    /// Literals in the result take their types from `hints`.
+    pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Bound<(Select, Vec<Column>)> {
+        let outermost = self.memos.is_none();
+        self.memos.get_or_insert_default();
+        self.unit.locks_rows |= written.locks_rows;
+        let moved = self.move_set_to_from(written)?;
+        let (mut select, columns) = stacker::maybe_grow(256 << 10, 2 << 20, || self.clauses(moved.as_ref().unwrap_or(written), hints))?;
+        if outermost {
+            select.memos = self.memos.take().unwrap_or_default();
+        }
+        Ok((select, columns))
+    }
+
+    pub fn expand(&mut self, items: &[tree::Item]) -> Bound<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                tree::Item::All(Some(record)) if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) => {
+                    outputs.extend(self.field_names(record)?.into_iter().map(|name| {
+                        let field = Name { qualifier: Some(record.clone()), name: name.clone() };
+                        Output { name, item: Item::Written(Written::Name(field)) }
+                    }));
+                }
+                tree::Item::All(table) => {
+                    let columns = self.all_columns(table.as_deref())?.into_iter();
+                    outputs.extend(columns.map(|(name, path)| Output { name, item: Item::Column(path) }));
+                }
+                tree::Item::One { expr, alias } => {
+                    let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
+                    outputs.push(Output { name, item: self.as_item(expr) });
+                }
+            }
+            if outputs.len() > OUTPUTS_MAX {
+                return Err(fail("54011", format!("target lists can have at most {OUTPUTS_MAX} entries")).into());
+            }
+        }
+        Ok(outputs)
+    }
+
+    pub fn item(&mut self, item: &Item) -> Bound<Typed> {
+        match item {
+            Item::Written(written) => self.expr(written),
+            Item::Column(path) => self.count_nodes(1).map(|()| self.column(*path)),
+        }
+    }
+
+    pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Bound<(Vec<Expr>, Vec<Column>)> {
+        let compile = |(index, output): (usize, &Output)| {
+            let typed = self.item(&output.item)?;
+            let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
+            Ok((expr, Column { name: output.name.clone(), of, modifier }))
+        };
+        outputs.iter().enumerate().map(compile).collect()
+    }
+
+    /// The output that `ORDER BY` or `GROUP BY` means by a number or by a bare name.
+    pub fn find_output(&self, key: &Written, outputs: &[Output], clause: &str) -> Checked<Option<usize>> {
+        match key {
+            Written::Number(digits) if let Ok(position) = digits.parse::<i32>() => {
+                let index = usize::try_from(position).ok().and_then(|position| position.checked_sub(1));
+                let missing = || fail("42P10", format!("{clause} position {position} is not in select list"));
+                index.filter(|&index| index < outputs.len()).map(Some).ok_or_else(missing)
+            }
+            Written::Number(_) | Written::String(_) | Written::Null | Written::Boolean(_) => {
+                Err(syntax_error(format!("non-integer constant in {clause}")))
+            }
+            Written::Name(Name { qualifier: None, name }) => {
+                let mut named = (0..outputs.len()).filter(|&index| outputs[index].name == *name);
+                let first = named.next();
+                match named.any(|other| first.is_some_and(|first| outputs[first].item != outputs[other].item)) {
+                    true => Err(fail("42702", format!("{clause} \"{name}\" is ambiguous"))),
+                    false => Ok(first),
+                }
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Bound<(Select, Vec<Column>)> {
+        self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
+        let mut count = |clause: &Option<Written>, name| clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose();
+        let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
+        let (source, relation) = self.from(written.from.as_ref())?;
+        let row = relation.as_ref().map_or(0..0, |relation| relation.slots());
+        *self.scope() = Scope::new(relation.into_iter().collect(), "WHERE");
+        let (first_reference, writing_calls) = (self.references.len(), self.writing_calls);
+
+        let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        let listed = self.expand(&written.items)?;
+        let keys = self.group_keys(&written.group_by, &listed)?;
+        self.scope().clause = None;
+        let (mut outputs, columns) = self.outputs(&listed, hints)?;
+        let having = self.condition(written.having.as_ref(), "HAVING")?;
+        let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
+
+        let Scope { aggregates, ungrouped, .. } = self.scopes.pop().expect("pushed above");
+        let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
+        if let (true, Some(column)) = (groups, ungrouped) {
+            let message = format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+            return Err(fail("42803", message).into());
+        }
+        if written.locks_rows && (groups || written.distinct) {
+            return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
+        }
+        let mut select = Select {
+            buffered: self.writing_calls > writing_calls && matches!(source, Source::Table(_) | Source::Select(_)),
+            grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
+            width: columns.len(),
+            distinct: written.distinct,
+            direction: Direction::Forward,
+            stops_early: sort.is_empty() && !written.distinct,
+            memos: vec![],
+            source,
+            row,
+            filter,
+            outputs,
+            sort,
+            limit,
+            offset,
+        };
+        super::seek::plan_select(&mut select, &self.references[first_reference..]);
+        Ok((select, columns))
+    }
+
+    /// Adds to `outputs` the keys that are not there yet.
+    fn order_by(&mut self, written: &tree::Select, listed: &[Output], columns: &[Column], outputs: &mut Vec<Expr>) -> Bound<Vec<SortKey>> {
+        if written.distinct {
+            columns.iter().try_for_each(|column| require_order(column.of))?;
+        }
+        let mut keys = Vec::new();
+        for order in &written.order_by {
+            let item = self.as_item(&order.expr);
+            let named = self.find_output(&order.expr, listed, "ORDER BY")?;
+            if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
+                keys.push(sort_key(index, columns[index].of, order)?);
+                continue;
+            }
+            let typed = self.item(&item)?;
+            let typed = self.settle(typed, None)?;
+            if written.distinct {
+                return Err(fail("42P10", "for SELECT DISTINCT, ORDER BY expressions must appear in select list").into());
+            }
+            keys.push(sort_key(outputs.len(), typed.of, order)?);
+            outputs.push(typed.expr);
+        }
+        Ok(keys)
+    }
+
+    /// Makes all the ways of naming one column equal.
+    fn as_item(&self, written: &Written) -> Item {
+        match written {
+            Written::Name(name) if self.variable_value(name).is_none() && let Ok(Some(path)) = self.find_column(name) => {
+                Item::Column(path)
+            }
+            _ => Item::Written(written.clone()),
+        }
+    }
+
+    /// Turns `SELECT unnest(a)` into `SELECT * FROM unnest(a)`, which means the same when there is no other source.
+    fn move_set_to_from(&mut self, written: &tree::Select) -> Bound<Option<tree::Select>> {
+        for (index, item) in written.items.iter().enumerate().filter(|_| written.from.is_none()) {
+            let tree::Item::One { expr: expr @ Written::Call(call), alias } = item else { continue };
+            if self.returns_set(expr)? {
+                let hidden = "(set)".to_owned();
+                let mut moved = written.clone();
+                let source = tree::Source::Function { name: call.name.clone(), arguments: call.arguments.clone(), ordinality: false };
+                moved.from = Some(tree::From { source, alias: Some(hidden.clone()), column_aliases: vec![hidden.clone()] });
+                let alias = alias.clone().or_else(|| default_name(expr));
+                moved.items[index] = tree::Item::One { expr: Written::Name(Name::bare(hidden)), alias };
+                return Ok(Some(moved));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {
+    require_order(of).map(|()| SortKey { index, descending: order.descending, nulls_first: order.nulls_first })
+}
+
+/// The name that PostgreSQL gives a column that has no alias.
+fn default_name(written: &Written) -> Option<String> {
+    firm_name(written).or_else(|| match written {
+        Written::Cast(_, to) if to.name.contains("char") => Some("varchar".to_owned()),
+        Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
+        Written::Case { .. } => Some("case".to_owned()),
+        Written::Element { array, .. } | Written::Slice { array, .. } => default_name(array),
+        _ => None,
+    })
+}
+
+/// A name that a cast or a `CASE` around the expression keeps.
+fn firm_name(written: &Written) -> Option<String> {
+    match written {
+        Written::Name(name) => Some(name.name.clone()),
+        Written::Call(call) => Some(call.name.name.clone()),
+        Written::Cast(inner, _) | Written::Case { otherwise: Some(inner), .. } => firm_name(inner),
+        Written::Element { array, .. } | Written::Slice { array, .. } => firm_name(array),
+        Written::Array(_) | Written::ArrayOf(_) => Some("array".to_owned()),
+        Written::Exists(_) => Some("exists".to_owned()),
+        Written::Scalar(select) => match select.items.first()? {
+            tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
+            tree::Item::All(_) => None,
+        },
+        _ => None,
+    }
+}

@@ -1,0 +1,292 @@
+//! Compiles PL/pgSQL.
+//!
+//! PostgreSQL resolves the SQL in a step only when it first reaches that step, so a function may name a table that does
+//! not exist yet. Here all is compiled at once, to learn whether it can write, and a step that does not compile becomes
+//! one that fails with the same error. The plan depends on the names that were missing, so it is not kept once they exist.
+
+mod block;
+mod result;
+
+use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type};
+
+use super::variable::{Kind, Place};
+use super::{Bound, Compiler, Restriction, Typed};
+use crate::error::{Error, fail, syntax_error};
+use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
+use crate::syntax::procedure_tree::{self as tree, Block};
+use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
+use crate::{Column, Severity};
+
+/// What `RETURN` does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Returns {
+    Nothing,
+    /// The output arguments are the result.
+    Outputs,
+    Value,
+}
+
+pub struct Body<'body, 'run> {
+    compiler: &'body mut Compiler<'run>,
+    returns: Returns,
+    returns_set: bool,
+    results: &'body [Place],
+    /// The blocks and loops around this point, each with its label and whether it is a loop.
+    enclosing: Vec<(Option<String>, bool)>,
+    found: Slot,
+    row_count: Slot,
+}
+
+impl<'body, 'run> Body<'body, 'run> {
+    pub fn compile(
+        compiler: &'body mut Compiler<'run>,
+        block: &Block,
+        returns: Returns,
+        results: &'body [Place],
+        returns_set: bool,
+    ) -> Bound<Vec<Step>> {
+        let found = compiler.place("found", Type::Bool, Modifier::None);
+        let (found_slot, row_count) = (found.slot, compiler.allocate(1));
+        compiler.declare("found", None, Kind::Scalar(found));
+        let mut body = Self { compiler, returns, returns_set, results, enclosing: vec![], found: found_slot, row_count };
+        let mut steps = vec![Step::Assign(plain_target(found_slot), Expr::Constant(false.into())), body.block(block)?];
+        if returns == Returns::Value && !returns_set {
+            steps.push(Step::Fail(fail("2F005", "control reached end of function without RETURN")));
+        }
+        Ok(steps)
+    }
+
+    fn steps(&mut self, written: &[tree::Step]) -> Bound<Vec<Step>> {
+        let mut steps = Vec::new();
+        for step in written {
+            self.compiler.count_nodes(1)?;
+            stacker::maybe_grow(256 << 10, 2 << 20, || self.step(step, &mut steps))?;
+        }
+        Ok(steps)
+    }
+
+    fn step(&mut self, written: &tree::Step, steps: &mut Vec<Step>) -> Bound<()> {
+        let step = match written {
+            tree::Step::Nothing => return Ok(()),
+            tree::Step::Return(value) => return self.return_value(value.as_ref(), steps),
+            tree::Step::ReturnNext(value) => return self.return_next(value.as_ref(), steps),
+            tree::Step::ReturnQuery(statement) => self.return_query(statement)?,
+            tree::Step::Block(block) => self.block(block)?,
+            tree::Step::Assign { target, index, value } => {
+                self.require_variables(std::slice::from_ref(target))?;
+                self.lazy_step(|body| body.assignment(target, index.as_ref(), value))?
+            }
+            tree::Step::Run { statement, into } => self.run(statement, into.as_ref())?,
+            tree::Step::Perform(select) => self.lazy_step(|body| {
+                let (rows, _) = body.rows(&Data::Select(select.clone()), &[])?;
+                Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
+            })?,
+            tree::Step::If { operand, arms, otherwise } => return self.choice(operand.as_ref(), arms, otherwise.as_deref(), steps),
+            tree::Step::Loop { label, head, body } => self.repeat(label, head, body)?,
+            tree::Step::Leave { again, label, condition } => {
+                let leave = self.leave(*again, label.as_ref())?;
+                match condition {
+                    Some(condition) => Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![leave])], otherwise: vec![] },
+                    None => leave,
+                }
+            }
+            tree::Step::Raise(raise) => self.raise(raise)?,
+            tree::Step::Assert { condition, message } => {
+                let text = |text: &str| Written::String(text.to_owned());
+                let messages = message.iter().cloned().map(as_text).chain([text("assertion failed")]).collect();
+                let (code, message) = (Some(text("P0004")), Some(Written::call("coalesce", messages)));
+                let raise = self.raise(&tree::Raise { level: "exception".to_owned(), code, message, ..Default::default() })?;
+                Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![])], otherwise: vec![raise] }
+            }
+            tree::Step::RowCount(name) => {
+                let count = Expr::Coalesce(vec![Expr::Slot(self.row_count), Expr::Constant(0.into())]);
+                Step::Assign(target(&self.compiler.assignable(name)?, Type::Int8), count)
+            }
+        };
+        steps.push(step);
+        Ok(())
+    }
+
+    fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Bound<Step> {
+        if index.is_none() && self.compiler.is_record(name) {
+            return self.assign_row(value, |compiler, columns| compiler.row_places(std::slice::from_ref(name), columns));
+        }
+        let place = self.compiler.assignable(name)?;
+        let Some(index) = index else { return self.assign(&place, value) };
+        let element = place.column.of.element().ok_or_else(|| fail("42804", format!("\"{name}\" is not an array")))?;
+        let (index, element) = (self.compiler.subscript(index)?, self.value(value, element)?);
+        Ok(Step::AssignElement(place.slot, [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)]))
+    }
+
+    fn assign(&mut self, place: &Place, value: &Written) -> Bound<Step> {
+        Ok(Step::Assign(target(place, place.column.of), self.value(value, place.column.of)?))
+    }
+
+    /// Assigns a record, a `ROW(...)` or NULL to the places that `places` gives for its columns.
+    fn assign_row(
+        &mut self,
+        value: &Written,
+        places: impl FnOnce(&mut Compiler, &[Column]) -> Result<(Vec<Place>, Option<(Slot, i64)>), SqlError>,
+    ) -> Bound<Step> {
+        let items = match value {
+            Written::Name(name) if self.compiler.is_record(name) => vec![Item::All(Some(name.name.clone()))],
+            Written::Row(fields) => {
+                let item = |(expr, number): (&Written, usize)| Item::One { expr: expr.clone(), alias: Some(format!("f{number}")) };
+                fields.iter().zip(1..).map(item).collect()
+            }
+            Written::Null => vec![],
+            _ => return Err(crate::error::unsupported("this value for a record", "Use SELECT * INTO.").into()),
+        };
+        let (mut rows, columns) = self.rows(&Data::Select(Box::new(Select { items, ..Select::default() })), &[])?;
+        let columns = columns.unwrap_or_default();
+        let (places, shape) = places(self.compiler, &columns)?;
+        let unused = self.compiler.allocate(1);
+        (rows.targets, rows.shape, rows.found, rows.row_count) = (targets(&places, &columns), shape, unused, unused);
+        Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
+    }
+
+    fn run(&mut self, statement: &Data, into: Option<&tree::Into>) -> Bound<Step> {
+        let names = into.map_or(&[][..], |into| &into.targets);
+        self.require_variables(names)?;
+        self.lazy_step(|body| {
+            let (rows, columns) = body.rows(statement, names)?;
+            if into.is_none() && columns.is_some() {
+                let error = syntax_error("query has no destination for result data");
+                return Err(error.with_hint("If you want to discard the results of a SELECT, use PERFORM instead.").into());
+            }
+            let strict = into.is_some_and(|into| into.strict);
+            let at_most_one = strict || into.is_some() && !matches!(statement, Data::Select(_));
+            Ok(Step::Run { rows: Box::new(rows), least: strict.into(), most: at_most_one.then_some(1) })
+        })
+    }
+
+    /// A statement whose rows go to the variables `names`, and its columns.
+    fn rows(&mut self, statement: &Data, names: &[Name]) -> Bound<(Rows, Option<Vec<Column>>)> {
+        let (statement, columns) = self.compiler.data(statement, &[])?;
+        let mut rows = Rows { statement, targets: vec![], shape: None, found: self.found, row_count: self.row_count };
+        if !names.is_empty() {
+            let columns = columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
+            let (places, shape) = self.compiler.row_places(names, columns)?;
+            (rows.targets, rows.shape) = (targets(&places, columns), shape);
+        }
+        Ok((rows, columns))
+    }
+
+    fn choice(
+        &mut self,
+        operand: Option<&Written>,
+        written: &[(Vec<Written>, Vec<tree::Step>)],
+        otherwise: Option<&[tree::Step]>,
+        steps: &mut Vec<Step>,
+    ) -> Bound<()> {
+        let operand = match operand.map(|operand| self.lazily(|body| body.typed(operand))).transpose()? {
+            None => None,
+            Some(typed) => {
+                let typed = typed.unwrap_or_else(|error| Typed::new(Expr::Fail(error), Type::Text));
+                let place = self.compiler.place("", typed.of, Modifier::None);
+                steps.push(Step::Assign(plain_target(place.slot), typed.expr));
+                Some(place)
+            }
+        };
+        let mut arms = Vec::new();
+        for (choices, body) in written {
+            let test = |choice| match &operand {
+                None => self.value(choice, Type::Bool),
+                Some(operand) => self.lazy_expr(|body| {
+                    let choice = body.compiler.expr(choice)?;
+                    Ok(body.compiler.operator("=", vec![operand.value(), choice])?.expr)
+                }),
+            };
+            let mut tests = choices.iter().map(test).collect::<Bound<Vec<_>>>()?;
+            arms.push((if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) }, self.steps(body)?));
+        }
+        let otherwise = otherwise.map_or_else(|| Ok(vec![Step::Fail(fail("20000", "case not found"))]), |steps| self.steps(steps))?;
+        steps.push(Step::If { arms, otherwise });
+        Ok(())
+    }
+
+    fn raise(&mut self, written: &tree::Raise) -> Bound<Step> {
+        let arguments = written.arguments.iter().map(|argument| self.lazy_expr(|body| Ok(body.typed(argument)?.expr)));
+        let arguments = arguments.collect::<Bound<Vec<_>>>()?;
+        let severity = match written.level.as_str() {
+            "exception" => None,
+            "warning" => Some(Severity::Warning),
+            "notice" => Some(Severity::Notice),
+            "info" => Some(Severity::Info),
+            // No client is sent these, but their arguments are still evaluated.
+            _ => {
+                let (unused, label) = (self.compiler.allocate(1), self.enclosing.len());
+                let body = arguments.into_iter().map(|argument| Step::Assign(plain_target(unused), argument)).collect();
+                return Ok(Step::Block { label, body });
+            }
+        };
+        let mut option = |option: &Option<Written>| option.as_ref().map(|option| self.value(option, Type::Text)).transpose();
+        let (code, message) = (option(&written.code)?, option(&written.message)?);
+        let (detail, hint) = (option(&written.detail)?, option(&written.hint)?);
+        Ok(Step::Raise(Box::new(Raise { severity, format: written.format.clone(), arguments, code, message, detail, hint })))
+    }
+
+    /// What PostgreSQL checks of a target when the function is created.
+    fn require_variables(&self, names: &[Name]) -> Result<(), SqlError> {
+        for name in names {
+            if let Kind::Scalar(_) = self.compiler.variables[self.compiler.known_variable(name)?.0].kind {
+                self.compiler.assignable(name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn typed(&mut self, written: &Written) -> Bound<Typed> {
+        let typed = self.compiler.expr(written)?;
+        Ok(self.compiler.settle(typed, None)?)
+    }
+
+    /// An expression as a value of type `to`.
+    fn value(&mut self, written: &Written, to: Type) -> Bound<Expr> {
+        self.lazy_expr(|body| {
+            let typed = body.compiler.expr(written)?;
+            Ok(body.compiler.convert(typed, to, CastContext::Procedural)?)
+        })
+    }
+
+    fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Bound<Expr>) -> Bound<Expr> {
+        Ok(self.lazily(compile)?.unwrap_or_else(Expr::Fail))
+    }
+
+    fn lazy_step(&mut self, compile: impl FnOnce(&mut Self) -> Bound<Step>) -> Bound<Step> {
+        Ok(self.lazily(compile)?.unwrap_or_else(Step::Fail))
+    }
+
+    /// Hands back an error that should wait until run time, and forgets the statement that it interrupted.
+    fn lazily<T>(&mut self, compile: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<Result<T, SqlError>> {
+        match compile(self) {
+            Err(Error::Sql(error)) => {
+                self.compiler.scopes.clear();
+                (self.compiler.memos, self.compiler.restriction) = (None, Restriction::None);
+                Ok(Err(error))
+            }
+            compiled => compiled.map(Ok),
+        }
+    }
+}
+
+pub fn plain_target(slot: Slot) -> Target {
+    Target { slot, cast: None, modifier: Modifier::None, not_null: None }
+}
+
+/// For values of type `from`.
+fn target(place: &Place, from: Type) -> Target {
+    let Column { name, of, modifier } = &place.column;
+    let cast = Cast::resolve(from, *of, CastContext::Procedural).filter(|cast| !cast.is_identity());
+    Target { slot: place.slot, cast, modifier: *modifier, not_null: place.not_null.then(|| name.clone()) }
+}
+
+fn targets(places: &[Place], columns: &[Column]) -> Vec<Target> {
+    let source = |index: usize| columns.get(index).unwrap_or(&places[index].column).of;
+    places.iter().enumerate().map(|(index, place)| target(place, source(index))).collect()
+}
+
+fn as_text(written: Written) -> Written {
+    let text = crate::syntax::tree::TypeName { name: "text".to_owned(), modifiers: vec![], array: false };
+    Written::Cast(Box::new(written), text)
+}

@@ -1,0 +1,60 @@
+//! The three forms of `RETURN`.
+
+use super::{Body, Returns, plain_target};
+use crate::compile::Bound;
+use crate::error::{fail, syntax_error};
+use crate::plan::{Head, Step};
+use crate::syntax::tree::{Data, Expr as Written};
+
+impl Body<'_, '_> {
+    pub(super) fn return_value(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Bound<()> {
+        self.set_result(value, self.returns == Returns::Value && !self.returns_set, steps)?;
+        steps.push(Step::Return);
+        Ok(())
+    }
+
+    pub(super) fn return_next(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Bound<()> {
+        self.require_set("RETURN NEXT")?;
+        self.set_result(value, self.returns == Returns::Value, steps)?;
+        steps.push(Step::Emit(self.results.iter().map(|place| place.slot).collect()));
+        Ok(())
+    }
+
+    pub(super) fn return_query(&mut self, statement: &Data) -> Bound<Step> {
+        self.require_set("RETURN QUERY")?;
+        self.lazy_step(|body| {
+            let (mut rows, columns) = body.rows(statement, &[])?;
+            if !columns.iter().flatten().map(|column| column.of).eq(body.results.iter().map(|place| place.column.of)) {
+                return Err(fail("42804", "structure of query does not match function result type").into());
+            }
+            // The output arguments are variables, and must keep their values.
+            let slots: Vec<_> = body.results.iter().map(|_| body.compiler.allocate(1)).collect();
+            rows.targets = slots.iter().copied().map(plain_target).collect();
+            Ok(Step::Loop { label: body.enclosing.len(), head: Box::new(Head::Rows(rows)), body: vec![Step::Emit(slots)] })
+        })
+    }
+
+    fn set_result(&mut self, value: Option<&Written>, expected: bool, steps: &mut Vec<Step>) -> Bound<()> {
+        let results = self.results;
+        steps.push(match (value, results) {
+            (None, _) if expected => return Err(syntax_error("missing expression after RETURN").into()),
+            (None, _) => return Ok(()),
+            (Some(_), _) if !expected => return Err(fail("42804", "RETURN cannot have a parameter in this function").into()),
+            (Some(value), [only]) if only.column.name.is_empty() => self.assign(only, value)?,
+            (Some(value), _) => self.lazy_step(|body| {
+                body.assign_row(value, |_, columns| match columns.is_empty() || columns.len() == results.len() {
+                    true => Ok((results.to_vec(), None)),
+                    false => Err(fail("42804", "returned record type does not match expected record type")),
+                })
+            })?,
+        });
+        Ok(())
+    }
+
+    fn require_set(&self, statement: &str) -> Bound<()> {
+        match self.returns_set {
+            true => Ok(()),
+            false => Err(fail("42804", format!("cannot use {statement} in a non-SETOF function")).into()),
+        }
+    }
+}

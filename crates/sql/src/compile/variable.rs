@@ -1,0 +1,162 @@
+//! A function's variables.
+//!
+//! A `record` takes the shape of whatever row it is given, but slots and types are fixed at compile time. So each
+//! shape that a record is given has slots of its own, and a field means that of the shape last given in the text. The
+//! record's own slot holds the number of the shape that it has at run time, and reading a field checks that they agree.
+
+use tidemark_value::{Modifier, Type};
+
+use super::{Compiler, Typed};
+use crate::Column;
+use crate::error::{Checked, SqlError, fail, syntax_error, unsupported};
+use crate::plan::{Expr, Slot};
+use crate::syntax::tree::Name;
+
+#[derive(Clone)]
+pub struct Variable {
+    pub name: String,
+    /// The label of its block, or the name of its function.
+    pub label: Option<String>,
+    pub kind: Kind,
+}
+
+#[derive(Clone)]
+pub enum Kind {
+    Scalar(Place),
+    /// Of a table's row type.
+    Row(Vec<Place>),
+    Record { slot: Slot, shapes: Vec<Vec<Place>>, current: Option<usize> },
+}
+
+/// Somewhere that one value can be kept.
+#[derive(Clone)]
+pub struct Place {
+    pub slot: Slot,
+    pub column: Column,
+    pub constant: bool,
+    pub not_null: bool,
+}
+
+impl Place {
+    pub fn value(&self) -> Typed {
+        Typed { expr: Expr::Slot(self.slot), of: self.column.of, modifier: self.column.modifier }
+    }
+}
+
+impl Compiler<'_> {
+    pub fn place(&mut self, name: &str, of: Type, modifier: Modifier) -> Place {
+        let column = Column { name: name.to_owned(), of, modifier };
+        Place { slot: self.allocate(1), column, constant: false, not_null: false }
+    }
+
+    pub fn declare(&mut self, name: &str, label: Option<&str>, kind: Kind) {
+        self.variables.push(Variable { name: name.to_owned(), label: label.map(str::to_owned), kind });
+    }
+
+    /// None if no variable has this name.
+    pub fn variable_value(&self, name: &Name) -> Option<Checked<Typed>> {
+        let (index, field) = self.find_variable(name)?;
+        Some(self.place_in(index, field).map(|place| match self.variables[index].kind {
+            Kind::Record { slot, current: Some(shape), .. } => {
+                guarded(place, slot, shape, Expr::Fail(unassigned(&self.variables[index].name)))
+            }
+            _ => place.value(),
+        }))
+    }
+
+    /// Where an assignment to `name` goes.
+    pub fn assignable(&self, name: &Name) -> Checked<Place> {
+        let (index, field) = self.known_variable(name)?;
+        let place = self.place_in(index, field)?;
+        if place.constant {
+            return Err(fail("22005", format!("variable \"{name}\" is declared CONSTANT")));
+        }
+        Ok(place.clone())
+    }
+
+    /// The index of the variable, and the field of it, that `name` means.
+    pub fn known_variable<'name>(&self, name: &'name Name) -> Checked<(usize, Option<&'name str>)> {
+        self.find_variable(name).ok_or_else(|| syntax_error(format!("\"{name}\" is not a known variable")))
+    }
+
+    pub fn is_record(&self, name: &Name) -> bool {
+        matches!(self.find_variable(name), Some((index, None)) if !matches!(self.variables[index].kind, Kind::Scalar(_)))
+    }
+
+    pub fn field_names(&self, record: &str) -> Checked<Vec<String>> {
+        let index = self.known_variable(&Name::bare(record))?.0;
+        Ok(self.fields(index)?.iter().map(|place| place.column.name.clone()).collect())
+    }
+
+    /// A record's fields, which are NULL while it has none.
+    pub fn record_or_null(&self, record: &str) -> Checked<Vec<Typed>> {
+        let index = self.known_variable(&Name::bare(record))?.0;
+        let fields = self.fields(index)?.iter();
+        Ok(match self.variables[index].kind {
+            Kind::Record { slot, current: Some(shape), .. } => {
+                let unset = Expr::Same(Box::new([Expr::Slot(slot), Expr::NULL]));
+                let otherwise = Expr::Case(vec![unset, Expr::NULL, Expr::Fail(unassigned(record))]);
+                fields.map(|place| guarded(place, slot, shape, otherwise.clone())).collect()
+            }
+            _ => fields.map(Place::value).collect(),
+        })
+    }
+
+    /// Where a row with `columns` goes when it is assigned to `targets`. For a record, also its slot and new shape.
+    pub fn row_places(&mut self, targets: &[Name], columns: &[Column]) -> Checked<(Vec<Place>, Option<(Slot, i64)>)> {
+        let record = match targets {
+            [only] if self.is_record(only) => self.known_variable(only)?.0,
+            _ => return Ok((targets.iter().map(|name| self.assignable(name)).collect::<Checked<_>>()?, None)),
+        };
+        let Kind::Record { slot, mut shapes, .. } = self.variables[record].kind.clone() else {
+            return Ok((self.fields(record)?.to_vec(), None));
+        };
+        let known = shapes.iter().position(|shape| shape.iter().map(|place| &place.column).eq(columns));
+        let shape = known.unwrap_or_else(|| {
+            shapes.push(columns.iter().map(|column| self.place(&column.name, column.of, column.modifier)).collect());
+            shapes.len() - 1
+        });
+        let places = shapes[shape].clone();
+        self.variables[record].kind = Kind::Record { slot, shapes, current: Some(shape) };
+        Ok((places, Some((slot, shape as i64))))
+    }
+
+    fn find_variable<'name>(&self, name: &'name Name) -> Option<(usize, Option<&'name str>)> {
+        self.variables.iter().enumerate().rev().find_map(|(index, variable)| match &name.qualifier {
+            None => (variable.name == name.name).then_some((index, None)),
+            Some(record) if variable.name == *record && !matches!(variable.kind, Kind::Scalar(_)) => {
+                Some((index, Some(name.name.as_str())))
+            }
+            label => (variable.label == *label && variable.name == name.name).then_some((index, None)),
+        })
+    }
+
+    fn place_in(&self, index: usize, field: Option<&str>) -> Checked<&Place> {
+        let Variable { name, kind, .. } = &self.variables[index];
+        match (kind, field) {
+            (Kind::Scalar(place), _) => Ok(place),
+            (_, None) => Err(unsupported(format!("the whole record \"{name}\" as a value"), "Name its fields.")),
+            (_, Some(field)) => (self.fields(index)?.iter().find(|place| place.column.name == field))
+                .ok_or_else(|| fail("42703", format!("record \"{name}\" has no field \"{field}\""))),
+        }
+    }
+
+    fn fields(&self, index: usize) -> Checked<&[Place]> {
+        match &self.variables[index].kind {
+            Kind::Row(fields) => Ok(fields),
+            Kind::Record { shapes, current: Some(shape), .. } => Ok(&shapes[*shape]),
+            _ => Err(unassigned(&self.variables[index].name)),
+        }
+    }
+}
+
+/// The value in `place` if the record in `record` has that shape.
+fn guarded(place: &Place, record: Slot, shape: usize, otherwise: Expr) -> Typed {
+    let has_shape = Expr::Same(Box::new([Expr::Slot(record), Expr::Constant((shape as i64).into())]));
+    Typed { expr: Expr::Case(vec![has_shape, Expr::Slot(place.slot), otherwise]), ..place.value() }
+}
+
+fn unassigned(record: &str) -> SqlError {
+    fail("55000", format!("record \"{record}\" is not assigned yet"))
+        .with_hint("A record's fields must come from the nearest assignment above their use, or from one of the same shape.")
+}

@@ -1,0 +1,219 @@
+//! Compiles `INSERT`, `UPDATE` and `DELETE`, with the table's defaults and checks.
+
+use std::sync::Arc;
+
+use tidemark_base::Access;
+use tidemark_value::{CastContext, Type};
+
+use super::scope::{Relation, Scope};
+use super::seek::plan_write;
+use super::{Bound, Compiler, Restriction, Typed};
+use crate::Column;
+use crate::catalog::{Table, TableColumn, VERSION};
+use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::plan::{Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
+use crate::syntax::parse_expression;
+use crate::syntax::tree::{self, Arbiter, Expr as Written, InsertRows};
+
+/// Checks a new table's defaults and constraints. Returns, for each constraint, the columns that it reads.
+pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec<usize>>> {
+    let mut compiler = Compiler::new(access);
+    for column in &table.columns {
+        compiler.default(column).map_err(|error| match error {
+            crate::Error::Sql(error) if error.code == "42703" => {
+                unsupported("a column reference in DEFAULT", "Compute the value in the INSERT.").into()
+            }
+            other => other,
+        })?;
+    }
+    let relation = compiler.table_relation(table, None)?;
+    let read = |(_, source): &(String, String)| {
+        compiler.references.clear();
+        compiler.check(&relation, source)?;
+        let mut columns: Vec<_> = compiler.references.iter().map(|slot| slot - relation.first).collect();
+        columns.sort_unstable();
+        columns.dedup();
+        if columns.contains(&table.columns.len()) {
+            return Err(fail("42P10", format!("system column \"{VERSION}\" reference in check constraint is invalid")).into());
+        }
+        Ok(columns)
+    };
+    table.checks.iter().map(read).collect()
+}
+
+impl Compiler<'_> {
+    pub fn insert(&mut self, written: &tree::Insert) -> Bound<(Write, Vec<Column>)> {
+        let table = self.catalog.existing_table(&written.target.table)?;
+        let mut columns = written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
+        if let Some(index) = (0..columns.len()).find(|&index| columns[..index].contains(&columns[index])) {
+            return Err(fail("42701", format!("column \"{}\" specified more than once", written.columns[index])).into());
+        }
+        if columns.is_empty() {
+            columns.extend(0..table.columns.len());
+        }
+        let targets: Vec<_> = columns.iter().map(|&column| &table.columns[column]).collect();
+        let mut insert = Insert { query: None, columns: vec![], rows: vec![], defaults: vec![], conflict: Conflict::Fail };
+        let width = self.insert_rows(&written.rows, &targets, &mut insert)?;
+        if width > columns.len() {
+            return Err(syntax_error("INSERT has more expressions than target columns").into());
+        }
+        if width < written.columns.len() {
+            return Err(syntax_error("INSERT has more target columns than expressions").into());
+        }
+        columns.truncate(width);
+        for (index, column) in table.columns.iter().enumerate().filter(|(index, _)| !columns.contains(index)) {
+            insert.defaults.push((index, self.default(column)?));
+        }
+        insert.columns = columns;
+        let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        if let Some(on_conflict) = &written.on_conflict {
+            insert.conflict = self.conflict(&table, &relation, on_conflict)?;
+        }
+        self.finish_write(table, relation, WriteKind::Insert(insert), &written.target)
+    }
+
+    pub fn update(&mut self, written: &tree::Update) -> Bound<(Write, Vec<Column>)> {
+        let table = self.catalog.existing_table(&written.target.table)?;
+        let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        let change = self.change(&table, vec![relation.clone()], &written.change)?;
+        let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
+        self.finish_write(table, relation, WriteKind::Update(scan, Change { filter, ..change }), &written.target)
+    }
+
+    pub fn delete(&mut self, written: &tree::Delete) -> Bound<(Write, Vec<Column>)> {
+        let table = self.catalog.existing_table(&written.target.table)?;
+        let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
+        let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        self.scopes.pop();
+        let (scan, filter) = plan_write(table.clone(), relation.first, filter);
+        self.finish_write(table, relation, WriteKind::Delete(scan, filter), &written.target)
+    }
+
+    /// Fills in the rows and the query of `insert`, and returns how many columns they give.
+    fn insert_rows(&mut self, rows: &InsertRows, targets: &[&TableColumn], insert: &mut Insert) -> Bound<usize> {
+        let types: Vec<_> = targets.iter().map(|column| column.of).collect();
+        let (first, given): (Slot, Vec<Type>) = match rows {
+            InsertRows::Values(rows) => {
+                self.scopes.push(Scope::new(vec![], "VALUES"));
+                for row in rows {
+                    let exprs = row.iter().zip(targets).map(|(value, column)| self.column_value(value, column));
+                    insert.rows.push(exprs.collect::<Bound<_>>()?);
+                }
+                self.scopes.pop();
+                return Ok(rows[0].len());
+            }
+            InsertRows::Select(select) => {
+                let (select, columns) = self.select(select, &types)?;
+                let first = self.allocate(columns.len());
+                insert.query = Some((Box::new(select), first));
+                (first, columns.iter().map(|column| column.of).collect())
+            }
+            InsertRows::Parameters => {
+                // The rows were decoded before now, perhaps for a table that has since been replaced.
+                if !self.parameters.is_empty() && !self.parameters.iter().map(|(_, of)| of).eq(&types) {
+                    return Err(fail("42804", "the table changed while its rows were being copied").into());
+                }
+                self.parameters = types.iter().copied().enumerate().collect();
+                self.unit.frame_slots = types.len();
+                (0, types)
+            }
+        };
+        let row = (first..).zip(&given).zip(targets).map(|((slot, &of), column)| self.store(Typed::new(Expr::Slot(slot), of), column));
+        insert.rows.push(row.collect::<Checked<_>>()?);
+        Ok(given.len())
+    }
+
+    fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Bound<Conflict> {
+        match &written.arbiter {
+            Some(Arbiter::Constraint(name)) if *name != table.key_name => {
+                return Err(fail("42704", format!("constraint \"{name}\" for table \"{}\" does not exist", table.name)).into());
+            }
+            Some(Arbiter::Columns(names)) => {
+                let named = names.iter().map(|name| writable_column(table, name)).collect::<Checked<Vec<_>>>()?;
+                if !named.iter().all(|column| table.key.contains(column)) || !table.key.iter().all(|column| named.contains(column)) {
+                    let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+                    return Err(fail("42P10", message).into());
+                }
+            }
+            _ => {}
+        }
+        let Some(change) = &written.update else { return Ok(Conflict::Skip) };
+        let mut excluded = self.table_relation(table, Some("excluded"))?;
+        // A row that was never written has no version.
+        excluded.columns.pop();
+        excluded.table = None;
+        let first = excluded.first;
+        self.restriction = Restriction::NoReadsOf(table.id);
+        Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change)?))
+    }
+
+    fn change(&mut self, table: &Table, relations: Vec<Relation>, written: &tree::Change) -> Bound<Change> {
+        self.scopes.push(Scope::new(relations, "UPDATE"));
+        let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        let mut assignments: Vec<(usize, Expr)> = Vec::new();
+        for (name, value) in &written.assignments {
+            let column = writable_column(table, name)?;
+            if assignments.iter().any(|(earlier, _)| *earlier == column) {
+                return Err(syntax_error(format!("multiple assignments to same column \"{name}\"")).into());
+            }
+            assignments.push((column, self.column_value(value, &table.columns[column])?));
+        }
+        self.scopes.pop();
+        let moves = assignments.iter().any(|(column, _)| table.key.contains(column));
+        Ok(Change { filter, assignments, moves })
+    }
+
+    fn finish_write(&mut self, table: Arc<Table>, relation: Relation, kind: WriteKind, target: &tree::Target) -> Bound<(Write, Vec<Column>)> {
+        let row = relation.first;
+        let own_name = Relation { name: table.name.clone(), ..relation.clone() };
+        let checks = table.checks.iter().filter(|_| !matches!(kind, WriteKind::Delete(..)));
+        let checks = checks.map(|(_, source)| self.check(&own_name, source)).collect::<Bound<_>>()?;
+        self.scopes.push(Scope::new(vec![relation], "RETURNING"));
+        self.restriction = Restriction::NoReadsOf(table.id);
+        let listed = self.expand(&target.returning)?;
+        let (returning, columns) = self.outputs(&listed, &[])?;
+        self.restriction = Restriction::None;
+        self.scopes.pop();
+        Ok((Write { table, row, kind, checks, returning, memos: vec![] }, columns))
+    }
+
+    fn column_value(&mut self, written: &Written, column: &TableColumn) -> Bound<Expr> {
+        if *written == Written::Default {
+            return self.default(column);
+        }
+        let typed = self.expr(written)?;
+        Ok(self.store(typed, column)?)
+    }
+
+    fn default(&mut self, column: &TableColumn) -> Bound<Expr> {
+        let Some(source) = &column.default else { return Ok(Expr::NULL) };
+        let written = parse_expression(source)?;
+        self.isolated(vec![], "DEFAULT expressions", |compiler| {
+            let typed = compiler.expr(&written)?;
+            Ok(compiler.store(typed, column)?)
+        })
+    }
+
+    fn check(&mut self, relation: &Relation, source: &str) -> Bound<Expr> {
+        let written = parse_expression(source)?;
+        self.isolated(vec![relation.clone()], "check constraints", |compiler| compiler.expr_as(&written, Type::Bool, "CHECK"))
+    }
+
+    /// Converts a value for a column.
+    fn store(&mut self, typed: Typed, column: &TableColumn) -> Checked<Expr> {
+        let (from, TableColumn { name, of, .. }) = (typed.of, column);
+        let expr = self.cast(typed, *of, CastContext::Assignment)?.ok_or_else(|| {
+            fail("42804", format!("column \"{name}\" is of type {of} but expression is of type {from}"))
+                .with_hint("You will need to rewrite or cast the expression.")
+        })?;
+        Ok(self.fit(expr, column.modifier, CastContext::Assignment))
+    }
+}
+
+fn writable_column(table: &Table, name: &str) -> Checked<usize> {
+    table.column(name).ok_or_else(|| match name {
+        VERSION => unsupported(format!("assigning to {VERSION}"), "Each change to a row raises it by one."),
+        _ => fail("42703", format!("column \"{name}\" of relation \"{}\" does not exist", table.name)),
+    })
+}

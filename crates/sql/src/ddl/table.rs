@@ -1,0 +1,94 @@
+//! `CREATE TABLE`.
+
+use std::sync::Arc;
+
+use tidemark_value::{Type, key};
+
+use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
+use crate::compile::check_table;
+use crate::error::{Checked, Error, fail, unsupported};
+use crate::syntax::tree::CreateTable;
+
+const KEY_COLUMNS_MAX: usize = 32;
+const OWNER_HINT: &str = "Every table needs a primary key whose first column is text, and names a site or a group.";
+
+pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error> {
+    let name = written.name.name.clone();
+    let mut columns = columns(written)?;
+    let (key_name, key) = primary_key(written, &columns)?;
+    key.iter().for_each(|&column| columns[column].not_null = true);
+    let stored = (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
+    let checks = written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
+    let table = Arc::new(Table { id: catalog.new_table_id(&name)?, name, columns, key, key_name, stored, checks });
+    let checked_columns = check_table(&table, catalog.access)?;
+    let mut table = Arc::into_inner(table).expect("checking keeps no reference");
+    name_checks(&mut table, &checked_columns)?;
+    Ok(catalog.put_table(Arc::new(table))?)
+}
+
+fn columns(written: &CreateTable) -> Checked<Vec<TableColumn>> {
+    let mut columns: Vec<TableColumn> = Vec::new();
+    for column in &written.columns {
+        let name = column.name.clone();
+        if name == VERSION {
+            return Err(fail("42701", format!("column name \"{name}\" conflicts with a system column name")));
+        }
+        if columns.iter().any(|earlier| earlier.name == name) {
+            return Err(fail("42701", format!("column \"{name}\" specified more than once")));
+        }
+        let (of, modifier) = resolve_type(&column.type_name)?;
+        if of == Type::Void {
+            return Err(fail("42P16", format!("column \"{name}\" has pseudo-type void")));
+        }
+        columns.push(TableColumn { name, of, modifier, not_null: column.not_null, default: column.default.clone() });
+    }
+    Ok(columns)
+}
+
+fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(String, Vec<usize>)> {
+    let (constraint, names) = match &written.primary_keys[..] {
+        [] => return Err(unsupported("a table without a primary key", OWNER_HINT)),
+        [only] => only,
+        _ => return Err(fail("42P16", format!("multiple primary keys for table \"{}\" are not allowed", written.name))),
+    };
+    if names.len() > KEY_COLUMNS_MAX {
+        return Err(fail("54011", format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key")));
+    }
+    let mut key = Vec::new();
+    for name in names {
+        let column = columns.iter().position(|column| column.name == *name);
+        let column = column.ok_or_else(|| fail("42703", format!("column \"{name}\" named in key does not exist")))?;
+        if key.contains(&column) {
+            return Err(fail("42701", format!("column \"{name}\" appears twice in primary key constraint")));
+        }
+        if !columns[column].of.is_ordered() {
+            return Err(unsupported(format!("a key column of type {}", columns[column].of), "Use text."));
+        }
+        key.push(column);
+    }
+    if key.first().is_none_or(|&owner| columns[owner].of != Type::Text) {
+        return Err(unsupported("a primary key whose first column is not text", OWNER_HINT));
+    }
+    Ok((constraint.clone().unwrap_or_else(|| format!("{}_pkey", written.name.name)), key))
+}
+
+/// Names the nameless constraints as PostgreSQL does, and puts them all in order.
+fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
+    for (index, columns) in checked_columns.iter().enumerate() {
+        let is_taken = |name: &String| table.checks[..index].iter().any(|(taken, _)| taken == name);
+        let given = &table.checks[index].0;
+        if is_taken(given) {
+            return Err(fail("42710", format!("check constraint \"{given}\" already exists")));
+        }
+        if given.is_empty() {
+            let stem = match columns[..] {
+                [only] => format!("{}_{}_check", table.name, table.columns[only].name),
+                _ => format!("{}_check", table.name),
+            };
+            let mut names = std::iter::once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
+            table.checks[index].0 = names.find(|name| !is_taken(name)).unwrap_or_default();
+        }
+    }
+    table.checks.sort();
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! Keys and fragments in words, for the messages of errors that the protocol reports.
+
+use std::sync::Arc;
+
+use tidemark_base::{Access, Fragment, LayoutId};
+use tidemark_value::key;
+
+use crate::catalog::{Catalog, Table, describe_entry};
+
+/// A key, or the start of a span, in words for a message: `sailings (SGSIN, 7)`, or `table sailings` for a key of the
+/// catalog. It does the best it can, and never fails.
+pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
+    let Some(mut rest) = key.get(Fragment::BYTES..) else { return "an unknown row".to_owned() };
+    let fragment = Fragment::of(key);
+    if fragment.is_schema() {
+        return describe_entry(if fragment == Fragment::SCHEMA { rest } else { &[] });
+    }
+    let placement = access.placement();
+    let owner = placement.owners().find(|&owner| owner == fragment.owner).map(|owner| placement.owner_name(owner));
+    let mut values = vec![owner.unwrap_or("?").to_owned()];
+    while fragment.table.layout != LayoutId::REQUESTS
+        && !rest.is_empty()
+        && let Ok(value) = key::decode(&mut rest)
+    {
+        values.push(value.to_string());
+    }
+    format!("{} ({})", table_name(fragment, access), values.join(", "))
+}
+
+/// The name of a fragment's table, for a message. It does the best it can, and never fails.
+pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
+    match (fragment.table.layout, access.placement().layout_name(fragment.table.layout)) {
+        (_, Some(name)) => name.to_owned(),
+        (LayoutId::SCHEMA, _) => "the schema".to_owned(),
+        (LayoutId::REQUESTS, _) => "request ids".to_owned(),
+        _ => find_table(fragment, access).map_or(format!("table #{}", fragment.table.serial), |table| table.name.clone()),
+    }
+}
+
+fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
+    Catalog::new(access).tables().ok()?.into_iter().find(|table| table.id == fragment.table)
+}

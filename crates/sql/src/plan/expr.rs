@@ -1,0 +1,156 @@
+//! Compiled expressions. Every cast is explicit, so running one never looks at a type.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
+
+use super::{Select, Slot};
+
+#[derive(Clone)]
+pub enum Expr {
+    Constant(Value),
+    Slot(Slot),
+    Not(Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Compare(Comparison, Box<[Expr; 2]>),
+    /// `IS NOT DISTINCT FROM`.
+    Same(Box<[Expr; 2]>),
+    /// `operands[0] = ANY (operands[1])`. If `sorted`, the array is known to be.
+    Member { operands: Box<[Expr; 2]>, sorted: bool },
+    /// Any other `ANY` or `ALL`: `operands[1]` is tested with each element of `operands[0]` in the slot.
+    Quantified { all: bool, element: Slot, operands: Box<[Expr; 2]> },
+    Builtin(Box<Builtin>),
+    Call { callee: usize, volatile: bool, arguments: Vec<Expr> },
+    Cast(Cast, Box<Expr>),
+    Fit(Modifier, CastContext, Box<Expr>),
+    /// The second expression, with the value of the first in the slot.
+    Let(Slot, Box<[Expr; 2]>),
+    /// Conditions and results by turns, then the result if none holds.
+    Case(Vec<Expr>),
+    Coalesce(Vec<Expr>),
+    /// `GREATEST` or `LEAST`.
+    Extreme(Ordering, Vec<Expr>),
+    Array(Vec<Expr>),
+    Element(Box<[Expr; 2]>),
+    /// The array and its two bounds.
+    Slice(Box<[Expr; 3]>),
+    Subquery(Arc<Subquery>),
+    /// A part of a function that did not compile. As in PostgreSQL, that matters only once it is reached.
+    Fail(SqlError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+#[derive(Clone)]
+pub struct Builtin {
+    pub name: String,
+    pub function: Function,
+    pub arguments: Vec<Expr>,
+}
+
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub select: Select,
+    /// Applied to each value that it returns.
+    pub cast: Option<Cast>,
+    /// The columns of enclosing queries that it reads.
+    pub outer: Vec<Slot>,
+    pub volatile: bool,
+    /// Set if it runs once for its whole statement: this slot says whether it has, and the next holds its value.
+    pub memo: Option<Slot>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SubqueryKind {
+    Exists,
+    Scalar,
+    Array,
+    SortedArray,
+}
+
+impl Expr {
+    pub const NULL: Self = Self::Constant(Value::Null);
+
+    /// The expressions directly inside this one, those of subqueries aside.
+    pub fn children(&self) -> &[Expr] {
+        match self {
+            Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &[],
+            Self::Not(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => std::slice::from_ref(one),
+            Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &two[..],
+            Self::Member { operands, .. } | Self::Quantified { operands, .. } => &operands[..],
+            Self::Slice(three) => &three[..],
+            Self::Builtin(builtin) => &builtin.arguments,
+            Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
+            Self::Extreme(_, many) | Self::Call { arguments: many, .. } => many,
+        }
+    }
+
+    /// Whether it has the same value each time, as long as only the slots that `vary` do.
+    pub fn is_steady(&self, vary: &impl Fn(Slot) -> bool) -> bool {
+        let by_itself = match self {
+            Self::Slot(slot) => !vary(*slot),
+            Self::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
+            Self::Call { volatile, .. } => !volatile,
+            Self::Subquery(subquery) => {
+                subquery.memo.is_some() || !subquery.volatile && !subquery.outer.iter().any(|&slot| vary(slot))
+            }
+            _ => true,
+        };
+        by_itself && self.children().iter().all(|child| child.is_steady(vary))
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        if let Self::Slot(slot) = self { Some(*slot) } else { None }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value> {
+        if let Self::Constant(value) = self { Some(value) } else { None }
+    }
+}
+
+impl Comparison {
+    pub fn named(operator: &str) -> Option<Self> {
+        Some(match operator {
+            "=" => Self::Equal,
+            "<>" => Self::NotEqual,
+            "<" => Self::Less,
+            "<=" => Self::LessOrEqual,
+            ">" => Self::Greater,
+            ">=" => Self::GreaterOrEqual,
+            _ => return None,
+        })
+    }
+
+    #[inline]
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::Less => ordering.is_lt(),
+            Self::LessOrEqual => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::GreaterOrEqual => ordering.is_ge(),
+        }
+    }
+
+    /// The comparison that means the same with its operands swapped.
+    pub fn mirrored(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+            Self::Equal | Self::NotEqual => self,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Compiled statements: trees in which every name, type and operator has been resolved.
+//!
+//! Everything that varies at run time lives in a numbered **slot** of the current frame: parameters, variables, and
+//! the columns of each row being looked at. So a correlated subquery or a statement in a function needs no binding,
+//! and running one allocates nothing for its inputs. A plan is immutable, and shared between threads.
+
+mod expr;
+mod query;
+mod routine;
+mod write;
+
+use std::sync::Arc;
+
+pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
+pub use query::{AggregateCall, Bound, Choice, Generator, Grouping, Probe, Scan, Select, SortKey, Source};
+pub use routine::{Head, Raise, Routine, Rows, Step, Target};
+pub use write::{Change, Conflict, Insert, Write, WriteKind};
+
+use crate::Description;
+use crate::catalog::Dependency;
+use crate::syntax::tree::Schema;
+
+pub type Slot = usize;
+
+/// One statement, with every function that it may call.
+pub struct Plan {
+    pub description: Arc<Description>,
+    pub action: Action,
+    pub frame_slots: usize,
+    /// For each of the statement's callees, its index in `routines`.
+    pub links: Vec<usize>,
+    /// Each with its own links.
+    pub routines: Vec<(Arc<Routine>, Vec<usize>)>,
+    pub dependencies: Vec<Dependency>,
+    /// Roughly the memory that it keeps alive.
+    pub bytes: usize,
+}
+
+pub enum Action {
+    Data(Data),
+    /// An insert of one row of parameters.
+    Copy(Data),
+    Schema(Schema),
+    Do(Vec<Step>),
+}
+
+pub enum Data {
+    Select(Select),
+    Write(Write),
+}
+
+/// What a statement or a function needs from outside itself, and may do.
+#[derive(Default)]
+pub struct Unit {
+    pub frame_slots: usize,
+    /// Calls go by index into this, so that a function can be compiled once, before those that it calls.
+    pub callees: Vec<Callee>,
+    pub dependencies: Vec<Dependency>,
+    pub writes: bool,
+    pub locks_rows: bool,
+    pub bytes: usize,
+}
+
+/// A function, by its name and its place among those of that name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Callee {
+    pub name: String,
+    pub overload: usize,
+}

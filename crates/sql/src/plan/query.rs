@@ -1,0 +1,126 @@
+//! Compiled queries.
+//!
+//! A [`Source`] puts each of its rows in slots and calls back. A join would be one more source, which runs one source
+//! inside another's callback; a secondary index would be one more way for a [`Scan`] to come by its keys.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidemark_base::Direction;
+use tidemark_value::{Aggregate, Function};
+
+use super::{Comparison, Expr, Slot};
+use crate::catalog::Table;
+
+pub struct Select {
+    pub source: Source,
+    /// Where the source puts its row.
+    pub row: Range<Slot>,
+    /// What is left of `WHERE` once the source has done its part.
+    pub filter: Option<Expr>,
+    /// Whether to finish reading first, because a function that it calls might write what it reads.
+    pub buffered: bool,
+    pub grouping: Option<Grouping>,
+    /// The first `width` are the result. The rest are only for sorting.
+    pub outputs: Vec<Expr>,
+    pub width: usize,
+    pub distinct: bool,
+    /// Empty if the source's order will do.
+    pub sort: Vec<SortKey>,
+    pub direction: Direction,
+    /// Whether the first rows of the result are among the first rows of the source, so that a limit can stop it.
+    pub stops_early: bool,
+    pub limit: Option<Expr>,
+    pub offset: Option<Expr>,
+    /// The memos of the subqueries in it, if it is a whole statement.
+    pub memos: Vec<Slot>,
+}
+
+pub enum Source {
+    /// One row of no columns.
+    Nothing,
+    Table(Scan),
+    Select(Box<Select>),
+    Values(Vec<Vec<Expr>>),
+    /// With `ordinality`, the row's last slot counts the rows.
+    Function { generator: Generator, arguments: Vec<Expr>, ordinality: bool },
+}
+
+pub enum Generator {
+    /// `generate_series`, with the addition that it steps by.
+    Series(Function),
+    Unnest,
+    /// Its one argument, as one row.
+    Single,
+    Copies,
+    Changes,
+    /// A user's function, by its index among the callees.
+    Routine(usize),
+}
+
+/// Reads rows of a table in key order.
+pub struct Scan {
+    pub table: Arc<Table>,
+    /// The slot of the first column. `_version` follows the last.
+    pub row: Slot,
+    /// The part of the condition that depends on no row. Unless it holds, nothing is read.
+    pub guard: Option<Expr>,
+    /// It reads every key that any of these covers, once.
+    pub probes: Vec<Probe>,
+    /// Rules out owners, when a probe names none. It reads no column but the owner.
+    pub owner_filter: Option<Expr>,
+    /// Whether a limit applies to each range rather than to all, because only within one are the rows in order.
+    pub limits_each_range: bool,
+    pub decodes_key: bool,
+    /// Which of the table's stored columns are needed.
+    pub decodes: Vec<bool>,
+}
+
+/// A set of keys.
+pub struct Probe {
+    /// None means every owner held here.
+    pub owner: Option<Choice>,
+    /// For the key columns after the owner, as far as they are known.
+    pub columns: Vec<Choice>,
+    /// On the next key column.
+    pub bounds: Vec<Bound>,
+}
+
+pub enum Choice {
+    One(Expr),
+    /// The expression is an array.
+    AnyOf(Expr),
+}
+
+pub enum Bound {
+    Compare(Comparison, Expr),
+    /// A `LIKE` pattern, of which only the text before the first wildcard is used.
+    Like(Expr),
+}
+
+pub struct Grouping {
+    /// Each with the slot that holds it once the groups are made.
+    pub keys: Vec<(Expr, Slot)>,
+    pub aggregates: Vec<AggregateCall>,
+    pub having: Option<Expr>,
+    /// If not empty, the first row in each of these directions is all that the aggregates need.
+    pub ends: Vec<Direction>,
+}
+
+pub struct AggregateCall {
+    pub name: String,
+    pub aggregate: Aggregate,
+    /// The aggregate's own, then those that are only for sorting.
+    pub arguments: Vec<Expr>,
+    pub distinct: bool,
+    pub sort: Vec<SortKey>,
+    pub filter: Option<Expr>,
+    pub result: Slot,
+}
+
+#[derive(Clone, Copy)]
+pub struct SortKey {
+    pub index: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}

@@ -1,0 +1,75 @@
+//! Compiled functions. Both languages come down to the same few steps.
+
+use tidemark_value::{Cast, Modifier, SqlError};
+
+use super::{Data, Expr, Slot, Unit};
+use crate::Severity;
+
+/// A frame starts with the input arguments, in order.
+pub struct Routine {
+    /// How an error's context names it.
+    pub title: String,
+    pub strict: bool,
+    pub returns_set: bool,
+    /// Where the result is when it returns, unless that is a set.
+    pub results: Vec<Slot>,
+    pub body: Vec<Step>,
+    pub unit: Unit,
+}
+
+pub enum Step {
+    Assign(Target, Expr),
+    /// `array[index] := element`, with the index first.
+    AssignElement(Slot, [Expr; 2]),
+    /// Runs a statement, and assigns its first row, or NULLs. It fails with fewer or more rows than `least` or `most`.
+    Run { rows: Box<Rows>, least: u64, most: Option<u64> },
+    If { arms: Vec<(Expr, Vec<Step>)>, otherwise: Vec<Step> },
+    /// `label` is unique among the blocks and loops around it.
+    Block { label: usize, body: Vec<Step> },
+    Loop { label: usize, head: Box<Head>, body: Vec<Step> },
+    Exit(usize),
+    Continue(usize),
+    Return,
+    /// Adds the row in these slots to the set that the function returns.
+    Emit(Vec<Slot>),
+    Raise(Box<Raise>),
+    Fail(SqlError),
+}
+
+/// A variable, with what must be done to a value on its way in.
+pub struct Target {
+    pub slot: Slot,
+    pub cast: Option<Cast>,
+    pub modifier: Modifier,
+    /// Its name, if it is declared NOT NULL.
+    pub not_null: Option<String>,
+}
+
+/// A statement, and the variables that its rows go to.
+pub struct Rows {
+    pub statement: Data,
+    pub targets: Vec<Target>,
+    /// If the targets are a record's fields: the record's slot, and the number of this shape.
+    pub shape: Option<(Slot, i64)>,
+    pub found: Slot,
+    pub row_count: Slot,
+}
+
+pub enum Head {
+    While(Expr),
+    /// The bounds are the first, the last and the step.
+    Integers { variable: Slot, reverse: bool, bounds: [Expr; 3], found: Slot },
+    Rows(Rows),
+    Elements { target: Target, array: Expr, found: Slot },
+}
+
+pub struct Raise {
+    /// None for an error.
+    pub severity: Option<Severity>,
+    pub format: Vec<String>,
+    pub arguments: Vec<Expr>,
+    pub code: Option<Expr>,
+    pub message: Option<Expr>,
+    pub detail: Option<Expr>,
+    pub hint: Option<Expr>,
+}

@@ -1,0 +1,48 @@
+//! Compiled `INSERT`, `UPDATE` and `DELETE`.
+
+use std::sync::Arc;
+
+use super::{Expr, Scan, Select, Slot};
+use crate::catalog::Table;
+
+pub struct Write {
+    pub table: Arc<Table>,
+    /// Where the row is: first the old one, then the new. `_version` follows its last column.
+    pub row: Slot,
+    pub kind: WriteKind,
+    /// In the order of the table's.
+    pub checks: Vec<Expr>,
+    pub returning: Vec<Expr>,
+    pub memos: Vec<Slot>,
+}
+
+pub enum WriteKind {
+    Insert(Insert),
+    Update(Scan, Change),
+    Delete(Scan, Option<Expr>),
+}
+
+pub struct Insert {
+    /// If there is one, `rows` is one row, made anew from each row that the query puts at this slot.
+    pub query: Option<(Box<Select>, Slot)>,
+    /// The columns that `rows` give.
+    pub columns: Vec<usize>,
+    pub rows: Vec<Vec<Expr>>,
+    /// The other columns.
+    pub defaults: Vec<(usize, Expr)>,
+    pub conflict: Conflict,
+}
+
+pub enum Conflict {
+    Fail,
+    Skip,
+    /// The row that was refused goes to the slot.
+    Update(Slot, Change),
+}
+
+pub struct Change {
+    pub filter: Option<Expr>,
+    pub assignments: Vec<(usize, Expr)>,
+    /// Whether a key column is assigned.
+    pub moves: bool,
+}

@@ -1,0 +1,248 @@
+//! Evaluates expressions. Conditions have a path of their own, which makes no value, and reads slots in place.
+
+use smallvec::SmallVec;
+use tidemark_value::{Context, Timestamp, Value, Volatility, array};
+
+use super::{ALL, Held, Machine, Ran, effort};
+use crate::error::fail;
+use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
+
+/// Most rows and argument lists fit without an allocation.
+pub type Values = SmallVec<[Value; 8]>;
+
+impl Machine<'_> {
+    #[inline]
+    pub fn value(&mut self, expr: &Expr) -> Ran<Value> {
+        match self.in_place(expr) {
+            Some(value) => Ok(value.clone()),
+            None => self.compute(expr),
+        }
+    }
+
+    /// Appends the values of `exprs`.
+    #[inline]
+    pub fn values(&mut self, exprs: &[Expr], out: &mut Values) -> Ran {
+        self.spend(exprs.len())?;
+        for expr in exprs {
+            out.push(self.value(expr)?);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn passes(&mut self, filter: Option<&Expr>) -> Ran<bool> {
+        filter.map_or(Ok(true), |filter| Ok(self.truth(filter)? == Some(true)))
+    }
+
+    pub fn truth(&mut self, expr: &Expr) -> Ran<Option<bool>> {
+        Ok(match expr {
+            Expr::Slot(slot) => self.slot(*slot).as_bool(),
+            Expr::Not(operand) => self.truth(operand)?.map(|truth| !truth),
+            Expr::And(operands) => self.connect(false, operands.len(), |machine, index| machine.truth(&operands[index]))?,
+            Expr::Or(operands) => self.connect(true, operands.len(), |machine, index| machine.truth(&operands[index]))?,
+            Expr::Compare(comparison, operands) => self.with_both(operands, |left, right| {
+                (!left.is_null() && !right.is_null()).then(|| comparison.holds(left.cmp(right)))
+            })?,
+            Expr::Same(operands) => Some(self.with_both(operands, |left, right| left == right)?),
+            Expr::Member { operands, sorted } => {
+                let (found, compared) = self.with_both(operands, |needle, array| member(needle, array, *sorted))?;
+                self.spend(compared)?;
+                found
+            }
+            Expr::Quantified { all, element, operands } => self.quantified(*all, *element, operands)?,
+            _ => self.value(expr)?.as_bool(),
+        })
+    }
+
+    /// The value of an expression that needs no work.
+    #[inline]
+    pub fn in_place<'value>(&'value self, expr: &'value Expr) -> Option<&'value Value> {
+        match expr {
+            Expr::Slot(slot) => Some(self.slot(*slot)),
+            Expr::Constant(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    fn compute(&mut self, expr: &Expr) -> Ran<Value> {
+        self.spend(2)?;
+        Ok(match expr {
+            Expr::Constant(_) | Expr::Slot(_) => self.value(expr)?,
+            Expr::Not(_) | Expr::And(_) | Expr::Or(_) | Expr::Compare(..) | Expr::Same(_) => self.truth(expr)?.into(),
+            Expr::Member { .. } | Expr::Quantified { .. } => self.truth(expr)?.into(),
+            Expr::Builtin(builtin) => self.builtin(builtin)?,
+            Expr::Call { callee, arguments, .. } => self.call_for_value(*callee, arguments)?,
+            Expr::Cast(cast, operand) => {
+                let value = self.value(operand)?;
+                self.spend(effort(&value))?;
+                cast.apply(value)?
+            }
+            Expr::Fit(modifier, context, operand) => modifier.apply(self.value(operand)?, *context)?,
+            Expr::Let(slot, operands) => {
+                let value = self.value(&operands[0])?;
+                self.set(*slot, value);
+                self.value(&operands[1])?
+            }
+            Expr::Case(parts) => {
+                let mut rest = &parts[..];
+                while rest.len() > 1 && !self.passes(rest.first())? {
+                    rest = &rest[2..];
+                }
+                self.value(rest.get(1).unwrap_or(&rest[0]))?
+            }
+            Expr::Coalesce(operands) => {
+                let mut values = operands.iter().map(|operand| self.value(operand));
+                values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
+            }
+            Expr::Extreme(wins, operands) => operands.iter().try_fold(Value::Null, |best, operand| {
+                let value = self.value(operand)?;
+                Ran::Ok(if best.is_null() || !value.is_null() && value.cmp(&best) == *wins { value } else { best })
+            })?,
+            Expr::Array(elements) => self.array(elements)?,
+            Expr::Element(operands) => self.with_both(operands, array::subscript)?,
+            Expr::Slice(operands) => {
+                let [whole, low, high] = &**operands;
+                let slice = array::slice(&self.value(whole)?, Some(&self.value(low)?), Some(&self.value(high)?));
+                self.spend(effort(&slice))?;
+                slice
+            }
+            Expr::Subquery(subquery) => self.memoized(subquery)?,
+            Expr::Fail(error) => return Err(error.clone().into()),
+        })
+    }
+
+    #[inline]
+    fn with_both<T>(&mut self, [left, right]: &[Expr; 2], then: impl FnOnce(&Value, &Value) -> T) -> Ran<T> {
+        if let (Some(left), Some(right)) = (self.in_place(left), self.in_place(right)) {
+            let result = then(left, right);
+            self.spend(1 + left.as_str().map_or(0, |text| text.len() / 64))?;
+            return Ok(result);
+        }
+        Ok(then(&self.value(left)?, &self.value(right)?))
+    }
+
+    /// Three-valued `OR` if `decisive` is true, else `AND`, over `count` operands.
+    #[inline]
+    fn connect(
+        &mut self,
+        decisive: bool,
+        count: usize,
+        mut operand: impl FnMut(&mut Self, usize) -> Ran<Option<bool>>,
+    ) -> Ran<Option<bool>> {
+        let mut result = Some(!decisive);
+        for index in 0..count {
+            self.spend(1)?;
+            match operand(self, index)? {
+                Some(truth) if truth == decisive => return Ok(Some(decisive)),
+                Some(_) => {}
+                None => result = None,
+            }
+        }
+        Ok(result)
+    }
+
+    fn quantified(&mut self, all: bool, element: Slot, [array, test]: &[Expr; 2]) -> Ran<Option<bool>> {
+        let Value::Array(elements) = self.value(array)? else { return Ok(None) };
+        self.connect(!all, elements.len(), |machine, index| {
+            machine.set(element, elements[index].clone());
+            machine.truth(test)
+        })
+    }
+
+    #[inline(never)]
+    fn builtin(&mut self, Builtin { function, arguments, .. }: &Builtin) -> Ran<Value> {
+        let (result, read) = if let [left, right] = &arguments[..] {
+            let values = [self.value(left)?, self.value(right)?];
+            (function.call(self.context, &values)?, effort(&values[0]) + effort(&values[1]))
+        } else {
+            let mut values = Values::new();
+            self.values(arguments, &mut values)?;
+            (function.call(self.context, &values)?, values.iter().map(effort).sum())
+        };
+        self.spend(read + effort(&result))?;
+        Ok(result)
+    }
+
+    #[inline(never)]
+    fn array(&mut self, exprs: &[Expr]) -> Ran<Value> {
+        let (mut elements, mut held) = (Vec::with_capacity(exprs.len()), Held::new(self.memory));
+        self.spend(exprs.len())?;
+        for expr in exprs {
+            let element = self.value(expr)?;
+            held.add(element.footprint())?;
+            elements.push(element);
+        }
+        Ok(array::build(elements)?)
+    }
+
+    #[inline(never)]
+    fn memoized(&mut self, subquery: &Subquery) -> Ran<Value> {
+        let Some(memo) = subquery.memo else { return self.subquery(subquery) };
+        if self.slot(memo).is_null() {
+            let value = self.subquery(subquery)?;
+            self.set(memo, true);
+            self.set(memo + 1, value);
+        }
+        Ok(self.slot(memo + 1).clone())
+    }
+
+    fn subquery(&mut self, Subquery { kind, select, cast, .. }: &Subquery) -> Ran<Value> {
+        match kind {
+            SubqueryKind::Exists => Ok(Value::Bool(self.select(select, 1, &mut |_, _| Ok(()))? > 0)),
+            SubqueryKind::Scalar => {
+                let mut value = Value::Null;
+                let rows = self.select(select, 2, &mut |_, row| {
+                    std::mem::swap(&mut value, &mut row[0]);
+                    Ok(())
+                })?;
+                if rows > 1 {
+                    return Err(fail("21000", "more than one row returned by a subquery used as an expression").into());
+                }
+                Ok(value)
+            }
+            SubqueryKind::Array | SubqueryKind::SortedArray => {
+                let (mut elements, mut held) = (Vec::new(), Held::new(self.memory));
+                self.select(select, ALL, &mut |_, row| {
+                    let value = std::mem::take(&mut row[0]);
+                    held.add(value.footprint())?;
+                    elements.push(if let Some(cast) = cast { cast.apply(value)? } else { value });
+                    Ok(())
+                })?;
+                if *kind == SubqueryKind::SortedArray {
+                    self.spend(elements.len() * 16)?;
+                    elements.sort_unstable();
+                }
+                Ok(array::build(elements)?)
+            }
+        }
+    }
+}
+
+/// The value of an expression that is one operation on constants, if it is safe to compute ahead of time. One that
+/// fails is left for run time, which may never reach it.
+pub fn evaluate_constant(expr: &Expr) -> Option<Value> {
+    let operands = expr.children().iter().map(|child| child.as_constant().cloned()).collect::<Option<Values>>()?;
+    match (expr, &operands[..]) {
+        (Expr::Cast(cast, _), [value]) => cast.apply(value.clone()).ok(),
+        (Expr::Fit(modifier, context, _), [value]) => modifier.apply(value.clone(), *context).ok(),
+        (Expr::Array(_), _) => array::build(operands.into_vec()).ok(),
+        (Expr::Element(_), [array, index]) => Some(array::subscript(array, index)),
+        (Expr::Builtin(builtin), _) if builtin.function.volatility == Volatility::Immutable => {
+            builtin.function.call(&mut Context::new(Timestamp(0), 0), &operands).ok()
+        }
+        _ => None,
+    }
+}
+
+/// `needle = ANY (array)`, and how many comparisons that took.
+fn member(needle: &Value, array: &Value, sorted: bool) -> (Option<bool>, usize) {
+    let Some(elements) = array.as_array() else { return (None, 0) };
+    if needle.is_null() {
+        return (elements.is_empty().then_some(false), 0);
+    }
+    let (found, has_null, compared) = match sorted {
+        true => (elements.binary_search(needle).is_ok(), elements.last().is_some_and(Value::is_null), 8),
+        false => (elements.contains(needle), elements.iter().any(Value::is_null), elements.len()),
+    };
+    ((found || !has_null).then_some(found), compared)
+}

@@ -1,0 +1,112 @@
+//! `GROUP BY` and aggregates. Rows stream through; only each group's state is kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smallvec::SmallVec;
+use tidemark_base::Direction;
+use tidemark_value::{Accumulator, Value};
+
+use super::expr::Values;
+use super::{ALL, Held, Machine, Ran, Visit};
+use crate::plan::{AggregateCall, Grouping, Select};
+
+type States = SmallVec<[State; 2]>;
+
+/// One aggregate in one group.
+struct State {
+    accumulator: Accumulator,
+    /// With `DISTINCT` or `ORDER BY`, the arguments wait here until the group is complete.
+    distinct: BTreeSet<Vec<Value>>,
+    waiting: Vec<Vec<Value>>,
+}
+
+impl<'run> Machine<'run> {
+    /// Visits each group that passes `HAVING`, with its keys and aggregates in their slots.
+    #[inline(never)]
+    pub fn groups(&mut self, select: &Select, grouping: &Grouping, visit: Visit<'_, 'run>) -> Ran {
+        let mut held = Held::new(self.memory);
+        if grouping.keys.is_empty() {
+            let mut states = start(grouping);
+            let mut add = |machine: &mut Self| machine.accumulate(grouping, &mut states, &mut held);
+            if grouping.ends.is_empty() {
+                self.rows(select, Direction::Forward, ALL, &mut add)?;
+            }
+            for &direction in &grouping.ends {
+                self.rows(select, direction, 1, &mut add)?;
+            }
+            return self.finish(grouping, states, visit);
+        }
+        let mut groups = BTreeMap::<Vec<Value>, States>::new();
+        let mut key = Values::new();
+        self.rows(select, Direction::Forward, ALL, &mut |machine| {
+            key.clear();
+            for (expr, _) in &grouping.keys {
+                key.push(machine.value(expr)?);
+            }
+            machine.spend(8 * key.len())?;
+            if let Some(states) = groups.get_mut(&key[..]) {
+                return machine.accumulate(grouping, states, &mut held);
+            }
+            held.add_row(&key)?;
+            held.add(size_of::<States>() + size_of::<State>() * grouping.aggregates.len())?;
+            machine.accumulate(grouping, groups.entry(key.to_vec()).or_insert(start(grouping)), &mut held)
+        })?;
+        for (key, states) in groups {
+            grouping.keys.iter().zip(key).for_each(|((_, slot), value)| self.set(*slot, value));
+            self.finish(grouping, states, visit)?;
+        }
+        Ok(())
+    }
+
+    fn accumulate(&mut self, grouping: &Grouping, states: &mut [State], held: &mut Held) -> Ran {
+        let mut arguments = Values::new();
+        for (call, state) in grouping.aggregates.iter().zip(states) {
+            if !self.passes(call.filter.as_ref())? {
+                continue;
+            }
+            arguments.clear();
+            self.values(&call.arguments, &mut arguments)?;
+            if call.distinct {
+                self.spend(16)?;
+                if state.distinct.insert(arguments.to_vec()) {
+                    held.add_row(&arguments)?;
+                }
+            } else if !call.sort.is_empty() {
+                held.add_row(&arguments)?;
+                state.waiting.push(arguments.to_vec());
+            } else {
+                if keeps_its_input(call) {
+                    held.add_row(&arguments)?;
+                }
+                state.accumulator.add(&arguments)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, grouping: &Grouping, states: States, visit: Visit<'_, 'run>) -> Ran {
+        for (call, State { mut accumulator, distinct, mut waiting }) in grouping.aggregates.iter().zip(states) {
+            if call.distinct || !call.sort.is_empty() {
+                waiting.extend(distinct);
+                self.sort(&mut waiting, &call.sort)?;
+                waiting.iter().try_for_each(|row| accumulator.add(&row[..call.aggregate.arguments.len()]))?;
+            }
+            self.set(call.result, accumulator.finish()?);
+        }
+        if self.passes(grouping.having.as_ref())? { visit(self) } else { Ok(()) }
+    }
+}
+
+fn start(grouping: &Grouping) -> States {
+    let state = |call: &AggregateCall| State {
+        accumulator: call.aggregate.start(),
+        distinct: BTreeSet::new(),
+        waiting: Vec::new(),
+    };
+    grouping.aggregates.iter().map(state).collect()
+}
+
+/// As `array_agg` and `string_agg` do.
+fn keeps_its_input(call: &AggregateCall) -> bool {
+    call.name.ends_with("_agg")
+}

@@ -1,0 +1,166 @@
+//! Runs plans.
+//!
+//! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
+//! that is collected is counted by a [`Held`], and calls go only so deep.
+
+mod expr;
+mod generator;
+mod group;
+mod memory;
+mod routine;
+mod scan;
+mod seek;
+mod select;
+mod write;
+
+use std::cell::Cell;
+
+use tidemark_base::{Access, Stop};
+use tidemark_value::{Context, Value};
+
+pub use expr::evaluate_constant;
+use memory::{Buffer, Held};
+
+use crate::error::Error;
+use crate::plan::{Action, Data, Plan, Slot, WriteKind};
+use crate::{Answer, Notice, Tag, ddl};
+
+type Ran<T = ()> = Result<T, Error>;
+
+/// Takes the rows of a statement, one by one, and may take the values out of them.
+type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Ran;
+
+/// Called with each row in its slots.
+type Visit<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>) -> Ran;
+
+/// As a number of rows wanted.
+const ALL: u64 = u64::MAX;
+
+/// The stack that one function's steps and expressions can need, given the limits on their depth.
+const STACK_BYTES_MIN: usize = 512 << 10;
+const STACK_BYTES_GROWN: usize = 4 << 20;
+
+struct Machine<'run> {
+    plan: &'run Plan,
+    access: &'run mut dyn Access,
+    context: &'run mut Context,
+    /// The frames of all the calls under way. The current one starts at `frame`.
+    slots: Vec<Value>,
+    frame: usize,
+    /// The current function's or statement's.
+    links: &'run [usize],
+    call_depth: usize,
+    /// Time spent that `access` has not yet been told of.
+    owed: usize,
+    memory: &'run Cell<usize>,
+    /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
+    scratch: Vec<u8>,
+    notices: Vec<Notice>,
+    notices_held: Held<'run>,
+}
+
+/// Runs `plan` once for each set of parameters.
+pub fn run(
+    plan: &Plan,
+    parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
+    context: &mut Context,
+    access: &mut dyn Access,
+) -> Ran<Answer> {
+    let memory = Cell::new(0);
+    let mut slots = Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
+    slots.resize(plan.frame_slots, Value::Null);
+    let mut machine = Machine {
+        plan,
+        access,
+        context,
+        slots,
+        frame: 0,
+        links: &plan.links,
+        call_depth: 0,
+        owed: 0,
+        memory: &memory,
+        scratch: Vec::with_capacity(128),
+        notices: Vec::new(),
+        notices_held: Held::new(&memory),
+    };
+    let mut result = Buffer::new(&memory);
+    let (mut count, mut tag) = (0, Tag::Copy(0));
+    for parameters in parameter_sets {
+        let (parameters, expected) = (parameters.as_ref(), plan.description.parameters.len());
+        if parameters.len() != expected {
+            let message = format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
+            return Err(crate::error::fail(crate::error::sqlstate::PROTOCOL_VIOLATION, message).into());
+        }
+        machine.slots[..expected].clone_from_slice(parameters);
+        tag = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || machine.action(&mut count, &mut result))?;
+    }
+    machine.settle()?;
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices: machine.notices })
+}
+
+impl<'run> Machine<'run> {
+    fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Ran<Tag> {
+        let action = &self.plan.action;
+        match action {
+            Action::Data(data) | Action::Copy(data) => {
+                *count += self.data(data, ALL, &mut |_, row| result.push(row))?;
+                Ok(match data {
+                    _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
+                    Data::Select(_) => Tag::Select(*count),
+                    Data::Write(write) => match write.kind {
+                        WriteKind::Insert(_) => Tag::Insert(*count),
+                        WriteKind::Update(..) => Tag::Update(*count),
+                        WriteKind::Delete(..) => Tag::Delete(*count),
+                    },
+                })
+            }
+            Action::Schema(statement) => ddl::run(statement, self.access, &mut self.notices),
+            Action::Do(steps) => self.steps(steps, &mut Buffer::new(self.memory)).map(|_| Tag::Do),
+        }
+    }
+
+    /// Returns how many rows it selected or wrote. A query stops after `wanted`.
+    fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
+        match data {
+            Data::Select(select) => self.select(select, wanted, sink),
+            Data::Write(write) => self.write(write, sink),
+        }
+    }
+
+    #[inline]
+    fn slot(&self, slot: Slot) -> &Value {
+        &self.slots[self.frame + slot]
+    }
+
+    #[inline]
+    fn set(&mut self, slot: Slot, value: impl Into<Value>) {
+        self.slots[self.frame + slot] = value.into();
+    }
+
+    /// Moves `row` into the slots from `first` on.
+    fn set_row(&mut self, first: Slot, row: &mut [Value]) {
+        self.slots[self.frame + first..][..row.len()].swap_with_slice(row);
+    }
+
+    /// Accounts for `eighths` of a unit of time, which is about one step of an expression.
+    #[inline]
+    fn spend(&mut self, eighths: usize) -> Result<(), Stop> {
+        self.owed += eighths;
+        if self.owed < 1024 { Ok(()) } else { self.settle() }
+    }
+
+    fn settle(&mut self) -> Result<(), Stop> {
+        let units = std::mem::take(&mut self.owed) / 8;
+        self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
+    }
+}
+
+/// Roughly the time, in eighths of a unit, that it takes to make or to go through a value.
+#[inline]
+fn effort(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len() / 8,
+        Value::Bytea(_) | Value::Numeric(_) | Value::Array(_) => value.footprint() / 8,
+        _ => 0,
+    }
+}

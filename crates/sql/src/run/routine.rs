@@ -1,0 +1,279 @@
+//! Calls functions, and runs their steps.
+
+use std::fmt::Write;
+
+use tidemark_value::{CastContext, Modifier, SqlError, SqlState, VALUE_BYTES_MAX, Value, array};
+
+use super::expr::Values;
+use super::{ALL, Buffer, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN, effort};
+use crate::error::{Error, fail, sqlstate};
+use crate::plan::{Expr, Head, Raise, Routine, Rows, Step, Target};
+use crate::{Notice, Severity};
+
+const CALL_DEPTH_MAX: usize = 1000;
+const SLOTS_MAX: usize = 4 << 20;
+/// An error names only the innermost calls.
+const CONTEXT_BYTES_MAX: usize = 1000;
+
+/// Where to go after a step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flow {
+    Next,
+    Exit(usize),
+    Continue(usize),
+    Return,
+}
+
+impl<'run> Machine<'run> {
+    #[inline(never)]
+    pub fn call_for_value(&mut self, callee: usize, arguments: &[Expr]) -> Ran<Value> {
+        self.call(callee, arguments, &mut Buffer::new(self.memory), |machine, routine| {
+            Ok(std::mem::take(&mut machine.slots[machine.frame + routine.results[0]]))
+        })
+    }
+
+    pub fn call_for_rows(&mut self, callee: usize, arguments: &[Expr]) -> Ran<Buffer<'run>> {
+        let mut result = Buffer::new(self.memory);
+        let only_row = self.call(callee, arguments, &mut result, |machine, routine| {
+            let row = routine.results.iter().map(|&slot| machine.slot(slot).clone());
+            Ok((!routine.returns_set).then(|| row.collect::<Values>()))
+        })?;
+        if let Some(mut row) = only_row {
+            result.push(&mut row)?;
+        }
+        Ok(result)
+    }
+
+    /// `set` collects what a function that returns a set emits.
+    pub fn steps(&mut self, steps: &[Step], set: &mut Buffer) -> Ran<Flow> {
+        self.spend(1 + steps.len())?;
+        for step in steps {
+            let flow = self.step(step, set)?;
+            if flow != Flow::Next {
+                return Ok(flow);
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    /// Runs a function in a new frame, and lets `result` read that frame before it goes.
+    fn call<T>(
+        &mut self,
+        callee: usize,
+        arguments: &[Expr],
+        set: &mut Buffer,
+        result: impl FnOnce(&mut Self, &Routine) -> Ran<T>,
+    ) -> Ran<T> {
+        let (routine, links) = &self.plan.routines[self.links[callee]];
+        let frame = self.slots.len();
+        if self.call_depth == CALL_DEPTH_MAX || frame > SLOTS_MAX {
+            return Err(fail("54001", "stack depth limit exceeded").into());
+        }
+        self.spend(8 + routine.unit.frame_slots / 8)?;
+        for argument in arguments {
+            let value = self.value(argument)?;
+            self.slots.push(value);
+        }
+        let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
+        self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
+        let caller = (self.frame, self.links, self.call_depth);
+        (self.frame, self.links, self.call_depth) = (frame, links, self.call_depth + 1);
+        let outcome = if skipped {
+            routine.results.iter().for_each(|&slot| self.set(slot, Value::Null));
+            Ok(Flow::Return)
+        } else {
+            stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || self.steps(&routine.body, set))
+        };
+        let outcome = outcome.and_then(|_| result(self, routine));
+        (self.frame, self.links, self.call_depth) = caller;
+        self.slots.truncate(frame);
+        outcome.map_err(|error| match error {
+            Error::Sql(error) if error.context.as_ref().is_none_or(|context| context.len() < CONTEXT_BYTES_MAX) => {
+                error.with_context(&routine.title).into()
+            }
+            other => other,
+        })
+    }
+
+    #[inline]
+    fn step(&mut self, step: &Step, set: &mut Buffer) -> Ran<Flow> {
+        match step {
+            Step::Assign(target, expr) => {
+                let value = self.value(expr)?;
+                self.assign(target, value)?;
+            }
+            Step::AssignElement(slot, [index, element]) => {
+                let (index, element) = (self.value(index)?, self.value(element)?);
+                let array = array::assign(self.slot(*slot), &index, element)?;
+                self.spend(effort(&array))?;
+                self.set(*slot, array);
+            }
+            Step::Run { rows, least, most } => self.run_into(rows, *least, *most)?,
+            Step::If { arms, otherwise } => {
+                for (condition, steps) in arms {
+                    if self.passes(Some(condition))? {
+                        return self.steps(steps, set);
+                    }
+                }
+                return self.steps(otherwise, set);
+            }
+            Step::Block { label, body } => {
+                return self.steps(body, set).map(|flow| if flow == Flow::Exit(*label) { Flow::Next } else { flow });
+            }
+            Step::Loop { label, head, body } => return self.repeat(*label, head, body, set),
+            Step::Exit(label) => return Ok(Flow::Exit(*label)),
+            Step::Continue(label) => return Ok(Flow::Continue(*label)),
+            Step::Return => return Ok(Flow::Return),
+            Step::Emit(slots) => set.push(&mut slots.iter().map(|&slot| self.slot(slot).clone()).collect::<Values>())?,
+            Step::Raise(raise) => self.raise(raise)?,
+            Step::Fail(error) => return Err(error.clone().into()),
+        }
+        Ok(Flow::Next)
+    }
+
+    #[inline]
+    fn assign(&mut self, target: &Target, mut value: Value) -> Ran {
+        if let Some(cast) = &target.cast {
+            self.spend(effort(&value))?;
+            value = cast.apply(value)?;
+        }
+        if target.modifier != Modifier::None {
+            value = target.modifier.apply(value, CastContext::Assignment)?;
+        }
+        if let (Some(name), Value::Null) = (&target.not_null, &value) {
+            let message = format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
+            return Err(fail("22004", message).into());
+        }
+        self.set(target.slot, value);
+        Ok(())
+    }
+
+    /// Targets beyond the row's end get NULL.
+    fn assign_row(&mut self, rows: &Rows, row: &mut [Value]) -> Ran {
+        for (index, target) in rows.targets.iter().enumerate() {
+            self.assign(target, row.get_mut(index).map(std::mem::take).unwrap_or_default())?;
+        }
+        if let Some((record, shape)) = rows.shape {
+            self.set(record, shape);
+        }
+        Ok(())
+    }
+
+    fn run_into(&mut self, rows: &Rows, least: u64, most: Option<u64>) -> Ran {
+        let wanted = if rows.targets.is_empty() { ALL } else { most.map_or(1, |most| most + 1) };
+        // The statement may still read the variables, so they are assigned only at its end.
+        let mut first = Values::new();
+        let count = self.data(&rows.statement, wanted, &mut |_, row| {
+            if first.is_empty() {
+                row.iter_mut().for_each(|value| first.push(std::mem::take(value)));
+            }
+            Ok(())
+        })?;
+        if count < least {
+            return Err(fail("P0002", "query returned no rows").into());
+        }
+        if most.is_some_and(|most| count > most) {
+            return Err(fail("P0003", "query returned more than one row").into());
+        }
+        self.set(rows.found, count > 0);
+        self.set(rows.row_count, count.cast_signed());
+        self.assign_row(rows, &mut first)
+    }
+
+    #[inline(never)]
+    fn repeat(&mut self, label: usize, head: &Head, body: &[Step], set: &mut Buffer) -> Ran<Flow> {
+        // `advance` readies the next turn, if there is one. `found` is told whether there was any.
+        let mut turns = |machine: &mut Self, found, advance: &mut dyn FnMut(&mut Self) -> Ran<bool>| {
+            let (mut flow, mut any) = (Flow::Next, false);
+            while (flow == Flow::Next || flow == Flow::Continue(label)) && advance(machine)? {
+                (flow, any) = (machine.steps(body, set)?, true);
+            }
+            if let Some(found) = found {
+                machine.set(found, any);
+            }
+            Ok(if flow == Flow::Exit(label) || flow == Flow::Continue(label) { Flow::Next } else { flow })
+        };
+        match head {
+            Head::While(condition) => turns(self, None, &mut |machine| machine.passes(Some(condition))),
+            Head::Integers { variable, reverse, bounds, found } => {
+                let mut numbers = self.integers(*reverse, bounds)?;
+                turns(self, Some(*found), &mut |machine| {
+                    Ok(numbers.next().map(|number| machine.set(*variable, number)).is_some())
+                })
+            }
+            Head::Elements { target, array, found } => {
+                let Value::Array(elements) = self.value(array)? else {
+                    return Err(fail("22004", "FOREACH expression must not be null").into());
+                };
+                let mut elements = elements.iter();
+                turns(self, Some(*found), &mut |machine| match elements.next() {
+                    Some(element) => machine.assign(target, element.clone()).map(|()| true),
+                    None => Ok(false),
+                })
+            }
+            Head::Rows(rows) => {
+                // The body may change the variables and the rows that the statement reads, so that runs to its end first.
+                let mut buffer = Buffer::new(self.memory);
+                let count = self.data(&rows.statement, ALL, &mut |_, row| buffer.push(row))?;
+                self.set(rows.row_count, count.cast_signed());
+                if count == 0 {
+                    self.assign_row(rows, &mut [])?;
+                }
+                let mut remaining = buffer.rows.iter_mut();
+                turns(self, Some(rows.found), &mut |machine| match remaining.next() {
+                    Some(row) => machine.assign_row(rows, row).map(|()| true),
+                    None => Ok(false),
+                })
+            }
+        }
+    }
+
+    fn integers(&mut self, reverse: bool, bounds: &[Expr; 3]) -> Ran<impl Iterator<Item = i64> + use<>> {
+        let mut bound = |index: usize, name: &str| {
+            let number = self.value(&bounds[index])?.as_int();
+            Ran::Ok(number.ok_or_else(|| fail("22004", format!("{name} of FOR loop cannot be null")))?)
+        };
+        let (first, last, step) = (bound(0, "lower bound")?, bound(1, "upper bound")?, bound(2, "BY value")?);
+        if step <= 0 {
+            return Err(SqlError::invalid_parameter("BY value of FOR loop must be greater than zero").into());
+        }
+        let step = if reverse { -step } else { step };
+        let numbers = std::iter::successors(Some(first), move |number| number.checked_add(step));
+        Ok(numbers.take_while(move |&number| if reverse { number >= last } else { number <= last }))
+    }
+
+    #[inline(never)]
+    fn raise(&mut self, raise: &Raise) -> Ran {
+        let mut message = raise.format.first().cloned();
+        for (argument, literal) in raise.arguments.iter().zip(raise.format.iter().skip(1)) {
+            let (value, text) = (self.value(argument)?, message.get_or_insert_default());
+            let value = if value.is_null() { Value::text("<NULL>") } else { value };
+            if write!(text, "{value}{literal}").is_err() || text.len() > VALUE_BYTES_MAX {
+                return Err(fail("54000", "the message of RAISE is too long").into());
+            }
+        }
+        let mut option = |option: &Option<Expr>| match option.as_ref().map(|expr| self.value(expr)).transpose()? {
+            Some(Value::Null) => Err(Error::from(fail("22004", "RAISE statement option cannot be null"))),
+            value => Ok(value.map(|value| value.to_string())),
+        };
+        let condition = option(&raise.code)?;
+        let code = match (&condition, raise.severity) {
+            (Some(name), _) => SqlState::parse(name)
+                .or_else(|| SqlState::from_condition(name))
+                .ok_or_else(|| fail("42704", format!("unrecognized exception condition \"{name:.63}\"")))?,
+            (None, Some(Severity::Warning)) => sqlstate::WARNING,
+            (None, Some(_)) => sqlstate::SUCCESSFUL_COMPLETION,
+            (None, None) => sqlstate::RAISE_EXCEPTION,
+        };
+        let code = if raise.severity.is_none() && code == "00000" { sqlstate::RAISE_EXCEPTION } else { code };
+        let message = message.or(option(&raise.message)?).or(condition).unwrap_or_else(|| code.to_string());
+        let mut fields = fail(code, message);
+        (fields.detail, fields.hint) = (option(&raise.detail)?, option(&raise.hint)?);
+        let Some(severity) = raise.severity else { return Err(fields.into()) };
+        let bytes = fields.detail.iter().chain(&fields.hint).map(String::len).sum::<usize>() + fields.message.len();
+        self.spend(16 + bytes / 8)?;
+        self.notices_held.add(256 + bytes)?;
+        self.notices.push(Notice { severity, fields });
+        Ok(())
+    }
+}

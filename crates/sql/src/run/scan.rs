@@ -1,0 +1,124 @@
+//! Reads a table's rows into slots: a `get` for each whole key, and pages of a `scan` for each range.
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Row, Span, Stop};
+
+use super::seek::Pieces;
+use super::{Held, Machine, Ran};
+use crate::plan::{Choice, Expr, Probe, Scan};
+
+const PAGE_ROWS_MAX: u64 = 512;
+
+/// One run of a scan.
+pub struct Reading<'plan> {
+    pub scan: &'plan Scan,
+    pub filter: Option<&'plan Expr>,
+    pub direction: Direction,
+    /// Whether the rows are to be written, which makes an owner that is not held one that is not owned.
+    pub writing: bool,
+}
+
+/// Called with each row in its slots, and its key.
+type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Ran;
+
+impl<'run> Machine<'run> {
+    /// Visits the first `wanted` rows that pass the filter.
+    #[inline]
+    pub fn scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran {
+        let scan = reading.scan;
+        if !self.passes(scan.guard.as_ref())? {
+            return Ok(());
+        }
+        if let [Probe { owner: Some(Choice::One(owner)), columns, .. }] = &scan.probes[..]
+            && columns.len() + 1 == scan.table.key.len()
+            && columns.iter().all(|column| matches!(column, Choice::One(_)))
+        {
+            if let Some(key) = self.only_key(scan, owner, columns)? {
+                self.read_key(reading, &key, visit)?;
+            }
+            return Ok(());
+        }
+        self.read_pieces(reading, wanted, visit)
+    }
+
+    #[inline(never)]
+    fn read_pieces(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran {
+        let (mut pieces, mut held) = (Pieces::new(), Held::new(self.memory));
+        self.pieces(reading.scan, &mut pieces, &mut held)?;
+        if reading.direction == Direction::Backward {
+            pieces.reverse();
+        }
+        let mut left = wanted;
+        for piece in &pieces {
+            let visited = match &piece.end {
+                None => self.read_key(reading, &piece.start, visit)?,
+                Some(end) => {
+                    let span = Span { start: Bytes::copy_from_slice(&piece.start), end: Bytes::copy_from_slice(end) };
+                    self.read_range(reading, span, left, visit)?
+                }
+            };
+            if !reading.scan.limits_each_range {
+                left -= visited;
+            }
+            if left == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Ran<u64> {
+        match self.access.get(key).map_err(|stop| refusal(stop, reading.writing))? {
+            Some(row) => self.offer(reading, key, &row, visit),
+            None => Ok(0),
+        }
+    }
+
+    fn read_range(&mut self, reading: &Reading, mut span: Span, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran<u64> {
+        let (mut visited, mut read) = (0, 0);
+        while visited < wanted && !span.is_empty() {
+            // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
+            // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
+            let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
+            let page = self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
+            read += page.len() as u64;
+            for (key, row) in &page {
+                visited += self.offer(reading, key, row, visit)?;
+                if visited == wanted {
+                    return Ok(visited);
+                }
+            }
+            match (page.get(limit - 1), reading.direction) {
+                (None, _) => break,
+                (Some((last, _)), Direction::Forward) => span.start = Span::after(last),
+                (Some((last, _)), Direction::Backward) => span.end = last.clone(),
+            }
+        }
+        Ok(visited)
+    }
+
+    /// Visits a row if it passes the filter, and returns 1 if it did.
+    #[inline]
+    fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Ran<u64> {
+        let Scan { table, decodes_key, decodes, .. } = reading.scan;
+        self.spend(2 + decodes.len())?;
+        let slots = &mut self.slots[self.frame + reading.scan.row..];
+        if *decodes_key {
+            table.decode_key(key, self.access.placement(), slots)?;
+        }
+        table.decode_value(&row.value, decodes.iter().copied(), slots)?;
+        slots[table.columns.len()] = row.version.cast_signed().into();
+        if !self.passes(reading.filter)? {
+            return Ok(0);
+        }
+        visit(self, key).map(|()| 1)
+    }
+}
+
+/// Why a read was refused, as the writer of those rows should hear it.
+pub fn refusal(stop: Stop, writing: bool) -> Stop {
+    match stop {
+        Stop::NotHeld(fragment) if writing => Stop::NotOwned(fragment),
+        other => other,
+    }
+}

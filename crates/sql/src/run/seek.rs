@@ -1,0 +1,193 @@
+//! From a scan's probes to the keys and ranges that it must read: in order, and with no overlap.
+
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, OwnerId, Span};
+use tidemark_value::{Value, key};
+
+use super::{Held, Machine, Ran};
+use crate::error::Error;
+use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan};
+
+pub type Key = SmallVec<[u8; 32]>;
+
+/// One key, or the keys from `start` up to but not including `end`.
+pub struct Piece {
+    pub start: Key,
+    pub end: Option<Key>,
+}
+
+pub type Pieces = SmallVec<[Piece; 4]>;
+type Prefixes = SmallVec<[Key; 4]>;
+
+impl Machine<'_> {
+    /// The key of a scan that can match only one, given in full. None if that cannot be a key.
+    #[inline]
+    pub fn only_key(&mut self, scan: &Scan, owner: &Expr, columns: &[Choice]) -> Ran<Option<Key>> {
+        let owner = match self.in_place(owner) {
+            Some(name) => self.owner_named(name),
+            None => self.value(owner).map(|name| self.owner_named(&name))?,
+        };
+        let Some(owner) = owner else { return Ok(None) };
+        let mut key = fragment_key(scan, owner);
+        for column in columns {
+            let (Choice::One(expr) | Choice::AnyOf(expr)) = column;
+            let value = self.value(expr)?;
+            if value.is_null() {
+                return Ok(None);
+            }
+            key.extend_from_slice(self.encoded(&value));
+        }
+        Ok(Some(key))
+    }
+
+    pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Ran {
+        for probe in &scan.probes {
+            let prefixes = self.prefixes(scan, probe, held)?;
+            if probe.columns.len() + 1 == scan.table.key.len() {
+                pieces.extend(prefixes.into_iter().map(|start| Piece { start, end: None }));
+            } else {
+                self.ranges(probe, prefixes, pieces, held)?;
+            }
+        }
+        self.spend(pieces.len() * 4)?;
+        pieces.sort_unstable_by(|left, right| left.start.cmp(&right.start));
+        pieces.dedup_by(|next, kept| absorb(kept, next));
+        Ok(())
+    }
+
+    /// Each combination of the probe's owners and known columns.
+    fn prefixes(&mut self, scan: &Scan, probe: &Probe, held: &mut Held) -> Ran<Prefixes> {
+        let mut prefixes = Prefixes::new();
+        if let Some(choice) = &probe.owner {
+            let names = self.choice(choice)?;
+            let owners = choices(choice, &names).iter().filter_map(|name| self.owner_named(name));
+            prefixes.extend(owners.map(|owner| fragment_key(scan, owner)));
+        } else {
+            for owner in self.access.owners(scan.table.id) {
+                if self.may_own(scan, owner)? {
+                    prefixes.push(fragment_key(scan, owner));
+                }
+            }
+        }
+        self.spend(prefixes.len() * 4)?;
+        held.add(prefixes.len() * size_of::<Piece>())?;
+        for choice in &probe.columns {
+            let chosen = self.choice(choice)?;
+            let shorter = std::mem::take(&mut prefixes);
+            for value in choices(choice, &chosen).iter().filter(|value| !value.is_null()) {
+                self.spend(1 + shorter.len() * 4)?;
+                let encoded = self.encoded(value);
+                for prefix in &shorter {
+                    held.add(size_of::<Piece>() + prefix.len() + encoded.len())?;
+                    prefixes.push(extended(prefix, encoded));
+                }
+            }
+        }
+        Ok(prefixes)
+    }
+
+    fn ranges(&mut self, probe: &Probe, prefixes: Prefixes, pieces: &mut Pieces, held: &mut Held) -> Ran {
+        let mut ranges: SmallVec<[(Key, Key); 4]> = prefixes.iter().map(|start| (start.clone(), after(start))).collect();
+        for bound in &probe.bounds {
+            let (Bound::Compare(_, expr) | Bound::Like(expr)) = bound;
+            let value = self.value(expr)?;
+            if value.is_null() {
+                return Ok(());
+            }
+            self.spend(prefixes.len() * 4)?;
+            self.scratch.clear();
+            let comparison = match bound {
+                Bound::Compare(comparison, _) => {
+                    key::encode(&value, &mut self.scratch);
+                    *comparison
+                }
+                Bound::Like(_) => {
+                    let literal = value.as_str().and_then(|pattern| pattern.split(['%', '_', '\\']).next());
+                    key::encode_text_prefix(literal.unwrap_or_default(), &mut self.scratch);
+                    Comparison::Equal
+                }
+            };
+            held.add(prefixes.len() * self.scratch.len() * 2)?;
+            for (prefix, range) in prefixes.iter().zip(&mut ranges) {
+                narrow(range, comparison, extended(prefix, &self.scratch));
+            }
+        }
+        let open = ranges.into_iter().filter(|(start, end)| start < end);
+        pieces.extend(open.map(|(start, end)| Piece { start, end: Some(end) }));
+        Ok(())
+    }
+
+    /// Whether the filter might pass rows of `owner`. If it fails on that name, the rows are left to show it.
+    fn may_own(&mut self, scan: &Scan, owner: OwnerId) -> Ran<bool> {
+        self.set(scan.row + scan.table.key[0], Value::text(self.access.placement().owner_name(owner)));
+        match self.passes(scan.owner_filter.as_ref()) {
+            Err(Error::Sql(_)) => Ok(true),
+            verdict => verdict,
+        }
+    }
+
+    fn choice(&mut self, choice: &Choice) -> Ran<Value> {
+        let (Choice::One(expr) | Choice::AnyOf(expr)) = choice;
+        self.value(expr)
+    }
+
+    #[inline]
+    pub fn owner_named(&self, name: &Value) -> Option<OwnerId> {
+        self.access.placement().owner_named(name.as_str()?)
+    }
+
+    #[inline]
+    fn encoded(&mut self, value: &Value) -> &[u8] {
+        self.scratch.clear();
+        key::encode(value, &mut self.scratch);
+        &self.scratch
+    }
+}
+
+fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value] {
+    match choice {
+        Choice::One(_) => std::slice::from_ref(value),
+        Choice::AnyOf(_) => value.as_array().unwrap_or_default(),
+    }
+}
+
+fn fragment_key(scan: &Scan, owner: OwnerId) -> Key {
+    Key::from_slice(&Fragment { table: scan.table.id, owner }.prefix())
+}
+
+fn extended(prefix: &[u8], rest: &[u8]) -> Key {
+    let mut key = Key::from_slice(prefix);
+    key.extend_from_slice(rest);
+    key
+}
+
+fn after(prefix: &[u8]) -> Key {
+    Key::from_slice(&Span::after(prefix))
+}
+
+/// Keeps the part of a range whose keys compare so with those that start with `at`.
+fn narrow((start, end): &mut (Key, Key), comparison: Comparison, at: Key) {
+    let (low, high) = match comparison {
+        Comparison::Greater => (Some(after(&at)), None),
+        Comparison::GreaterOrEqual => (Some(at), None),
+        Comparison::Less => (None, Some(at)),
+        Comparison::LessOrEqual => (None, Some(after(&at))),
+        Comparison::Equal => (Some(at.clone()), Some(after(&at))),
+        Comparison::NotEqual => (None, None),
+    };
+    if let Some(low) = low.filter(|low| low > start) {
+        *start = low;
+    }
+    if let Some(high) = high.filter(|high| high < end) {
+        *end = high;
+    }
+}
+
+/// Merges `next` into `kept`, which starts no later, if they overlap.
+fn absorb(kept: &mut Piece, next: &mut Piece) -> bool {
+    let overlaps = kept.start == next.start || kept.end.as_ref().is_some_and(|end| next.start < *end);
+    if overlaps && next.end > kept.end {
+        kept.end = next.end.take();
+    }
+    overlaps
+}

@@ -1,0 +1,170 @@
+//! Runs a query. Rows are pushed from the source to the sink, and collected only to be sorted.
+//!
+//! The number of rows wanted is pushed the other way, down to the scan, because a row that was read counts against
+//! fences and stalled copies whether or not it was used.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
+use tidemark_base::Direction;
+use tidemark_value::{SqlState, Value};
+
+use super::expr::Values;
+use super::scan::Reading;
+use super::{ALL, Buffer, Held, Machine, Ran, Sink, Visit};
+use crate::error::{fail, sqlstate};
+use crate::plan::{Expr, Select, SortKey, Source};
+
+impl<'run> Machine<'run> {
+    /// Gives `sink` the first `wanted` rows, and returns how many there were.
+    pub fn select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
+        select.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
+        let offset = self.row_count(&select.offset, "OFFSET", sqlstate::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?;
+        let limit = self.row_count(&select.limit, "LIMIT", sqlstate::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)?;
+        let (offset, wanted) = (offset.unwrap_or(0), wanted.min(limit.unwrap_or(ALL)));
+        if wanted == 0 {
+            return Ok(0);
+        }
+        let end = offset.saturating_add(wanted);
+        let mut seen = 0;
+        let mut deliver = |machine: &mut Self, row: &mut [Value]| {
+            seen += 1;
+            if offset < seen && seen <= end { sink(machine, &mut row[..select.width]) } else { Ok(()) }
+        };
+        if select.sort.is_empty() && !select.distinct {
+            self.project(select, end, &mut deliver)?;
+        } else {
+            self.sorted(select, end, &mut deliver)?;
+        }
+        Ok(seen.min(end).saturating_sub(offset))
+    }
+
+    /// Visits the rows of the source that pass the filter: at least the first `wanted`.
+    pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+        if !select.buffered {
+            return self.source(select, direction, wanted, visit);
+        }
+        let mut buffer = Buffer::new(self.memory);
+        self.source(select, direction, wanted, &mut |machine| {
+            buffer.push(&mut machine.slots[machine.frame..][select.row.clone()])
+        })?;
+        buffer.rows.iter_mut().try_for_each(|row| {
+            self.set_row(select.row.start, row);
+            visit(self)
+        })
+    }
+
+    pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Ran {
+        self.spend(rows.len() * rows.len().max(1).ilog2() as usize * 2)?;
+        rows.sort_by(|left, right| {
+            let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
+            orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+        });
+        Ok(())
+    }
+
+    #[inline]
+    fn row_count(&mut self, clause: &Option<Expr>, name: &str, negative: SqlState) -> Ran<Option<u64>> {
+        let Some(clause) = clause else { return Ok(None) };
+        let count = self.value(clause)?.as_int().map(u64::try_from).transpose();
+        Ok(count.map_err(|_| fail(negative, format!("{name} must not be negative")))?)
+    }
+
+    /// Gives `sink` the outputs of enough rows or groups for the first `wanted` of the result.
+    #[inline]
+    fn project(&mut self, select: &Select, wanted: u64, sink: &mut impl FnMut(&mut Self, &mut [Value]) -> Ran) -> Ran {
+        let mut row = Values::new();
+        let mut visit = |machine: &mut Self| {
+            row.clear();
+            machine.values(&select.outputs, &mut row)?;
+            sink(machine, &mut row)
+        };
+        match &select.grouping {
+            Some(grouping) => self.groups(select, grouping, &mut visit),
+            None => self.rows(select, select.direction, if select.stops_early { wanted } else { ALL }, &mut visit),
+        }
+    }
+
+    #[inline(never)]
+    fn sorted(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Ran {
+        let keep = usize::try_from(wanted).unwrap_or(usize::MAX);
+        let (mut buffer, mut distinct, mut held) = (Buffer::new(self.memory), BTreeSet::new(), Held::new(self.memory));
+        self.project(select, wanted, &mut |machine, row| {
+            if select.distinct {
+                machine.spend(16)?;
+                if distinct.contains(row) {
+                    return Ok(());
+                }
+                held.add_row(row)?;
+                distinct.insert(row.to_vec());
+            }
+            buffer.push(row)?;
+            // With a limit, memory stays in proportion to it.
+            if buffer.rows.len() / 2 > keep.max(512) {
+                machine.sort(&mut buffer.rows, &select.sort)?;
+                buffer.truncate(keep)?;
+            }
+            Ok(())
+        })?;
+        self.sort(&mut buffer.rows, &select.sort)?;
+        buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))
+    }
+
+    fn source(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+        let filter = select.filter.as_ref();
+        match &select.source {
+            Source::Table(scan) => {
+                self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, _| visit(machine))
+            }
+            Source::Nothing if self.passes(filter)? => visit(self),
+            Source::Nothing => Ok(()),
+            _ => self.computed_source(select, wanted, visit),
+        }
+    }
+
+    #[inline(never)]
+    fn computed_source(&mut self, select: &Select, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+        let mut left = wanted;
+        // Takes a row, and says whether more are wanted.
+        let mut offer = |machine: &mut Self, row: &mut [Value]| {
+            machine.spend(4)?;
+            machine.set_row(select.row.start, row);
+            if left > 0 && machine.passes(select.filter.as_ref())? {
+                left -= 1;
+                visit(machine)?;
+            }
+            Ok(left > 0)
+        };
+        match &select.source {
+            Source::Select(inner) => {
+                let wanted = if select.filter.is_none() { wanted } else { ALL };
+                self.select(inner, wanted, &mut |machine, row| offer(machine, row).map(drop))?;
+            }
+            Source::Values(rows) => {
+                for exprs in rows {
+                    let mut row = Values::new();
+                    self.values(exprs, &mut row)?;
+                    offer(self, &mut row)?;
+                }
+            }
+            Source::Function { generator, arguments, ordinality } => {
+                let mut number = 0;
+                self.generate(generator, arguments, &mut |machine, row| {
+                    if *ordinality {
+                        number += 1i64;
+                        machine.set(select.row.end - 1, number);
+                    }
+                    offer(machine, row)
+                })?;
+            }
+            Source::Nothing | Source::Table(_) => unreachable!("the caller reads these"),
+        }
+        Ok(())
+    }
+}
+
+fn compare(left: &Value, right: &Value, key: &SortKey) -> Ordering {
+    // By themselves, values put NULL last.
+    let reversed = if left.is_null() || right.is_null() { key.nulls_first } else { key.descending };
+    if reversed { right.cmp(left) } else { left.cmp(right) }
+}

@@ -1,0 +1,243 @@
+//! Runs `INSERT`, `UPDATE` and `DELETE`.
+//!
+//! A statement must not see its own writes, and [`tidemark_base::Access`] shows them at once. So each works out all
+//! its rows first, and only then writes them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tidemark_base::{Direction, Fragment, Row, Stop};
+use tidemark_value::{SqlError, Value};
+
+use super::expr::Values;
+use super::scan::{Reading, refusal};
+use super::{ALL, Buffer, Held, Machine, Ran, Sink};
+use crate::error::{Error, fail};
+use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
+
+/// A changed row that is not yet written.
+struct Pending {
+    key: Bytes,
+    value: Bytes,
+    /// Its key before, if that was another.
+    moved_from: Option<Bytes>,
+}
+
+impl<'run> Machine<'run> {
+    /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
+    pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
+        write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
+        match &write.kind {
+            WriteKind::Insert(insert) => self.insert(write, insert, sink),
+            WriteKind::Update(scan, change) => self.update(write, scan, change, sink),
+            WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
+        }
+    }
+
+    fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Ran<u64> {
+        let mut row = Values::new();
+        if let (None, [exprs]) = (&insert.query, &insert.rows[..]) {
+            self.values(exprs, &mut row)?;
+            return self.insert_row(write, insert, &mut row, None, sink);
+        }
+        let mut buffer = Buffer::new(self.memory);
+        let mut collect = |machine: &mut Self| {
+            insert.rows.iter().try_for_each(|exprs| {
+                row.clear();
+                machine.values(exprs, &mut row)?;
+                buffer.push(&mut row)
+            })
+        };
+        if let Some((select, first)) = &insert.query {
+            self.select(select, ALL, &mut |machine, selected| {
+                machine.set_row(*first, selected);
+                collect(machine)
+            })?;
+        } else {
+            collect(self)?;
+        }
+        let mut written = matches!(insert.conflict, Conflict::Update(..)).then(BTreeSet::new);
+        buffer.rows.iter_mut().map(|row| self.insert_row(write, insert, row, written.as_mut(), sink)).sum()
+    }
+
+    /// `written` has the keys that this statement has written, if it might come to update one of them.
+    fn insert_row(
+        &mut self,
+        write: &Write,
+        insert: &Insert,
+        given: &mut [Value],
+        written: Option<&mut BTreeSet<Bytes>>,
+        sink: Sink<'_, 'run>,
+    ) -> Ran<u64> {
+        for (column, value) in insert.columns.iter().zip(given) {
+            self.set(write.row + column, std::mem::take(value));
+        }
+        for (column, default) in &insert.defaults {
+            let value = self.value(default)?;
+            self.set(write.row + column, value);
+        }
+        self.check(write)?;
+        let key = self.encode_key(write)?;
+        let pending = match (self.occupant(&key)?, &insert.conflict) {
+            (None, _) => Pending { value: self.encode_value(write), key, moved_from: None },
+            (Some(_), Conflict::Fail) => return Err(self.duplicate(write)),
+            (Some(_), Conflict::Skip) => return Ok(0),
+            (Some(_), Conflict::Update(..)) if written.as_ref().is_some_and(|written| written.contains(&key)) => {
+                return Err(fail("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time").into());
+            }
+            (Some(old), Conflict::Update(excluded, change)) => {
+                for column in 0..write.table.columns.len() {
+                    self.slots.swap(self.frame + write.row + column, self.frame + excluded + column);
+                }
+                self.load(write, &key, &old.value)?;
+                self.set(write.row + write.table.columns.len(), old.version.cast_signed());
+                if !self.passes(change.filter.as_ref())? {
+                    return Ok(0);
+                }
+                self.changed(write, change, &key)?
+            }
+        };
+        if let Some(old_key) = &pending.moved_from {
+            self.access.delete(old_key.clone())?;
+        }
+        if let Some(written) = written {
+            written.insert(pending.key.clone());
+        }
+        self.put(write, pending, sink).map(|()| 1)
+    }
+
+    fn update(&mut self, write: &Write, scan: &Scan, change: &Change, sink: Sink<'_, 'run>) -> Ran<u64> {
+        let (mut all, mut held) = (SmallVec::<[Pending; 1]>::new(), Held::new(self.memory));
+        let reading = Reading { scan, filter: change.filter.as_ref(), direction: Direction::Forward, writing: true };
+        self.scan(&reading, ALL, &mut |machine, key| {
+            let pending = machine.changed(write, change, key)?;
+            held.add(size_of::<Pending>() + key.len() + pending.key.len() + pending.value.len())?;
+            all.push(pending);
+            Ok(())
+        })?;
+        // Rows that move all leave before any arrives, so that the outcome does not depend on their order.
+        for old_key in all.iter().filter_map(|pending| pending.moved_from.clone()) {
+            self.access.delete(old_key)?;
+        }
+        let count = all.len() as u64;
+        for pending in all {
+            if pending.moved_from.is_some() || !write.returning.is_empty() {
+                self.load(write, &pending.key, &pending.value)?;
+            }
+            self.put(write, pending, sink)?;
+        }
+        Ok(count)
+    }
+
+    fn delete(&mut self, write: &Write, scan: &Scan, filter: Option<&Expr>, sink: Sink<'_, 'run>) -> Ran<u64> {
+        let (mut keys, mut held) = (SmallVec::<[Bytes; 1]>::new(), Held::new(self.memory));
+        self.scan(&Reading { scan, filter, direction: Direction::Forward, writing: true }, ALL, &mut |machine, key| {
+            held.add(size_of::<Bytes>() + key.len())?;
+            keys.push(Bytes::copy_from_slice(key));
+            machine.returning(write, sink)
+        })?;
+        let count = keys.len() as u64;
+        keys.into_iter().try_for_each(|key| self.access.delete(key))?;
+        Ok(count)
+    }
+
+    /// Turns the old row in the slots into the new one.
+    fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Ran<Pending> {
+        let mut values = Values::new();
+        for (_, expr) in &change.assignments {
+            values.push(self.value(expr)?);
+        }
+        for ((column, _), value) in change.assignments.iter().zip(&mut values) {
+            self.set(write.row + column, std::mem::take(value));
+        }
+        self.check(write)?;
+        let key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
+        let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
+        Ok(Pending { key, value: self.encode_value(write), moved_from })
+    }
+
+    /// Writes a row. If it has moved or is to be returned, it must also be in the slots.
+    fn put(&mut self, write: &Write, Pending { key, value, moved_from }: Pending, sink: Sink<'_, 'run>) -> Ran {
+        if moved_from.is_some() && self.occupant(&key)?.is_some() {
+            return Err(self.duplicate(write));
+        }
+        let version = self.access.put(key, value)?;
+        self.set(write.row + write.table.columns.len(), version.cast_signed());
+        self.returning(write, sink)
+    }
+
+    fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran {
+        if write.returning.is_empty() {
+            return Ok(());
+        }
+        let mut row = Values::new();
+        self.values(&write.returning, &mut row)?;
+        sink(self, &mut row)
+    }
+
+    /// The row at a key that is about to be written. Another's row is never a mere conflict.
+    fn occupant(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        let Some(row) = self.access.get(key).map_err(|stop| refusal(stop, true))? else { return Ok(None) };
+        let fragment = Fragment::of(key);
+        match self.access.placement().holding(self.access.site(), fragment) {
+            Some(holding) if holding.is_writable() => Ok(Some(row)),
+            _ => Err(Stop::NotOwned(fragment)),
+        }
+    }
+
+    fn check(&mut self, write: &Write) -> Ran {
+        let table = &write.table;
+        if let Some((column, _)) = table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null()) {
+            let (name, table) = (&column.name, &table.name);
+            let message = format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
+            return Err(self.violation(write, fail("23502", message).with_column(name)));
+        }
+        for (check, (name, _)) in write.checks.iter().zip(&table.checks) {
+            if self.truth(check)? == Some(false) {
+                let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
+                return Err(self.violation(write, fail("23514", message).with_constraint(name)));
+            }
+        }
+        Ok(())
+    }
+
+    fn row(&self, write: &Write) -> &[Value] {
+        &self.slots[self.frame + write.row..][..write.table.columns.len()]
+    }
+
+    fn load(&mut self, write: &Write, key: &[u8], value: &[u8]) -> Ran {
+        Ok(write.table.decode(key, value, self.access.placement(), &mut self.slots[self.frame + write.row..])?)
+    }
+
+    fn encode_key(&mut self, write: &Write) -> Ran<Bytes> {
+        self.scratch.clear();
+        write.table.encode_key(&self.slots[self.frame + write.row..], self.access.placement(), &mut self.scratch)?;
+        Ok(Bytes::copy_from_slice(&self.scratch))
+    }
+
+    fn encode_value(&mut self, write: &Write) -> Bytes {
+        self.scratch.clear();
+        write.table.encode_value(&self.slots[self.frame + write.row..], &mut self.scratch);
+        self.owed += 8 + self.scratch.len() / 16;
+        Bytes::copy_from_slice(&self.scratch)
+    }
+
+    #[cold]
+    fn violation(&self, write: &Write, error: SqlError) -> Error {
+        let values: Vec<_> = self.row(write).iter().map(|value| format!("{:.64}", value.to_string())).collect();
+        error.with_table(&write.table.name).with_detail(format!("Failing row contains ({}).", values.join(", "))).into()
+    }
+
+    #[cold]
+    fn duplicate(&self, write: &Write) -> Error {
+        let table = &write.table;
+        let names: Vec<_> = table.key.iter().map(|&column| table.columns[column].name.as_str()).collect();
+        let values: Vec<_> = table.key.iter().map(|&column| self.row(write)[column].to_string()).collect();
+        fail("23505", format!("duplicate key value violates unique constraint \"{}\"", table.key_name))
+            .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
+            .with_table(&table.name)
+            .with_constraint(&table.key_name)
+            .into()
+    }
+}
