@@ -14,7 +14,7 @@ use tidemark_value::{Context, Type, Value};
 
 use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
-use crate::error::fail;
+use crate::error::{fail, sqlstate};
 use crate::plan::{Callee, Plan, Routine};
 use crate::{Answer, Description, Error, run};
 
@@ -93,7 +93,11 @@ impl Engine {
     }
 
     /// Gathers every function that the statement may reach.
-    fn link(&self, Compiled { action, mut description, mut unit }: Compiled, access: &mut dyn Access) -> Result<Plan, Error> {
+    fn link(
+        &self,
+        Compiled { action, mut description, mut unit }: Compiled,
+        access: &mut dyn Access,
+    ) -> Result<Plan, Error> {
         let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
         let mut links_of = |callees: &[Callee], reached: &mut Vec<Callee>| -> Vec<usize> {
             let mut index_of = |callee: &Callee| {
@@ -130,7 +134,9 @@ impl Engine {
         }
         let mut catalog = Catalog::new(access);
         let functions = catalog.functions(&callee.name)?;
-        let function = functions.get(callee.overload).ok_or_else(|| fail("42883", format!("function {} does not exist", callee.name)))?;
+        let function = functions
+            .get(callee.overload)
+            .ok_or_else(|| fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", callee.name)))?;
         let mut dependencies = catalog.dependencies;
         let routine = Arc::new(match compile_function(function, access, &mut dependencies) {
             Err(Error::Sql(error)) => failing_routine(function, error, dependencies),

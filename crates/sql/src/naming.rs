@@ -33,7 +33,9 @@ pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
         (_, Some(name)) => name.to_owned(),
         (LayoutId::SCHEMA, _) => "the schema".to_owned(),
         (LayoutId::REQUESTS, _) => "request ids".to_owned(),
-        _ => find_table(fragment, access).map_or(format!("table #{}", fragment.table.serial), |table| table.name.clone()),
+        _ => {
+            find_table(fragment, access).map_or(format!("table #{}", fragment.table.serial), |table| table.name.clone())
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use tidemark_base::{Fragment, Placement};
 use tidemark_value::{Value, key, row};
 
 use super::Table;
-use crate::error::{Checked, fail};
+use crate::error::{Checked, fail, sqlstate};
 
 /// Keys are copied into fences and read sets. PostgreSQL's own limit is about 2,700 bytes, after compression.
 const KEY_BYTES_MAX: usize = 8191;
@@ -18,13 +18,19 @@ impl Table {
         let name = row[self.key[0]].as_str().unwrap_or_default();
         let Some(owner) = placement.owner_named(name) else {
             let column = &self.columns[self.key[0]].name;
-            return Err(fail("42501", format!("\"{name:.63}\" is not a site or a group, so it cannot own a row"))
-                .with_hint(format!("In table {}, column {column} names the row's owner.", self.name)));
+            return Err(fail(
+                sqlstate::INSUFFICIENT_PRIVILEGE,
+                format!("\"{name:.63}\" is not a site or a group, so it cannot own a row"),
+            )
+            .with_hint(format!("In table {}, column {column} names the row's owner.", self.name)));
         };
         out.extend_from_slice(&Fragment { table: self.id, owner }.prefix());
         self.key[1..].iter().for_each(|&column| key::encode(&row[column], out));
         if out.len() > KEY_BYTES_MAX {
-            return Err(fail("54000", format!("a key of {} bytes exceeds the maximum, {KEY_BYTES_MAX}", out.len())));
+            return Err(fail(
+                sqlstate::PROGRAM_LIMIT_EXCEEDED,
+                format!("a key of {} bytes exceeds the maximum, {KEY_BYTES_MAX}", out.len()),
+            ));
         }
         Ok(())
     }

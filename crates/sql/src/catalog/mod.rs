@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
 use tidemark_value::{Modifier, Type};
 
-use crate::error::{Checked, Error, SqlError, fail, unsupported};
+use crate::error::{Checked, Error, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::tree::{Name, TypeName};
 
 const TABLE: u8 = b't';
@@ -116,7 +116,7 @@ impl<'run> Catalog<'run> {
             None if system || name.name.starts_with("pg_") => {
                 Err(unsupported(format!("the system table {name}"), "tidemark.copies lists the tables.").into())
             }
-            None => Err(fail("42P01", format!("relation \"{name}\" does not exist")).into()),
+            None => Err(fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")).into()),
         }
     }
 
@@ -168,7 +168,9 @@ impl<'run> Catalog<'run> {
             Some(Entry::LastSerialV1(last)) => last,
             Some(_) => return Err(unreadable().into()),
         };
-        let serial = last.checked_add(1).ok_or_else(|| fail("54000", "every table id has been used"))?;
+        let serial = last
+            .checked_add(1)
+            .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
         self.write(key(LAST_SERIAL, ""), &Entry::LastSerialV1(serial))?;
         Ok(TableId { layout: self.access.placement().layout(name), serial })
     }
@@ -252,5 +254,6 @@ fn decode(value: &[u8]) -> Checked<Entry> {
 }
 
 fn unreadable() -> SqlError {
-    fail("XX001", "a catalog entry cannot be read").with_hint("It may be from a newer version of Tidemark.")
+    fail(sqlstate::DATA_CORRUPTED, "a catalog entry cannot be read")
+        .with_hint("It may be from a newer version of Tidemark.")
 }

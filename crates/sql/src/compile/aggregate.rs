@@ -4,17 +4,23 @@ use tidemark_value::{Type, resolve_aggregate};
 
 use super::select::{Item, Output, sort_key};
 use super::{Bound, Compiler, Typed, types_of};
-use crate::error::{Checked, fail, unsupported};
+use crate::error::{Checked, fail, sqlstate, unsupported};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{Call, Expr as Written};
 
 impl Compiler<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
         if let Some(clause) = self.scopes.last().map_or(Some("this context"), |scope| scope.clause) {
-            return Err(fail("42803", format!("aggregate functions are not allowed in {clause}")).into());
+            return Err(
+                fail(sqlstate::GROUPING_ERROR, format!("aggregate functions are not allowed in {clause}")).into()
+            );
         }
         if !call.star && call.arguments.is_empty() && call.name.name == "count" {
-            return Err(fail("42809", "count(*) must be used to call a parameterless aggregate function").into());
+            return Err(fail(
+                sqlstate::WRONG_OBJECT_TYPE,
+                "count(*) must be used to call a parameterless aggregate function",
+            )
+            .into());
         }
         self.scope().clause = Some("the arguments of an aggregate");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
@@ -26,7 +32,7 @@ impl Compiler<'_> {
             let known = call.arguments.iter().position(|argument| *argument == order.expr);
             if known.is_none() && call.distinct {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
-                return Err(fail("42P10", message).into());
+                return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
             }
             let (index, of) = match known {
                 Some(index) => (index, aggregate.arguments[index]),
@@ -43,8 +49,11 @@ impl Compiler<'_> {
             aggregate.arguments.iter().try_for_each(|&of| require_order(of))?;
         }
         let filter = self.condition(call.filter.as_ref(), "FILTER")?;
-        let read: Vec<_> = self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
-        let own = |slot: &Slot| self.scopes.iter().last().is_some_and(|scope| scope.relations.iter().any(|one| one.slots().contains(slot)));
+        let read: Vec<_> =
+            self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
+        let own = |slot: &Slot| {
+            self.scopes.iter().last().is_some_and(|scope| scope.relations.iter().any(|one| one.slots().contains(slot)))
+        };
         if !read.is_empty() && !read.iter().any(own) {
             return Err(unsupported("an aggregate over an outer query's rows", "Move it to that query.").into());
         }
@@ -67,10 +76,13 @@ impl Compiler<'_> {
             let typed = self.item(item)?;
             let typed = self.settle(typed, None)?;
             require_order(typed.of)?;
-            let column = typed.expr.as_slot().filter(|slot| self.scope().relations.iter().any(|one| one.slots().contains(slot)));
+            let column =
+                typed.expr.as_slot().filter(|slot| self.scope().relations.iter().any(|one| one.slots().contains(slot)));
             let slot = column.unwrap_or_else(|| self.allocate(1));
             match item {
-                Item::Written(written) if column.is_none() => self.scope().grouped_exprs.push((written.clone(), slot, typed.of)),
+                Item::Written(written) if column.is_none() => {
+                    self.scope().grouped_exprs.push((written.clone(), slot, typed.of))
+                }
                 _ => self.scope().grouped_columns.push(slot),
             }
             keys.push((typed.expr, slot));
@@ -96,6 +108,6 @@ pub fn require_order(of: Type) -> Checked<()> {
     match of.element().unwrap_or(of) {
         _ if of.is_ordered() => Ok(()),
         Type::Jsonb => Err(unsupported("sorting or grouping jsonb", "Cast it to text.")),
-        _ => Err(fail("42883", format!("could not identify an ordering operator for type {of}"))),
+        _ => Err(fail(sqlstate::UNDEFINED_FUNCTION, format!("could not identify an ordering operator for type {of}"))),
     }
 }

@@ -6,7 +6,7 @@ use tidemark_value::{Cast, CastContext, Type, is_aggregate, is_function, resolve
 
 use super::{Bound, Compiler, Typed, types_of};
 use crate::catalog::{self, is_public, signature};
-use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{Call, Expr as Written, Name};
@@ -34,7 +34,7 @@ impl Compiler<'_> {
             return self.aggregate(call);
         }
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
-            return Err(fail("42809", format!("{} is not an aggregate function", call.name)).into());
+            return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());
         }
         let arguments = self.exprs(&call.arguments)?;
         match self.resolve(&call.name, arguments)? {
@@ -80,7 +80,8 @@ impl Compiler<'_> {
         if std::mem::replace(&mut self.in_argument_default, true) {
             return Err(unsupported("a default that relies on another default", "Pass every argument.").into());
         }
-        let default = self.isolated(vec![], "DEFAULT expressions", |compiler| compiler.expr_as(&written, argument.of, "DEFAULT"));
+        let default =
+            self.isolated(vec![], "DEFAULT expressions", |compiler| compiler.expr_as(&written, argument.of, "DEFAULT"));
         self.in_argument_default = false;
         default
     }
@@ -90,17 +91,25 @@ impl Compiler<'_> {
         if !is_builtin_schema(written) {
             return Err(match written.qualifier.as_deref() {
                 Some("tidemark") if name == "changes" => only_in_from(written),
-                _ => fail("42883", format!("function {} does not exist", signature(&written.to_string(), &types))),
+                _ => fail(
+                    sqlstate::UNDEFINED_FUNCTION,
+                    format!("function {} does not exist", signature(&written.to_string(), &types)),
+                ),
             }
             .into());
         }
         Ok(match (name, &types[..]) {
             ("coalesce" | "greatest" | "least", []) => return Err(syntax_error("syntax error at or near \")\"").into()),
-            ("coalesce", _) => self.unify("COALESCE", arguments).map(|(all, of)| Typed::new(Expr::Coalesce(all), of))?,
+            ("coalesce", _) => {
+                self.unify("COALESCE", arguments).map(|(all, of)| Typed::new(Expr::Coalesce(all), of))?
+            }
             ("greatest" | "least", _) => {
                 let (operands, of) = self.unify(&name.to_uppercase(), arguments)?;
                 resolve_operator("<", &[of, of])?;
-                Typed::new(Expr::Extreme(if name == "least" { Ordering::Less } else { Ordering::Greater }, operands), of)
+                Typed::new(
+                    Expr::Extreme(if name == "least" { Ordering::Less } else { Ordering::Greater }, operands),
+                    of,
+                )
             }
             ("nullif", [_, _]) => self.null_if(arguments.remove(0), arguments.remove(0))?,
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
@@ -115,7 +124,9 @@ impl Compiler<'_> {
             }
             ("current_setting" | "set_config", _) => return Err(unsupported(name, "Use SHOW and SET.").into()),
             _ if !is_function(name) && needs_a_session(name) => {
-                return Err(unsupported(name, "A transaction may run again on another node, without its session.").into());
+                return Err(
+                    unsupported(name, "A transaction may run again on another node, without its session.").into()
+                );
             }
             _ => self.builtin(name, resolve_function(name, &types)?, arguments)?,
         })
@@ -141,7 +152,8 @@ impl Compiler<'_> {
             return Ok(true);
         }
         let functions = self.catalog.functions(&call.name.name)?;
-        Ok(!functions.is_empty() && functions.iter().all(|function| function.returns_set && function.results.len() == 1))
+        Ok(!functions.is_empty()
+            && functions.iter().all(|function| function.returns_set && function.results.len() == 1))
     }
 }
 
@@ -165,7 +177,10 @@ fn best_overload(functions: &[catalog::Function], types: &[Type]) -> Checked<Opt
     let Some(best) = scores.iter().copied().max().flatten() else { return Ok(None) };
     let mut winners = (0..scores.len()).filter(|&index| scores[index] == Some(best));
     match (winners.next(), winners.next()) {
-        (Some(_), Some(_)) => Err(fail("42725", format!("function {} is not unique", signature(&functions[0].name, types)))),
+        (Some(_), Some(_)) => Err(fail(
+            sqlstate::AMBIGUOUS_FUNCTION,
+            format!("function {} is not unique", signature(&functions[0].name, types)),
+        )),
         (winner, _) => Ok(winner),
     }
 }

@@ -7,7 +7,7 @@ use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 use super::{Bound, Compiler, Restriction, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Subquery, SubqueryKind};
 use crate::syntax::tree::{self, Expr as Written, TypeName};
 
@@ -30,7 +30,8 @@ impl Compiler<'_> {
     pub fn expr_as(&mut self, written: &Written, to: Type, construct: &str) -> Bound<Expr> {
         let typed = self.expr(written)?;
         let of = typed.of;
-        let mismatch = || fail("42804", format!("argument of {construct} must be type {to}, not type {of}"));
+        let mismatch =
+            || fail(sqlstate::DATATYPE_MISMATCH, format!("argument of {construct} must be type {to}, not type {of}"));
         Ok(self.cast(typed, to, CastContext::Assignment)?.ok_or_else(mismatch)?)
     }
 
@@ -61,7 +62,8 @@ impl Compiler<'_> {
         if self.restriction == Restriction::NoSubqueries {
             return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
         }
-        let (first_slot, first_reference, volatile_calls) = (self.allocate(0), self.references.len(), self.volatile_calls);
+        let (first_slot, first_reference, volatile_calls) =
+            (self.allocate(0), self.references.len(), self.volatile_calls);
         let (mut select, mut columns) = self.select(written, &[])?;
         if kind != SubqueryKind::Exists && columns.len() != 1 {
             return Err(syntax_error("subquery must return only one column").into());
@@ -69,7 +71,8 @@ impl Compiler<'_> {
         if kind == SubqueryKind::Exists && !select.distinct {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
         }
-        let outer: Vec<_> = self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
+        let outer: Vec<_> =
+            self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();
         let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let volatile = self.volatile_calls > volatile_calls;
@@ -80,11 +83,17 @@ impl Compiler<'_> {
         Ok(match written {
             Written::Null => Typed::constant(Value::Null, Type::Unknown),
             Written::Boolean(truth) => Typed::constant(*truth, Type::Bool),
-            Written::Number(digits) => wire::read_number_literal(digits).map(|(value, of)| Typed::constant(value, of))?,
+            Written::Number(digits) => {
+                wire::read_number_literal(digits).map(|(value, of)| Typed::constant(value, of))?
+            }
             Written::String(text) => Typed::constant(wire::read_utf8(text.as_bytes())?, Type::Unknown),
             Written::Parameter(index) => match self.parameters.get(*index) {
                 Some(&(slot, of)) => Typed::new(Expr::Slot(slot), of),
-                None => return Err(fail("42P02", format!("there is no parameter ${}", index + 1)).into()),
+                None => {
+                    return Err(
+                        fail(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${}", index + 1)).into()
+                    );
+                }
             },
             Written::Name(name) => self.name(name)?,
             Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
@@ -163,7 +172,12 @@ impl Compiler<'_> {
         Ok(Typed { expr: self.fit(expr, modifier, CastContext::Explicit), of, modifier })
     }
 
-    fn case(&mut self, operand: Option<&Written>, arms: &[(Written, Written)], otherwise: Option<&Written>) -> Bound<Typed> {
+    fn case(
+        &mut self,
+        operand: Option<&Written>,
+        arms: &[(Written, Written)],
+        otherwise: Option<&Written>,
+    ) -> Bound<Typed> {
         let build = |compiler: &mut Self, operand: Option<&dyn Fn() -> Typed>| {
             let mut conditions = Vec::new();
             for (condition, _) in arms {
@@ -176,7 +190,8 @@ impl Compiler<'_> {
                 });
             }
             // PostgreSQL looks at the ELSE first when it chooses the type.
-            let results = [otherwise.unwrap_or(&Written::Null)].into_iter().chain(arms.iter().map(|(_, result)| result));
+            let results =
+                [otherwise.unwrap_or(&Written::Null)].into_iter().chain(arms.iter().map(|(_, result)| result));
             let results = compiler.exprs(results)?;
             let (mut results, of) = compiler.unify("CASE", results)?;
             let otherwise = results.remove(0);
@@ -190,7 +205,7 @@ impl Compiler<'_> {
 
     fn array(&mut self, elements: &[Written]) -> Bound<Typed> {
         if elements.is_empty() {
-            let error = fail("42P18", "cannot determine type of empty array");
+            let error = fail(sqlstate::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
             return Err(error.with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].").into());
         }
         let elements = self.exprs(elements)?;
@@ -201,7 +216,7 @@ impl Compiler<'_> {
     fn subscripted(&mut self, array: &Written) -> Bound<(Typed, Type)> {
         let array = self.expr(array)?;
         let message = || format!("cannot subscript type {} because it does not support subscripting", array.of);
-        let element = array.of.element().ok_or_else(|| fail("42804", message()))?;
+        let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
         Ok((array, element))
     }
 
@@ -211,7 +226,9 @@ impl Compiler<'_> {
 
     fn slice(&mut self, array: &Written, low: Option<&Written>, high: Option<&Written>) -> Bound<Typed> {
         let (array, _) = self.subscripted(array)?;
-        let mut bound = |bound: Option<_>, missing: i32| bound.map_or(Ok(Expr::Constant(missing.into())), |bound| self.subscript(bound));
+        let mut bound = |bound: Option<_>, missing: i32| {
+            bound.map_or(Ok(Expr::Constant(missing.into())), |bound| self.subscript(bound))
+        };
         Ok(Typed::new(Expr::Slice(Box::new([array.expr, bound(low, 1)?, bound(high, i32::MAX)?])), array.of))
     }
 

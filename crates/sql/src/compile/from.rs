@@ -7,7 +7,7 @@ use super::scope::Relation;
 use super::{Bound, Compiler, Restriction, Typed, types_of};
 use crate::Column;
 use crate::catalog::signature;
-use crate::error::{Checked, SqlError, fail, unsupported};
+use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator, Scan, Source};
 use crate::syntax::tree::{self, Name};
 
@@ -44,7 +44,8 @@ impl Compiler<'_> {
             }
             tree::Source::Function { name, arguments, ordinality } => {
                 let arguments = self.exprs(arguments)?;
-                let (generator, arguments, mut columns) = self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
+                let (generator, arguments, mut columns) =
+                    self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
                 columns.extend(ordinality.then(|| column("ordinality", Type::Int8)));
                 (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
             }
@@ -58,7 +59,11 @@ impl Compiler<'_> {
             relation.name.clone_from(alias);
         }
         if column_aliases.len() + usize::from(relation.table.is_some()) > relation.columns.len() {
-            return Err(fail("42P10", format!("table \"{}\" has fewer columns than are named", relation.name)).into());
+            return Err(fail(
+                sqlstate::INVALID_COLUMN_REFERENCE,
+                format!("table \"{}\" has fewer columns than are named", relation.name),
+            )
+            .into());
         }
         relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
         Ok((source, Some(relation)))
@@ -87,7 +92,12 @@ impl Compiler<'_> {
             }
         };
         let types = types_of(&arguments);
-        let missing = || fail("42883", format!("function {} does not exist", signature(&name.to_string(), &types)));
+        let missing = || {
+            fail(
+                sqlstate::UNDEFINED_FUNCTION,
+                format!("function {} does not exist", signature(&name.to_string(), &types)),
+            )
+        };
         if is_ours(name, "changes") {
             let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
             return Ok((Generator::Changes, arguments, columns(&CHANGES)));
@@ -110,7 +120,10 @@ impl Compiler<'_> {
     fn series(&mut self, label: &str, mut arguments: Vec<Typed>, missing: impl Fn() -> SqlError) -> Checked<Generated> {
         let types = types_of(&arguments);
         if types.iter().all(|&of| of == Type::Unknown) {
-            return Err(fail("42725", format!("function {} is not unique", signature("generate_series", &types))));
+            return Err(fail(
+                sqlstate::AMBIGUOUS_FUNCTION,
+                format!("function {} is not unique", signature("generate_series", &types)),
+            ));
         }
         let of = [Type::Timestamptz, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));
         let (of, step) = match of.unwrap_or(Type::Int4) {
@@ -124,7 +137,12 @@ impl Compiler<'_> {
         Ok((Generator::Series(resolve_operator("+", &[of, step])?), arguments, vec![column(label, of)]))
     }
 
-    fn convert_arguments(&mut self, arguments: Vec<Typed>, to: &[Type], missing: impl Fn() -> SqlError) -> Checked<Vec<Expr>> {
+    fn convert_arguments(
+        &mut self,
+        arguments: Vec<Typed>,
+        to: &[Type],
+        missing: impl Fn() -> SqlError,
+    ) -> Checked<Vec<Expr>> {
         let fits = |(argument, &to): (&Typed, &Type)| Cast::resolve(argument.of, to, CastContext::Implicit).is_some();
         if arguments.len() != to.len() || !arguments.iter().zip(to).all(fits) {
             return Err(missing());

@@ -16,7 +16,6 @@ mod step;
 mod variable;
 mod write;
 
-
 use tidemark_base::{Access, TableId};
 use tidemark_value::{Cast, CastContext, Modifier, Type, Value};
 
@@ -26,7 +25,7 @@ use variable::Variable;
 pub use write::check_table;
 
 use crate::catalog::Catalog;
-use crate::error::{Checked, Error, fail, too_complex};
+use crate::error::{Checked, Error, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::run::evaluate_constant;
 use crate::syntax::scan::{self, Piece};
@@ -108,7 +107,11 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     };
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
     if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
-        return Err(fail("42P18", format!("could not determine data type of parameter ${}", index + 1)).into());
+        return Err(fail(
+            sqlstate::INDETERMINATE_DATATYPE,
+            format!("could not determine data type of parameter ${}", index + 1),
+        )
+        .into());
     }
     let unit = compiler.finish(text);
     let changes_schema = matches!(action, Action::Schema(_));
@@ -180,7 +183,10 @@ impl<'run> Compiler<'run> {
             (Type::Unknown, Expr::Slot(index)) => {
                 let inferred = &mut self.parameters[index].1;
                 if *inferred != Type::Unknown && *inferred != to {
-                    return Err(fail("42P08", format!("inconsistent types deduced for parameter ${}", index + 1)));
+                    return Err(fail(
+                        sqlstate::AMBIGUOUS_PARAMETER,
+                        format!("inconsistent types deduced for parameter ${}", index + 1),
+                    ));
                 }
                 *inferred = to;
                 Expr::Slot(index)
@@ -193,7 +199,8 @@ impl<'run> Compiler<'run> {
     /// A cast that resolution has already found to exist, or that exists between any two types.
     fn convert(&mut self, typed: Typed, to: Type, context: CastContext) -> Checked<Expr> {
         let from = typed.of;
-        self.cast(typed, to, context)?.ok_or_else(|| fail("42846", format!("cannot cast type {from} to {to}")))
+        self.cast(typed, to, context)?
+            .ok_or_else(|| fail(sqlstate::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
     }
 
     fn convert_all(&mut self, all: Vec<Typed>, to: &[Type]) -> Checked<Vec<Expr>> {

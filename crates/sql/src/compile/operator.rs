@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
 
 use super::{Bound, Compiler, Typed, types_of};
-use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
 use crate::syntax::tree::{Expr as Written, Set};
 
@@ -44,7 +44,9 @@ impl Compiler<'_> {
         let left = self.expr(left)?;
         let (function, mut array) = self.set(operator, left.of, set)?;
         if function.result != Type::Bool {
-            return Err(fail("42809", "op ANY/ALL (array) requires operator to yield boolean").into());
+            return Err(
+                fail(sqlstate::WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean").into()
+            );
         }
         let [left_type, element_type] = [function.arguments[0], function.arguments[1]];
         let left = self.convert(left, left_type, CastContext::Implicit)?;
@@ -70,7 +72,9 @@ impl Compiler<'_> {
             Set::Array(array) => {
                 let array = self.expr(array)?;
                 let element = array.of.element().or((array.of == Type::Unknown).then_some(Type::Unknown));
-                let element = element.ok_or_else(|| fail("42809", "op ANY/ALL (array) requires array on right side"))?;
+                let element = element.ok_or_else(|| {
+                    fail(sqlstate::WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
+                })?;
                 let function = resolve_operator(operator, &[left, element])?;
                 let array = self.convert(array, function.arguments[1].array()?, CastContext::Implicit)?;
                 Ok((function, array))

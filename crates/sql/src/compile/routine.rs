@@ -7,7 +7,7 @@ use super::step::{Body, Returns, plain_target};
 use super::variable::{Kind, Place};
 use super::{Bound, Compiler};
 use crate::catalog::{Dependency, Function, Language, signature};
-use crate::error::{Error, fail, unsupported};
+use crate::error::{Error, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Head, Routine, Rows, Step, Target, Unit};
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
@@ -15,7 +15,11 @@ use crate::syntax::{parse_block, parse_statement, scan};
 /// Fails with the errors that `CREATE FUNCTION` reports. The rest are in the steps that they belong to.
 ///
 /// What it read of the catalog is added to `dependencies` either way.
-pub fn compile_function(function: &Function, access: &mut dyn Access, dependencies: &mut Vec<Dependency>) -> Bound<Routine> {
+pub fn compile_function(
+    function: &Function,
+    access: &mut dyn Access,
+    dependencies: &mut Vec<Dependency>,
+) -> Bound<Routine> {
     let mut compiler = Compiler::new(access);
     let compiled = compiler.function(function);
     dependencies.append(&mut compiler.catalog.dependencies);
@@ -25,13 +29,27 @@ pub fn compile_function(function: &Function, access: &mut dyn Access, dependenci
         return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
     }
     let results = results.iter().map(|place| place.slot).collect();
-    Ok(Routine { title: title(function), strict: function.strict, returns_set: function.returns_set, results, body, unit })
+    Ok(Routine {
+        title: title(function),
+        strict: function.strict,
+        returns_set: function.returns_set,
+        results,
+        body,
+        unit,
+    })
 }
 
 /// Stands for a function that no longer compiles, such as one whose table has been dropped.
 pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<Dependency>) -> Routine {
     let unit = Unit { frame_slots: function.arguments.len(), dependencies, ..Unit::default() };
-    Routine { title: title(function), strict: false, returns_set: true, results: vec![], body: vec![Step::Fail(error)], unit }
+    Routine {
+        title: title(function),
+        strict: false,
+        returns_set: true,
+        results: vec![],
+        body: vec![Step::Fail(error)],
+        unit,
+    }
 }
 
 pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Bound<Vec<Step>> {
@@ -58,7 +76,9 @@ impl Compiler<'_> {
         }
         let mut returns = Returns::Outputs;
         if outputs.is_empty() || sql {
-            let place = |(name, of): &(Option<String>, Type)| self.place(name.as_deref().unwrap_or_default(), *of, Modifier::None);
+            let place = |(name, of): &(Option<String>, Type)| {
+                self.place(name.as_deref().unwrap_or_default(), *of, Modifier::None)
+            };
             outputs = function.results.iter().map(place).collect();
             returns = if outputs[0].column.of == Type::Void { Returns::Nothing } else { Returns::Value };
         }
@@ -67,7 +87,9 @@ impl Compiler<'_> {
             steps.push(Step::Assign(plain_target(outputs[0].slot), Expr::Constant(Value::VOID)));
         }
         steps.extend(match function.language {
-            Language::PlPgSql => Body::compile(self, &parse_block(&function.body)?, returns, &outputs, function.returns_set)?,
+            Language::PlPgSql => {
+                Body::compile(self, &parse_block(&function.body)?, returns, &outputs, function.returns_set)?
+            }
             Language::Sql => self.sql_body(function, if returns == Returns::Nothing { &[] } else { &outputs })?,
         });
         Ok((outputs, steps))
@@ -92,7 +114,12 @@ impl Compiler<'_> {
         if results.is_empty() {
             return Ok(all.into_iter().map(run).collect());
         }
-        let mismatch = || Error::from(fail("42P13", format!("return type mismatch in function \"{}\"", function.name)));
+        let mismatch = || {
+            Error::from(fail(
+                sqlstate::INVALID_FUNCTION_DEFINITION,
+                format!("return type mismatch in function \"{}\"", function.name),
+            ))
+        };
         let columns = last_columns.filter(|columns| columns.len() == results.len()).ok_or_else(mismatch)?;
         let mut last = all.pop().ok_or_else(mismatch)?;
         for (column, place) in columns.iter().zip(results) {

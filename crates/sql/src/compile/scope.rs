@@ -7,7 +7,7 @@ use tidemark_value::{Modifier, Type};
 use super::{Bound, Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Table, VERSION};
-use crate::error::{Checked, SqlError, fail, syntax_error};
+use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
 
@@ -94,14 +94,16 @@ impl Compiler<'_> {
                 None if self.find_relation(&name.name).is_some() => {
                     crate::error::unsupported("a whole row as a value", "Name its columns.")
                 }
-                _ => fail("42703", format!("column \"{name}\" does not exist")),
+                _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
             }),
         }
     }
 
     pub fn find_column(&self, name: &Name) -> Checked<Option<ColumnPath>> {
         for (level, scope) in self.scopes.iter().enumerate().rev() {
-            let named = |(_, relation): &(usize, &Relation)| name.qualifier.as_ref().is_none_or(|table| *table == relation.name);
+            let named = |(_, relation): &(usize, &Relation)| {
+                name.qualifier.as_ref().is_none_or(|table| *table == relation.name)
+            };
             let mut relations = scope.relations.iter().enumerate().filter(named).peekable();
             let hides_outer = name.qualifier.is_some() && relations.peek().is_some();
             let mut paths = relations.flat_map(|(at, relation)| {
@@ -147,9 +149,9 @@ impl Compiler<'_> {
 }
 
 fn ambiguous(name: &Name) -> SqlError {
-    fail("42702", format!("column reference \"{name}\" is ambiguous"))
+    fail(sqlstate::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
 }
 
 fn missing_relation(name: &str) -> SqlError {
-    fail("42P01", format!("missing FROM-clause entry for table \"{name}\""))
+    fail(sqlstate::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
 }

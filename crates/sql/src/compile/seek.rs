@@ -36,7 +36,8 @@ pub fn plan_select(select: &mut Select, references: &[Slot]) {
     let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
     let uses = |slots: &[Slot], column: usize| slots.iter().filter(|&&slot| slot == scan.row + column).count();
     let needed = |&column: &usize| uses(references, column) > uses(&absorbed, column);
-    let (decodes_key, mut decodes) = (scan.table.key.iter().any(needed), scan.table.stored.iter().map(needed).collect::<Vec<_>>());
+    let (decodes_key, mut decodes) =
+        (scan.table.key.iter().any(needed), scan.table.stored.iter().map(needed).collect::<Vec<_>>());
     decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
     (scan.decodes_key, scan.decodes) = (decodes_key, decodes);
 
@@ -49,11 +50,14 @@ pub fn plan_select(select: &mut Select, references: &[Slot]) {
             }
         }
         Some(grouping) if grouping.keys.is_empty() => {
-            let end = |call: &crate::plan::AggregateCall| match (call.name.as_str(), &call.arguments[..], &call.filter) {
+            let end = |call: &crate::plan::AggregateCall| match (call.name.as_str(), &call.arguments[..], &call.filter)
+            {
                 (name @ ("min" | "max"), [argument], None) => plan_order(scan, &freedom, &[(argument, name == "max")]),
                 _ => None,
             };
-            for (direction, each_range) in grouping.aggregates.iter().map(end).collect::<Option<Vec<_>>>().unwrap_or_default() {
+            for (direction, each_range) in
+                grouping.aggregates.iter().map(end).collect::<Option<Vec<_>>>().unwrap_or_default()
+            {
                 scan.limits_each_range |= each_range;
                 if !grouping.ends.contains(&direction) {
                     grouping.ends.push(direction);
@@ -97,7 +101,9 @@ impl Scan {
     }
 
     fn constraint<'expr>(&self, term: &'expr Expr) -> Option<(usize, Constraint<'expr>)> {
-        let on = |column: &Expr, value: &Expr| self.key_position(column).filter(|_| value.is_steady(&|slot| self.holds(slot)));
+        let on = |column: &Expr, value: &Expr| {
+            self.key_position(column).filter(|_| value.is_steady(&|slot| self.holds(slot)))
+        };
         match (term, term.children()) {
             (Expr::Compare(Comparison::NotEqual, _), _) => None,
             (Expr::Compare(comparison, _), [left, right]) => match on(left, right) {
@@ -157,9 +163,11 @@ fn alternatives<'expr>(scan: &Scan, terms: Vec<&'expr Expr>) -> Vec<Vec<&'expr E
         let factor: Vec<_> = arms.iter().flat_map(|arm| alternatives(scan, terms_of(arm))).collect();
         let helps = factor.iter().all(|arm| arm.iter().any(|term| scan.constraint(term).is_some()));
         let size = product.len() * factor.len();
-        let affordable = size <= PROBES_MAX || product.len() == 1 && product[0].len() <= 16 && factor.len() == arms.len();
+        let affordable =
+            size <= PROBES_MAX || product.len() == 1 && product[0].len() <= 16 && factor.len() == arms.len();
         if helps && factor.len() > 1 && affordable {
-            product = product.iter().flat_map(|left| factor.iter().map(move |right| [&left[..], right].concat())).collect();
+            product =
+                product.iter().flat_map(|left| factor.iter().map(move |right| [&left[..], right].concat())).collect();
         }
     }
     product
@@ -167,8 +175,11 @@ fn alternatives<'expr>(scan: &Scan, terms: Vec<&'expr Expr>) -> Vec<Vec<&'expr E
 
 /// The keys that `terms` allow, and the indexes of those terms that every one of these keys satisfies.
 fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
-    let constraints: Vec<_> = terms.iter().enumerate().filter_map(|(index, term)| Some((index, scan.constraint(term)?))).collect();
-    let on = |position| constraints.iter().filter(move |(_, (at, _))| *at == position).map(|&(index, (_, one))| (index, one));
+    let constraints: Vec<_> =
+        terms.iter().enumerate().filter_map(|(index, term)| Some((index, scan.constraint(term)?))).collect();
+    let on = |position| {
+        constraints.iter().filter(move |(_, (at, _))| *at == position).map(|&(index, (_, one))| (index, one))
+    };
     let choice = |position| {
         let one = on(position).find_map(|(index, constraint)| match constraint {
             Constraint::Compare(Comparison::Equal, value) => Some((index, Choice::One(value.clone()))),

@@ -8,7 +8,7 @@ use super::scope::{ColumnPath, Scope};
 use super::{Bound, Compiler, Typed};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Grouping, Select, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
 
@@ -34,7 +34,8 @@ impl Compiler<'_> {
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locks_rows;
         let moved = self.move_set_to_from(written)?;
-        let (mut select, columns) = stacker::maybe_grow(256 << 10, 2 << 20, || self.clauses(moved.as_ref().unwrap_or(written), hints))?;
+        let (mut select, columns) =
+            stacker::maybe_grow(256 << 10, 2 << 20, || self.clauses(moved.as_ref().unwrap_or(written), hints))?;
         if outermost {
             select.memos = self.memos.take().unwrap_or_default();
         }
@@ -45,7 +46,9 @@ impl Compiler<'_> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
-                tree::Item::All(Some(record)) if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) => {
+                tree::Item::All(Some(record))
+                    if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) =>
+                {
                     outputs.extend(self.field_names(record)?.into_iter().map(|name| {
                         let field = Name { qualifier: Some(record.clone()), name: name.clone() };
                         Output { name, item: Item::Written(Written::Name(field)) }
@@ -61,7 +64,11 @@ impl Compiler<'_> {
                 }
             }
             if outputs.len() > OUTPUTS_MAX {
-                return Err(fail("54011", format!("target lists can have at most {OUTPUTS_MAX} entries")).into());
+                return Err(fail(
+                    sqlstate::TOO_MANY_COLUMNS,
+                    format!("target lists can have at most {OUTPUTS_MAX} entries"),
+                )
+                .into());
             }
         }
         Ok(outputs)
@@ -88,7 +95,12 @@ impl Compiler<'_> {
         match key {
             Written::Number(digits) if let Ok(position) = digits.parse::<i32>() => {
                 let index = usize::try_from(position).ok().and_then(|position| position.checked_sub(1));
-                let missing = || fail("42P10", format!("{clause} position {position} is not in select list"));
+                let missing = || {
+                    fail(
+                        sqlstate::INVALID_COLUMN_REFERENCE,
+                        format!("{clause} position {position} is not in select list"),
+                    )
+                };
                 index.filter(|&index| index < outputs.len()).map(Some).ok_or_else(missing)
             }
             Written::Number(_) | Written::String(_) | Written::Null | Written::Boolean(_) => {
@@ -98,7 +110,7 @@ impl Compiler<'_> {
                 let mut named = (0..outputs.len()).filter(|&index| outputs[index].name == *name);
                 let first = named.next();
                 match named.any(|other| first.is_some_and(|first| outputs[first].item != outputs[other].item)) {
-                    true => Err(fail("42702", format!("{clause} \"{name}\" is ambiguous"))),
+                    true => Err(fail(sqlstate::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous"))),
                     false => Ok(first),
                 }
             }
@@ -108,7 +120,9 @@ impl Compiler<'_> {
 
     fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Bound<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
-        let mut count = |clause: &Option<Written>, name| clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose();
+        let mut count = |clause: &Option<Written>, name| {
+            clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
+        };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
         let (source, relation) = self.from(written.from.as_ref())?;
         let row = relation.as_ref().map_or(0..0, |relation| relation.slots());
@@ -126,8 +140,9 @@ impl Compiler<'_> {
         let Scope { aggregates, ungrouped, .. } = self.scopes.pop().expect("pushed above");
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
         if let (true, Some(column)) = (groups, ungrouped) {
-            let message = format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
-            return Err(fail("42803", message).into());
+            let message =
+                format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
+            return Err(fail(sqlstate::GROUPING_ERROR, message).into());
         }
         if written.locks_rows && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
@@ -153,7 +168,13 @@ impl Compiler<'_> {
     }
 
     /// Adds to `outputs` the keys that are not there yet.
-    fn order_by(&mut self, written: &tree::Select, listed: &[Output], columns: &[Column], outputs: &mut Vec<Expr>) -> Bound<Vec<SortKey>> {
+    fn order_by(
+        &mut self,
+        written: &tree::Select,
+        listed: &[Output],
+        columns: &[Column],
+        outputs: &mut Vec<Expr>,
+    ) -> Bound<Vec<SortKey>> {
         if written.distinct {
             columns.iter().try_for_each(|column| require_order(column.of))?;
         }
@@ -168,7 +189,11 @@ impl Compiler<'_> {
             let typed = self.item(&item)?;
             let typed = self.settle(typed, None)?;
             if written.distinct {
-                return Err(fail("42P10", "for SELECT DISTINCT, ORDER BY expressions must appear in select list").into());
+                return Err(fail(
+                    sqlstate::INVALID_COLUMN_REFERENCE,
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                )
+                .into());
             }
             keys.push(sort_key(outputs.len(), typed.of, order)?);
             outputs.push(typed.expr);
@@ -179,7 +204,10 @@ impl Compiler<'_> {
     /// Makes all the ways of naming one column equal.
     fn as_item(&self, written: &Written) -> Item {
         match written {
-            Written::Name(name) if self.variable_value(name).is_none() && let Ok(Some(path)) = self.find_column(name) => {
+            Written::Name(name)
+                if self.variable_value(name).is_none()
+                    && let Ok(Some(path)) = self.find_column(name) =>
+            {
                 Item::Column(path)
             }
             _ => Item::Written(written.clone()),
@@ -193,8 +221,13 @@ impl Compiler<'_> {
             if self.returns_set(expr)? {
                 let hidden = "(set)".to_owned();
                 let mut moved = written.clone();
-                let source = tree::Source::Function { name: call.name.clone(), arguments: call.arguments.clone(), ordinality: false };
-                moved.from = Some(tree::From { source, alias: Some(hidden.clone()), column_aliases: vec![hidden.clone()] });
+                let source = tree::Source::Function {
+                    name: call.name.clone(),
+                    arguments: call.arguments.clone(),
+                    ordinality: false,
+                };
+                moved.from =
+                    Some(tree::From { source, alias: Some(hidden.clone()), column_aliases: vec![hidden.clone()] });
                 let alias = alias.clone().or_else(|| default_name(expr));
                 moved.items[index] = tree::Item::One { expr: Written::Name(Name::bare(hidden)), alias };
                 return Ok(Some(moved));

@@ -8,7 +8,7 @@ use tidemark_value::{Modifier, Type};
 
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::error::{Checked, SqlError, fail, syntax_error, unsupported};
+use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Slot};
 use crate::syntax::tree::Name;
 
@@ -25,7 +25,11 @@ pub enum Kind {
     Scalar(Place),
     /// Of a table's row type.
     Row(Vec<Place>),
-    Record { slot: Slot, shapes: Vec<Vec<Place>>, current: Option<usize> },
+    Record {
+        slot: Slot,
+        shapes: Vec<Vec<Place>>,
+        current: Option<usize>,
+    },
 }
 
 /// Somewhere that one value can be kept.
@@ -69,7 +73,7 @@ impl Compiler<'_> {
         let (index, field) = self.known_variable(name)?;
         let place = self.place_in(index, field)?;
         if place.constant {
-            return Err(fail("22005", format!("variable \"{name}\" is declared CONSTANT")));
+            return Err(fail(sqlstate::ERROR_IN_ASSIGNMENT, format!("variable \"{name}\" is declared CONSTANT")));
         }
         Ok(place.clone())
     }
@@ -137,7 +141,7 @@ impl Compiler<'_> {
             (Kind::Scalar(place), _) => Ok(place),
             (_, None) => Err(unsupported(format!("the whole record \"{name}\" as a value"), "Name its fields.")),
             (_, Some(field)) => (self.fields(index)?.iter().find(|place| place.column.name == field))
-                .ok_or_else(|| fail("42703", format!("record \"{name}\" has no field \"{field}\""))),
+                .ok_or_else(|| fail(sqlstate::UNDEFINED_COLUMN, format!("record \"{name}\" has no field \"{field}\""))),
         }
     }
 
@@ -157,6 +161,7 @@ fn guarded(place: &Place, record: Slot, shape: usize, otherwise: Expr) -> Typed 
 }
 
 fn unassigned(record: &str) -> SqlError {
-    fail("55000", format!("record \"{record}\" is not assigned yet"))
-        .with_hint("A record's fields must come from the nearest assignment above their use, or from one of the same shape.")
+    fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("record \"{record}\" is not assigned yet")).with_hint(
+        "A record's fields must come from the nearest assignment above their use, or from one of the same shape.",
+    )
 }

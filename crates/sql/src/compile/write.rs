@@ -10,7 +10,7 @@ use super::seek::plan_write;
 use super::{Bound, Compiler, Restriction, Typed};
 use crate::Column;
 use crate::catalog::{Table, TableColumn, VERSION};
-use crate::error::{Checked, fail, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{self, Arbiter, Expr as Written, InsertRows};
@@ -34,7 +34,11 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec
         columns.sort_unstable();
         columns.dedup();
         if columns.contains(&table.columns.len()) {
-            return Err(fail("42P10", format!("system column \"{VERSION}\" reference in check constraint is invalid")).into());
+            return Err(fail(
+                sqlstate::INVALID_COLUMN_REFERENCE,
+                format!("system column \"{VERSION}\" reference in check constraint is invalid"),
+            )
+            .into());
         }
         Ok(columns)
     };
@@ -44,15 +48,21 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec
 impl Compiler<'_> {
     pub fn insert(&mut self, written: &tree::Insert) -> Bound<(Write, Vec<Column>)> {
         let table = self.catalog.existing_table(&written.target.table)?;
-        let mut columns = written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
+        let mut columns =
+            written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
         if let Some(index) = (0..columns.len()).find(|&index| columns[..index].contains(&columns[index])) {
-            return Err(fail("42701", format!("column \"{}\" specified more than once", written.columns[index])).into());
+            return Err(fail(
+                sqlstate::DUPLICATE_COLUMN,
+                format!("column \"{}\" specified more than once", written.columns[index]),
+            )
+            .into());
         }
         if columns.is_empty() {
             columns.extend(0..table.columns.len());
         }
         let targets: Vec<_> = columns.iter().map(|&column| &table.columns[column]).collect();
-        let mut insert = Insert { query: None, columns: vec![], rows: vec![], defaults: vec![], conflict: Conflict::Fail };
+        let mut insert =
+            Insert { query: None, columns: vec![], rows: vec![], defaults: vec![], conflict: Conflict::Fail };
         let width = self.insert_rows(&written.rows, &targets, &mut insert)?;
         if width > columns.len() {
             return Err(syntax_error("INSERT has more expressions than target columns").into());
@@ -112,14 +122,21 @@ impl Compiler<'_> {
             InsertRows::Parameters => {
                 // The rows were decoded before now, perhaps for a table that has since been replaced.
                 if !self.parameters.is_empty() && !self.parameters.iter().map(|(_, of)| of).eq(&types) {
-                    return Err(fail("42804", "the table changed while its rows were being copied").into());
+                    return Err(fail(
+                        sqlstate::DATATYPE_MISMATCH,
+                        "the table changed while its rows were being copied",
+                    )
+                    .into());
                 }
                 self.parameters = types.iter().copied().enumerate().collect();
                 self.unit.frame_slots = types.len();
                 (0, types)
             }
         };
-        let row = (first..).zip(&given).zip(targets).map(|((slot, &of), column)| self.store(Typed::new(Expr::Slot(slot), of), column));
+        let row = (first..)
+            .zip(&given)
+            .zip(targets)
+            .map(|((slot, &of), column)| self.store(Typed::new(Expr::Slot(slot), of), column));
         insert.rows.push(row.collect::<Checked<_>>()?);
         Ok(given.len())
     }
@@ -127,13 +144,19 @@ impl Compiler<'_> {
     fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Bound<Conflict> {
         match &written.arbiter {
             Some(Arbiter::Constraint(name)) if *name != table.key_name => {
-                return Err(fail("42704", format!("constraint \"{name}\" for table \"{}\" does not exist", table.name)).into());
+                return Err(fail(
+                    sqlstate::UNDEFINED_OBJECT,
+                    format!("constraint \"{name}\" for table \"{}\" does not exist", table.name),
+                )
+                .into());
             }
             Some(Arbiter::Columns(names)) => {
                 let named = names.iter().map(|name| writable_column(table, name)).collect::<Checked<Vec<_>>>()?;
-                if !named.iter().all(|column| table.key.contains(column)) || !table.key.iter().all(|column| named.contains(column)) {
+                if !named.iter().all(|column| table.key.contains(column))
+                    || !table.key.iter().all(|column| named.contains(column))
+                {
                     let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-                    return Err(fail("42P10", message).into());
+                    return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
                 }
             }
             _ => {}
@@ -164,7 +187,13 @@ impl Compiler<'_> {
         Ok(Change { filter, assignments, moves })
     }
 
-    fn finish_write(&mut self, table: Arc<Table>, relation: Relation, kind: WriteKind, target: &tree::Target) -> Bound<(Write, Vec<Column>)> {
+    fn finish_write(
+        &mut self,
+        table: Arc<Table>,
+        relation: Relation,
+        kind: WriteKind,
+        target: &tree::Target,
+    ) -> Bound<(Write, Vec<Column>)> {
         let row = relation.first;
         let own_name = Relation { name: table.name.clone(), ..relation.clone() };
         let checks = table.checks.iter().filter(|_| !matches!(kind, WriteKind::Delete(..)));
@@ -197,15 +226,20 @@ impl Compiler<'_> {
 
     fn check(&mut self, relation: &Relation, source: &str) -> Bound<Expr> {
         let written = parse_expression(source)?;
-        self.isolated(vec![relation.clone()], "check constraints", |compiler| compiler.expr_as(&written, Type::Bool, "CHECK"))
+        self.isolated(vec![relation.clone()], "check constraints", |compiler| {
+            compiler.expr_as(&written, Type::Bool, "CHECK")
+        })
     }
 
     /// Converts a value for a column.
     fn store(&mut self, typed: Typed, column: &TableColumn) -> Checked<Expr> {
         let (from, TableColumn { name, of, .. }) = (typed.of, column);
         let expr = self.cast(typed, *of, CastContext::Assignment)?.ok_or_else(|| {
-            fail("42804", format!("column \"{name}\" is of type {of} but expression is of type {from}"))
-                .with_hint("You will need to rewrite or cast the expression.")
+            fail(
+                sqlstate::DATATYPE_MISMATCH,
+                format!("column \"{name}\" is of type {of} but expression is of type {from}"),
+            )
+            .with_hint("You will need to rewrite or cast the expression.")
         })?;
         Ok(self.fit(expr, column.modifier, CastContext::Assignment))
     }
@@ -214,6 +248,8 @@ impl Compiler<'_> {
 fn writable_column(table: &Table, name: &str) -> Checked<usize> {
     table.column(name).ok_or_else(|| match name {
         VERSION => unsupported(format!("assigning to {VERSION}"), "Each change to a row raises it by one."),
-        _ => fail("42703", format!("column \"{name}\" of relation \"{}\" does not exist", table.name)),
+        _ => {
+            fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{}\" does not exist", table.name))
+        }
     })
 }

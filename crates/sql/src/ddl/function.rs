@@ -5,7 +5,7 @@ use tidemark_value::Type;
 use super::own_name;
 use crate::catalog::{Argument, Catalog, Function, Language, resolve_type, signature};
 use crate::compile::compile_function;
-use crate::error::{Checked, Error, fail, unsupported};
+use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::syntax::tree::{CreateFunction, TypeName};
 
 /// PostgreSQL's limit.
@@ -22,7 +22,8 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result<(), Err
     let results = results(written.returns.as_ref(), &arguments, catalog)?;
     let CreateFunction { returns_set, strict, volatile, .. } = *written;
     let body = written.body.clone();
-    let function = Function { name: name.to_owned(), arguments, results, returns_set, language, strict, volatile, body };
+    let function =
+        Function { name: name.to_owned(), arguments, results, returns_set, language, strict, volatile, body };
 
     let mut functions = catalog.functions(name)?;
     match functions.iter_mut().find(|other| other.input_types() == function.input_types()) {
@@ -32,7 +33,11 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result<(), Err
             *old = function.clone();
         }
         Some(_) => {
-            return Err(fail("42723", format!("function \"{name}\" already exists with same argument types")).into());
+            return Err(fail(
+                sqlstate::DUPLICATE_FUNCTION,
+                format!("function \"{name}\" already exists with same argument types"),
+            )
+            .into());
         }
     }
     // It is stored first, because its body may call it.
@@ -45,7 +50,9 @@ pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Re
     let mut functions = catalog.functions(name)?;
     let before = functions.len();
     match types {
-        None if before > 1 => return Err(fail("42725", format!("function name \"{name}\" is not unique")).into()),
+        None if before > 1 => {
+            return Err(fail(sqlstate::AMBIGUOUS_FUNCTION, format!("function name \"{name}\" is not unique")).into());
+        }
         None => functions.clear(),
         Some(types) => {
             let types = types.iter().map(|written| Ok(resolve_type(written)?.0)).collect::<Checked<Vec<_>>>()?;
@@ -61,43 +68,70 @@ pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Re
 
 fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
     if function.arguments.len() > ARGUMENTS_MAX {
-        return Err(fail("54023", format!("functions cannot have more than {ARGUMENTS_MAX} arguments")));
+        return Err(fail(
+            sqlstate::TOO_MANY_ARGUMENTS,
+            format!("functions cannot have more than {ARGUMENTS_MAX} arguments"),
+        ));
     }
     let mut arguments: Vec<Argument> = Vec::new();
     for written in &function.arguments {
         let (input, output, default) = (written.input, written.output, written.default.clone());
         if let Some(name) = &written.name {
-            let may_share = |other: &Argument| function.language == "sql" && other.input != input && other.output != output;
+            let may_share =
+                |other: &Argument| function.language == "sql" && other.input != input && other.output != output;
             if arguments.iter().any(|other| other.name == written.name && !may_share(other)) {
-                return Err(fail("42P13", format!("parameter name \"{name}\" used more than once")));
+                return Err(fail(
+                    sqlstate::INVALID_FUNCTION_DEFINITION,
+                    format!("parameter name \"{name}\" used more than once"),
+                ));
             }
         }
         let follows_default = arguments.iter().any(|earlier| earlier.default.is_some());
         if if input { follows_default && default.is_none() } else { default.is_some() } {
-            return Err(fail("42P13", "only the last input parameters can have default values"));
+            return Err(fail(
+                sqlstate::INVALID_FUNCTION_DEFINITION,
+                "only the last input parameters can have default values",
+            ));
         }
-        arguments.push(Argument { name: written.name.clone(), of: resolve_type(&written.type_name)?.0, input, output, default });
+        arguments.push(Argument {
+            name: written.name.clone(),
+            of: resolve_type(&written.type_name)?.0,
+            input,
+            output,
+            default,
+        });
     }
     Ok(arguments)
 }
 
-fn results(returns: Option<&TypeName>, arguments: &[Argument], catalog: &mut Catalog) -> Result<Vec<(Option<String>, Type)>, Error> {
+fn results(
+    returns: Option<&TypeName>,
+    arguments: &[Argument],
+    catalog: &mut Catalog,
+) -> Result<Vec<(Option<String>, Type)>, Error> {
     let mut outputs: Vec<_> = arguments.iter().filter(|one| one.output).map(|one| (one.name.clone(), one.of)).collect();
     if outputs.len() > 1 {
         for ((name, _), number) in outputs.iter_mut().zip(1..) {
             name.get_or_insert_with(|| format!("column{number}"));
         }
     }
-    let mismatch = || fail("42P13", "function result type must match its OUT parameters");
+    let mismatch = || fail(sqlstate::INVALID_FUNCTION_DEFINITION, "function result type must match its OUT parameters");
     Ok(match (returns, &outputs[..]) {
-        (None, []) => return Err(fail("42P13", "function result type must be specified").into()),
+        (None, []) => {
+            return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, "function result type must be specified").into());
+        }
         (None, _) => outputs,
         (Some(written), [(_, only)]) if resolve_type(written)?.0 == *only => outputs,
         (Some(written), [_, _, ..]) if written.name == "record" => outputs,
         (Some(_), [_, ..]) => return Err(mismatch().into()),
         (Some(written), []) => match resolve_type(written) {
-            Err(_) if written.name == "trigger" => return Err(unsupported("a trigger", "Write through a function.").into()),
-            Err(_) if !written.array && let Some(table) = catalog.table(&written.name)? => {
+            Err(_) if written.name == "trigger" => {
+                return Err(unsupported("a trigger", "Write through a function.").into());
+            }
+            Err(_)
+                if !written.array
+                    && let Some(table) = catalog.table(&written.name)? =>
+            {
                 table.columns.iter().map(|column| (Some(column.name.clone()), column.of)).collect()
             }
             resolved => vec![(None, resolved?.0)],
@@ -108,7 +142,10 @@ fn results(returns: Option<&TypeName>, arguments: &[Argument], catalog: &mut Cat
 fn check_replacement(old: &Function, new: &Function) -> Checked<()> {
     let types = |function: &Function| function.results.iter().map(|(_, of)| *of).collect::<Vec<_>>();
     let pairs = || old.inputs().zip(new.inputs());
-    let problem = if old.returns_set != new.returns_set || types(old) != types(new) || old.results.len() > 1 && old.results != new.results {
+    let problem = if old.returns_set != new.returns_set
+        || types(old) != types(new)
+        || old.results.len() > 1 && old.results != new.results
+    {
         "change return type of"
     } else if pairs().any(|(old, new)| old.name.is_some() && old.name != new.name) {
         "change name of an input parameter of"
@@ -117,6 +154,6 @@ fn check_replacement(old: &Function, new: &Function) -> Checked<()> {
     } else {
         return Ok(());
     };
-    Err(fail("42P13", format!("cannot {problem} existing function"))
+    Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, format!("cannot {problem} existing function"))
         .with_hint(format!("Use DROP FUNCTION {} first.", signature(&old.name, &old.input_types()))))
 }

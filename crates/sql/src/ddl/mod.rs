@@ -32,7 +32,10 @@ pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice
             match catalog.table(own_name(&written.name)?)? {
                 None => table::create(written, catalog)?,
                 Some(table) => {
-                    excuse(written.if_not_exists, fail("42P07", format!("relation \"{}\" already exists", table.name)))?;
+                    excuse(
+                        written.if_not_exists,
+                        fail(sqlstate::DUPLICATE_TABLE, format!("relation \"{}\" already exists", table.name)),
+                    )?;
                 }
             }
             Ok(Tag::CreateTable)
@@ -41,7 +44,10 @@ pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice
             for name in names {
                 match catalog.table(own_name(name)?)? {
                     Some(table) => catalog.drop_table(&table)?,
-                    None => excuse(*if_exists, fail("42P01", format!("table \"{}\" does not exist", name.name)))?,
+                    None => excuse(
+                        *if_exists,
+                        fail(sqlstate::UNDEFINED_TABLE, format!("table \"{}\" does not exist", name.name)),
+                    )?,
                 }
             }
             Ok(Tag::DropTable)
@@ -50,7 +56,10 @@ pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice
         Schema::DropFunctions { functions, if_exists } => {
             for (name, types) in functions {
                 if !function::drop(own_name(name)?, types.as_deref(), catalog)? {
-                    excuse(*if_exists, fail("42883", format!("function {} does not exist", name.name)))?;
+                    excuse(
+                        *if_exists,
+                        fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
+                    )?;
                 }
             }
             Ok(Tag::DropFunction)
@@ -61,8 +70,12 @@ pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice
 /// The name of an object in the one schema that users have.
 fn own_name(name: &Name) -> Checked<&str> {
     match name.qualifier.as_deref() {
-        Some(schema @ ("tidemark" | "pg_catalog")) => Err(fail("42501", format!("permission denied for schema {schema}"))),
-        Some(schema) if !is_public(name) => Err(fail("3F000", format!("schema \"{schema}\" does not exist"))),
+        Some(schema @ ("tidemark" | "pg_catalog")) => {
+            Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {schema}")))
+        }
+        Some(schema) if !is_public(name) => {
+            Err(fail(sqlstate::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist")))
+        }
         _ => Ok(&name.name),
     }
 }

@@ -6,7 +6,7 @@ use tidemark_value::{Type, key};
 
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
-use crate::error::{Checked, Error, fail, unsupported};
+use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::syntax::tree::CreateTable;
 
 const KEY_COLUMNS_MAX: usize = 32;
@@ -17,8 +17,10 @@ pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error>
     let mut columns = columns(written)?;
     let (key_name, key) = primary_key(written, &columns)?;
     key.iter().for_each(|&column| columns[column].not_null = true);
-    let stored = (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
-    let checks = written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
+    let stored =
+        (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
+    let checks =
+        written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
     let table = Arc::new(Table { id: catalog.new_table_id(&name)?, name, columns, key, key_name, stored, checks });
     let checked_columns = check_table(&table, catalog.access)?;
     let mut table = Arc::into_inner(table).expect("checking keeps no reference");
@@ -31,14 +33,17 @@ fn columns(written: &CreateTable) -> Checked<Vec<TableColumn>> {
     for column in &written.columns {
         let name = column.name.clone();
         if name == VERSION {
-            return Err(fail("42701", format!("column name \"{name}\" conflicts with a system column name")));
+            return Err(fail(
+                sqlstate::DUPLICATE_COLUMN,
+                format!("column name \"{name}\" conflicts with a system column name"),
+            ));
         }
         if columns.iter().any(|earlier| earlier.name == name) {
-            return Err(fail("42701", format!("column \"{name}\" specified more than once")));
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
         }
         let (of, modifier) = resolve_type(&column.type_name)?;
         if of == Type::Void {
-            return Err(fail("42P16", format!("column \"{name}\" has pseudo-type void")));
+            return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
         }
         columns.push(TableColumn { name, of, modifier, not_null: column.not_null, default: column.default.clone() });
     }
@@ -49,17 +54,30 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
     let (constraint, names) = match &written.primary_keys[..] {
         [] => return Err(unsupported("a table without a primary key", OWNER_HINT)),
         [only] => only,
-        _ => return Err(fail("42P16", format!("multiple primary keys for table \"{}\" are not allowed", written.name))),
+        _ => {
+            return Err(fail(
+                sqlstate::INVALID_TABLE_DEFINITION,
+                format!("multiple primary keys for table \"{}\" are not allowed", written.name),
+            ));
+        }
     };
     if names.len() > KEY_COLUMNS_MAX {
-        return Err(fail("54011", format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key")));
+        return Err(fail(
+            sqlstate::TOO_MANY_COLUMNS,
+            format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key"),
+        ));
     }
     let mut key = Vec::new();
     for name in names {
         let column = columns.iter().position(|column| column.name == *name);
-        let column = column.ok_or_else(|| fail("42703", format!("column \"{name}\" named in key does not exist")))?;
+        let column = column.ok_or_else(|| {
+            fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" named in key does not exist"))
+        })?;
         if key.contains(&column) {
-            return Err(fail("42701", format!("column \"{name}\" appears twice in primary key constraint")));
+            return Err(fail(
+                sqlstate::DUPLICATE_COLUMN,
+                format!("column \"{name}\" appears twice in primary key constraint"),
+            ));
         }
         if !columns[column].of.is_ordered() {
             return Err(unsupported(format!("a key column of type {}", columns[column].of), "Use text."));
@@ -78,7 +96,7 @@ fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()>
         let is_taken = |name: &String| table.checks[..index].iter().any(|(taken, _)| taken == name);
         let given = &table.checks[index].0;
         if is_taken(given) {
-            return Err(fail("42710", format!("check constraint \"{given}\" already exists")));
+            return Err(fail(sqlstate::DUPLICATE_OBJECT, format!("check constraint \"{given}\" already exists")));
         }
         if given.is_empty() {
             let stem = match columns[..] {

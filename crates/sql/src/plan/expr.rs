@@ -18,11 +18,22 @@ pub enum Expr {
     /// `IS NOT DISTINCT FROM`.
     Same(Box<[Expr; 2]>),
     /// `operands[0] = ANY (operands[1])`. If `sorted`, the array is known to be.
-    Member { operands: Box<[Expr; 2]>, sorted: bool },
+    Member {
+        operands: Box<[Expr; 2]>,
+        sorted: bool,
+    },
     /// Any other `ANY` or `ALL`: `operands[1]` is tested with each element of `operands[0]` in the slot.
-    Quantified { all: bool, element: Slot, operands: Box<[Expr; 2]> },
+    Quantified {
+        all: bool,
+        element: Slot,
+        operands: Box<[Expr; 2]>,
+    },
     Builtin(Box<Builtin>),
-    Call { callee: usize, volatile: bool, arguments: Vec<Expr> },
+    Call {
+        callee: usize,
+        volatile: bool,
+        arguments: Vec<Expr>,
+    },
     Cast(Cast, Box<Expr>),
     Fit(Modifier, CastContext, Box<Expr>),
     /// The second expression, with the value of the first in the slot.

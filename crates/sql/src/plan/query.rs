@@ -43,7 +43,11 @@ pub enum Source {
     Select(Box<Select>),
     Values(Vec<Vec<Expr>>),
     /// With `ordinality`, the row's last slot counts the rows.
-    Function { generator: Generator, arguments: Vec<Expr>, ordinality: bool },
+    Function {
+        generator: Generator,
+        arguments: Vec<Expr>,
+        ordinality: bool,
+    },
 }
 
 pub enum Generator {

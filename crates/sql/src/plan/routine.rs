@@ -22,11 +22,25 @@ pub enum Step {
     /// `array[index] := element`, with the index first.
     AssignElement(Slot, [Expr; 2]),
     /// Runs a statement, and assigns its first row, or NULLs. It fails with fewer or more rows than `least` or `most`.
-    Run { rows: Box<Rows>, least: u64, most: Option<u64> },
-    If { arms: Vec<(Expr, Vec<Step>)>, otherwise: Vec<Step> },
+    Run {
+        rows: Box<Rows>,
+        least: u64,
+        most: Option<u64>,
+    },
+    If {
+        arms: Vec<(Expr, Vec<Step>)>,
+        otherwise: Vec<Step>,
+    },
     /// `label` is unique among the blocks and loops around it.
-    Block { label: usize, body: Vec<Step> },
-    Loop { label: usize, head: Box<Head>, body: Vec<Step> },
+    Block {
+        label: usize,
+        body: Vec<Step>,
+    },
+    Loop {
+        label: usize,
+        head: Box<Head>,
+        body: Vec<Step>,
+    },
     Exit(usize),
     Continue(usize),
     Return,
@@ -58,9 +72,18 @@ pub struct Rows {
 pub enum Head {
     While(Expr),
     /// The bounds are the first, the last and the step.
-    Integers { variable: Slot, reverse: bool, bounds: [Expr; 3], found: Slot },
+    Integers {
+        variable: Slot,
+        reverse: bool,
+        bounds: [Expr; 3],
+        found: Slot,
+    },
     Rows(Rows),
-    Elements { target: Target, array: Expr, found: Slot },
+    Elements {
+        target: Target,
+        array: Expr,
+        found: Slot,
+    },
 }
 
 pub struct Raise {

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use tidemark_value::{Context, Timestamp, Value, Volatility, array};
 
 use super::{ALL, Held, Machine, Ran, effort};
-use crate::error::fail;
+use crate::error::{fail, sqlstate};
 use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
 
 /// Most rows and argument lists fit without an allocation.
@@ -38,8 +38,12 @@ impl Machine<'_> {
         Ok(match expr {
             Expr::Slot(slot) => self.slot(*slot).as_bool(),
             Expr::Not(operand) => self.truth(operand)?.map(|truth| !truth),
-            Expr::And(operands) => self.connect(false, operands.len(), |machine, index| machine.truth(&operands[index]))?,
-            Expr::Or(operands) => self.connect(true, operands.len(), |machine, index| machine.truth(&operands[index]))?,
+            Expr::And(operands) => {
+                self.connect(false, operands.len(), |machine, index| machine.truth(&operands[index]))?
+            }
+            Expr::Or(operands) => {
+                self.connect(true, operands.len(), |machine, index| machine.truth(&operands[index]))?
+            }
             Expr::Compare(comparison, operands) => self.with_both(operands, |left, right| {
                 (!left.is_null() && !right.is_null()).then(|| comparison.holds(left.cmp(right)))
             })?,
@@ -196,7 +200,11 @@ impl Machine<'_> {
                     Ok(())
                 })?;
                 if rows > 1 {
-                    return Err(fail("21000", "more than one row returned by a subquery used as an expression").into());
+                    return Err(fail(
+                        sqlstate::CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression",
+                    )
+                    .into());
                 }
                 Ok(value)
             }

@@ -43,7 +43,7 @@ impl<'run> Machine<'run> {
                 let Some(owner) = self.owner_named(owner) else { return Ok(()) };
                 self.changes(&table, Fragment { table: table.id, owner }, after, most, offer)
             }
-            _ => Err(fail("XX000", "a function in FROM got arguments of the wrong types").into()),
+            _ => Err(fail(sqlstate::INTERNAL_ERROR, "a function in FROM got arguments of the wrong types").into()),
         }
     }
 
@@ -102,15 +102,25 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn changes(&mut self, table: &Table, fragment: Fragment, mut after: u64, mut left: u64, offer: Offer<'_, 'run>) -> Ran {
+    fn changes(
+        &mut self,
+        table: &Table,
+        fragment: Fragment,
+        mut after: u64,
+        mut left: u64,
+        offer: Offer<'_, 'run>,
+    ) -> Ran {
         while left > 0 {
             let limit = left.min(CHANGES_PAGE);
             let page = match self.access.changes(fragment, after, limit as usize)? {
                 Changes::Found(page) => page,
                 Changes::Gone { through_seq } => {
-                    return Err(fail("55T04", format!("changes up to seq {through_seq} are no longer kept"))
-                        .with_hint("Read the table afresh, and follow its changes from there.")
-                        .into());
+                    return Err(fail(
+                        sqlstate::CHANGES_TRIMMED,
+                        format!("changes up to seq {through_seq} are no longer kept"),
+                    )
+                    .with_hint("Read the table afresh, and follow its changes from there.")
+                    .into());
                 }
             };
             for change in &page {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use tidemark_value::Value;
 
 use super::Ran;
-use crate::error::{Checked, fail};
+use crate::error::{Checked, fail, sqlstate};
 
 const STATEMENT_BYTES_MAX: usize = 256 << 20;
 
@@ -30,8 +30,11 @@ impl<'run> Held<'run> {
         self.bytes += bytes;
         self.total.set(self.total.get() + bytes);
         if self.total.get() > STATEMENT_BYTES_MAX {
-            return Err(fail("54000", format!("a statement may hold at most {} MiB of rows", STATEMENT_BYTES_MAX >> 20))
-                .with_hint("Work through the rows in ranges of the primary key."));
+            return Err(fail(
+                sqlstate::PROGRAM_LIMIT_EXCEEDED,
+                format!("a statement may hold at most {} MiB of rows", STATEMENT_BYTES_MAX >> 20),
+            )
+            .with_hint("Work through the rows in ranges of the primary key."));
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use tidemark_value::{Context, Value};
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held};
 
-use crate::error::Error;
+use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Plan, Slot, WriteKind};
 use crate::{Answer, Notice, Tag, ddl};
 
@@ -67,7 +67,8 @@ pub fn run(
     access: &mut dyn Access,
 ) -> Ran<Answer> {
     let memory = Cell::new(0);
-    let mut slots = Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
+    let mut slots =
+        Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
     slots.resize(plan.frame_slots, Value::Null);
     let mut machine = Machine {
         plan,
@@ -88,8 +89,9 @@ pub fn run(
     for parameters in parameter_sets {
         let (parameters, expected) = (parameters.as_ref(), plan.description.parameters.len());
         if parameters.len() != expected {
-            let message = format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
-            return Err(crate::error::fail(crate::error::sqlstate::PROTOCOL_VIOLATION, message).into());
+            let message =
+                format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
+            return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
         }
         machine.slots[..expected].clone_from_slice(parameters);
         tag = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || machine.action(&mut count, &mut result))?;

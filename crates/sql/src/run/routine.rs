@@ -67,7 +67,7 @@ impl<'run> Machine<'run> {
         let (routine, links) = &self.plan.routines[self.links[callee]];
         let frame = self.slots.len();
         if self.call_depth == CALL_DEPTH_MAX || frame > SLOTS_MAX {
-            return Err(fail("54001", "stack depth limit exceeded").into());
+            return Err(fail(sqlstate::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded").into());
         }
         self.spend(8 + routine.unit.frame_slots / 8)?;
         for argument in arguments {
@@ -124,7 +124,9 @@ impl<'run> Machine<'run> {
             Step::Exit(label) => return Ok(Flow::Exit(*label)),
             Step::Continue(label) => return Ok(Flow::Continue(*label)),
             Step::Return => return Ok(Flow::Return),
-            Step::Emit(slots) => set.push(&mut slots.iter().map(|&slot| self.slot(slot).clone()).collect::<Values>())?,
+            Step::Emit(slots) => {
+                set.push(&mut slots.iter().map(|&slot| self.slot(slot).clone()).collect::<Values>())?
+            }
             Step::Raise(raise) => self.raise(raise)?,
             Step::Fail(error) => return Err(error.clone().into()),
         }
@@ -142,7 +144,7 @@ impl<'run> Machine<'run> {
         }
         if let (Some(name), Value::Null) = (&target.not_null, &value) {
             let message = format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
-            return Err(fail("22004", message).into());
+            return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, message).into());
         }
         self.set(target.slot, value);
         Ok(())
@@ -170,10 +172,10 @@ impl<'run> Machine<'run> {
             Ok(())
         })?;
         if count < least {
-            return Err(fail("P0002", "query returned no rows").into());
+            return Err(fail(sqlstate::NO_DATA_FOUND, "query returned no rows").into());
         }
         if most.is_some_and(|most| count > most) {
-            return Err(fail("P0003", "query returned more than one row").into());
+            return Err(fail(sqlstate::TOO_MANY_ROWS, "query returned more than one row").into());
         }
         self.set(rows.found, count > 0);
         self.set(rows.row_count, count.cast_signed());
@@ -203,7 +205,7 @@ impl<'run> Machine<'run> {
             }
             Head::Elements { target, array, found } => {
                 let Value::Array(elements) = self.value(array)? else {
-                    return Err(fail("22004", "FOREACH expression must not be null").into());
+                    return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null").into());
                 };
                 let mut elements = elements.iter();
                 turns(self, Some(*found), &mut |machine| match elements.next() {
@@ -229,10 +231,13 @@ impl<'run> Machine<'run> {
     }
 
     fn integers(&mut self, reverse: bool, bounds: &[Expr; 3]) -> Ran<impl Iterator<Item = i64> + use<>> {
-        let mut bound = |index: usize, name: &str| {
-            let number = self.value(&bounds[index])?.as_int();
-            Ran::Ok(number.ok_or_else(|| fail("22004", format!("{name} of FOR loop cannot be null")))?)
-        };
+        let mut bound =
+            |index: usize, name: &str| {
+                let number = self.value(&bounds[index])?.as_int();
+                Ran::Ok(number.ok_or_else(|| {
+                    fail(sqlstate::NULL_VALUE_NOT_ALLOWED, format!("{name} of FOR loop cannot be null"))
+                })?)
+            };
         let (first, last, step) = (bound(0, "lower bound")?, bound(1, "upper bound")?, bound(2, "BY value")?);
         if step <= 0 {
             return Err(SqlError::invalid_parameter("BY value of FOR loop must be greater than zero").into());
@@ -249,18 +254,20 @@ impl<'run> Machine<'run> {
             let (value, text) = (self.value(argument)?, message.get_or_insert_default());
             let value = if value.is_null() { Value::text("<NULL>") } else { value };
             if write!(text, "{value}{literal}").is_err() || text.len() > VALUE_BYTES_MAX {
-                return Err(fail("54000", "the message of RAISE is too long").into());
+                return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the message of RAISE is too long").into());
             }
         }
         let mut option = |option: &Option<Expr>| match option.as_ref().map(|expr| self.value(expr)).transpose()? {
-            Some(Value::Null) => Err(Error::from(fail("22004", "RAISE statement option cannot be null"))),
+            Some(Value::Null) => {
+                Err(Error::from(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null")))
+            }
             value => Ok(value.map(|value| value.to_string())),
         };
         let condition = option(&raise.code)?;
         let code = match (&condition, raise.severity) {
-            (Some(name), _) => SqlState::parse(name)
-                .or_else(|| SqlState::from_condition(name))
-                .ok_or_else(|| fail("42704", format!("unrecognized exception condition \"{name:.63}\"")))?,
+            (Some(name), _) => SqlState::parse(name).or_else(|| SqlState::from_condition(name)).ok_or_else(|| {
+                fail(sqlstate::UNDEFINED_OBJECT, format!("unrecognized exception condition \"{name:.63}\""))
+            })?,
             (None, Some(Severity::Warning)) => sqlstate::WARNING,
             (None, Some(_)) => sqlstate::SUCCESSFUL_COMPLETION,
             (None, None) => sqlstate::RAISE_EXCEPTION,

@@ -80,7 +80,8 @@ impl<'run> Machine<'run> {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
-            let page = self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
+            let page =
+                self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
             read += page.len() as u64;
             for (key, row) in &page {
                 visited += self.offer(reading, key, row, visit)?;

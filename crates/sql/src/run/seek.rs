@@ -87,7 +87,8 @@ impl Machine<'_> {
     }
 
     fn ranges(&mut self, probe: &Probe, prefixes: Prefixes, pieces: &mut Pieces, held: &mut Held) -> Ran {
-        let mut ranges: SmallVec<[(Key, Key); 4]> = prefixes.iter().map(|start| (start.clone(), after(start))).collect();
+        let mut ranges: SmallVec<[(Key, Key); 4]> =
+            prefixes.iter().map(|start| (start.clone(), after(start))).collect();
         for bound in &probe.bounds {
             let (Bound::Compare(_, expr) | Bound::Like(expr)) = bound;
             let value = self.value(expr)?;

@@ -114,7 +114,9 @@ impl<'run> Machine<'run> {
         let filter = select.filter.as_ref();
         match &select.source {
             Source::Table(scan) => {
-                self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, _| visit(machine))
+                self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, _| {
+                    visit(machine)
+                })
             }
             Source::Nothing if self.passes(filter)? => visit(self),
             Source::Nothing => Ok(()),

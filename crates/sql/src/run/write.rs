@@ -13,7 +13,7 @@ use tidemark_value::{SqlError, Value};
 use super::expr::Values;
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Ran, Sink};
-use crate::error::{Error, fail};
+use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
@@ -84,7 +84,11 @@ impl<'run> Machine<'run> {
             (Some(_), Conflict::Fail) => return Err(self.duplicate(write)),
             (Some(_), Conflict::Skip) => return Ok(0),
             (Some(_), Conflict::Update(..)) if written.as_ref().is_some_and(|written| written.contains(&key)) => {
-                return Err(fail("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time").into());
+                return Err(fail(
+                    sqlstate::CARDINALITY_VIOLATION,
+                    "ON CONFLICT DO UPDATE command cannot affect row a second time",
+                )
+                .into());
             }
             (Some(old), Conflict::Update(excluded, change)) => {
                 for column in 0..write.table.columns.len() {
@@ -132,11 +136,15 @@ impl<'run> Machine<'run> {
 
     fn delete(&mut self, write: &Write, scan: &Scan, filter: Option<&Expr>, sink: Sink<'_, 'run>) -> Ran<u64> {
         let (mut keys, mut held) = (SmallVec::<[Bytes; 1]>::new(), Held::new(self.memory));
-        self.scan(&Reading { scan, filter, direction: Direction::Forward, writing: true }, ALL, &mut |machine, key| {
-            held.add(size_of::<Bytes>() + key.len())?;
-            keys.push(Bytes::copy_from_slice(key));
-            machine.returning(write, sink)
-        })?;
+        self.scan(
+            &Reading { scan, filter, direction: Direction::Forward, writing: true },
+            ALL,
+            &mut |machine, key| {
+                held.add(size_of::<Bytes>() + key.len())?;
+                keys.push(Bytes::copy_from_slice(key));
+                machine.returning(write, sink)
+            },
+        )?;
         let count = keys.len() as u64;
         keys.into_iter().try_for_each(|key| self.access.delete(key))?;
         Ok(count)
@@ -188,15 +196,18 @@ impl<'run> Machine<'run> {
 
     fn check(&mut self, write: &Write) -> Ran {
         let table = &write.table;
-        if let Some((column, _)) = table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null()) {
+        if let Some((column, _)) =
+            table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null())
+        {
             let (name, table) = (&column.name, &table.name);
-            let message = format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
-            return Err(self.violation(write, fail("23502", message).with_column(name)));
+            let message =
+                format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
+            return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
         }
         for (check, (name, _)) in write.checks.iter().zip(&table.checks) {
             if self.truth(check)? == Some(false) {
                 let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
-                return Err(self.violation(write, fail("23514", message).with_constraint(name)));
+                return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
             }
         }
         Ok(())
@@ -234,10 +245,13 @@ impl<'run> Machine<'run> {
         let table = &write.table;
         let names: Vec<_> = table.key.iter().map(|&column| table.columns[column].name.as_str()).collect();
         let values: Vec<_> = table.key.iter().map(|&column| self.row(write)[column].to_string()).collect();
-        fail("23505", format!("duplicate key value violates unique constraint \"{}\"", table.key_name))
-            .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
-            .with_table(&table.name)
-            .with_constraint(&table.key_name)
-            .into()
+        fail(
+            sqlstate::UNIQUE_VIOLATION,
+            format!("duplicate key value violates unique constraint \"{}\"", table.key_name),
+        )
+        .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
+        .with_table(&table.name)
+        .with_constraint(&table.key_name)
+        .into()
     }
 }

@@ -6,7 +6,7 @@ use super::{Body, plain_target, target};
 use crate::catalog::resolve_type;
 use crate::compile::Bound;
 use crate::compile::variable::{Kind, Place};
-use crate::error::{fail, syntax_error, unsupported};
+use crate::error::{fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Head, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
 use crate::syntax::tree::{Expr as Written, Name};
@@ -67,9 +67,13 @@ impl Body<'_, '_> {
             LoopHead::Elements { target: name, array } => {
                 let (array, place) = (self.typed(array)?, self.compiler.assignable(name)?);
                 let message = || format!("FOREACH expression must yield an array, not type {}", array.of);
-                let element = array.of.element().ok_or_else(|| fail("42804", message()))?;
+                let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
                 if place.column.of.element().is_some() {
-                    return Err(fail("42804", "FOREACH loop variable must not be of an array type").into());
+                    return Err(fail(
+                        sqlstate::DATATYPE_MISMATCH,
+                        "FOREACH loop variable must not be of an array type",
+                    )
+                    .into());
                 }
                 Head::Elements { target: target(&place, element), array: array.expr, found: self.found }
             }
@@ -82,7 +86,7 @@ impl Body<'_, '_> {
         let mut kind = self.kind(name, &declaration.kind)?;
         if *not_null && initial.is_none() {
             let message = format!("variable \"{name}\" must have a default value, since it's declared NOT NULL");
-            return Err(fail("22004", message).into());
+            return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, message).into());
         }
         let slots = match &mut kind {
             _ if matches!(declaration.kind, Declared::Alias(_)) => vec![],
@@ -91,7 +95,9 @@ impl Body<'_, '_> {
                 steps.extend(initial.as_ref().map(|initial| self.assign(place, initial)).transpose()?);
                 if initial.is_some() { vec![] } else { vec![place.slot] }
             }
-            _ if initial.is_some() => return Err(unsupported("a default for a record", "Assign it in the body.").into()),
+            _ if initial.is_some() => {
+                return Err(unsupported("a default for a record", "Assign it in the body.").into());
+            }
             Kind::Row(fields) => fields.iter().map(|field| field.slot).collect(),
             Kind::Record { slot, .. } => vec![*slot],
         };
@@ -105,7 +111,9 @@ impl Body<'_, '_> {
 
     fn kind(&mut self, name: &str, declared: &Declared) -> Bound<Kind> {
         let (of, modifier) = match declared {
-            Declared::Record => return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None }),
+            Declared::Record => {
+                return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None });
+            }
             Declared::RowOf(table) => return self.row_of(table),
             Declared::Type(written) => match resolve_type(written) {
                 Err(_) if !written.array && self.compiler.catalog.table(&written.name)?.is_some() => {
@@ -124,7 +132,8 @@ impl Body<'_, '_> {
             },
             Declared::Alias(original @ (Written::Parameter(_) | Written::Name(_))) => {
                 let original = self.compiler.expr(original)?;
-                let slot = original.expr.as_slot().ok_or_else(|| unsupported("an alias for a field", "Use the field."))?;
+                let slot =
+                    original.expr.as_slot().ok_or_else(|| unsupported("an alias for a field", "Use the field."))?;
                 return Ok(Kind::Scalar(Place { slot, ..self.compiler.place(name, original.of, original.modifier) }));
             }
             Declared::Alias(_) => return Err(syntax_error("ALIAS FOR takes a parameter or a variable").into()),

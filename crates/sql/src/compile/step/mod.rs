@@ -11,7 +11,7 @@ use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type};
 
 use super::variable::{Kind, Place};
 use super::{Bound, Compiler, Restriction, Typed};
-use crate::error::{Error, fail, syntax_error};
+use crate::error::{Error, fail, sqlstate, syntax_error};
 use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
@@ -48,10 +48,14 @@ impl<'body, 'run> Body<'body, 'run> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
-        let mut body = Self { compiler, returns, returns_set, results, enclosing: vec![], found: found_slot, row_count };
+        let mut body =
+            Self { compiler, returns, returns_set, results, enclosing: vec![], found: found_slot, row_count };
         let mut steps = vec![Step::Assign(plain_target(found_slot), Expr::Constant(false.into())), body.block(block)?];
         if returns == Returns::Value && !returns_set {
-            steps.push(Step::Fail(fail("2F005", "control reached end of function without RETURN")));
+            steps.push(Step::Fail(fail(
+                sqlstate::FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                "control reached end of function without RETURN",
+            )));
         }
         Ok(steps)
     }
@@ -81,12 +85,16 @@ impl<'body, 'run> Body<'body, 'run> {
                 let (rows, _) = body.rows(&Data::Select(select.clone()), &[])?;
                 Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
             })?,
-            tree::Step::If { operand, arms, otherwise } => return self.choice(operand.as_ref(), arms, otherwise.as_deref(), steps),
+            tree::Step::If { operand, arms, otherwise } => {
+                return self.choice(operand.as_ref(), arms, otherwise.as_deref(), steps);
+            }
             tree::Step::Loop { label, head, body } => self.repeat(label, head, body)?,
             tree::Step::Leave { again, label, condition } => {
                 let leave = self.leave(*again, label.as_ref())?;
                 match condition {
-                    Some(condition) => Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![leave])], otherwise: vec![] },
+                    Some(condition) => {
+                        Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![leave])], otherwise: vec![] }
+                    }
                     None => leave,
                 }
             }
@@ -95,7 +103,8 @@ impl<'body, 'run> Body<'body, 'run> {
                 let text = |text: &str| Written::String(text.to_owned());
                 let messages = message.iter().cloned().map(as_text).chain([text("assertion failed")]).collect();
                 let (code, message) = (Some(text("P0004")), Some(Written::call("coalesce", messages)));
-                let raise = self.raise(&tree::Raise { level: "exception".to_owned(), code, message, ..Default::default() })?;
+                let raise =
+                    self.raise(&tree::Raise { level: "exception".to_owned(), code, message, ..Default::default() })?;
                 Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![])], otherwise: vec![raise] }
             }
             tree::Step::RowCount(name) => {
@@ -109,13 +118,21 @@ impl<'body, 'run> Body<'body, 'run> {
 
     fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Bound<Step> {
         if index.is_none() && self.compiler.is_record(name) {
-            return self.assign_row(value, |compiler, columns| compiler.row_places(std::slice::from_ref(name), columns));
+            return self
+                .assign_row(value, |compiler, columns| compiler.row_places(std::slice::from_ref(name), columns));
         }
         let place = self.compiler.assignable(name)?;
         let Some(index) = index else { return self.assign(&place, value) };
-        let element = place.column.of.element().ok_or_else(|| fail("42804", format!("\"{name}\" is not an array")))?;
+        let element = place
+            .column
+            .of
+            .element()
+            .ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, format!("\"{name}\" is not an array")))?;
         let (index, element) = (self.compiler.subscript(index)?, self.value(value, element)?);
-        Ok(Step::AssignElement(place.slot, [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)]))
+        Ok(Step::AssignElement(
+            place.slot,
+            [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)],
+        ))
     }
 
     fn assign(&mut self, place: &Place, value: &Written) -> Bound<Step> {
@@ -131,7 +148,10 @@ impl<'body, 'run> Body<'body, 'run> {
         let items = match value {
             Written::Name(name) if self.compiler.is_record(name) => vec![Item::All(Some(name.name.clone()))],
             Written::Row(fields) => {
-                let item = |(expr, number): (&Written, usize)| Item::One { expr: expr.clone(), alias: Some(format!("f{number}")) };
+                let item = |(expr, number): (&Written, usize)| Item::One {
+                    expr: expr.clone(),
+                    alias: Some(format!("f{number}")),
+                };
                 fields.iter().zip(1..).map(item).collect()
             }
             Written::Null => vec![],
@@ -152,7 +172,9 @@ impl<'body, 'run> Body<'body, 'run> {
             let (rows, columns) = body.rows(statement, names)?;
             if into.is_none() && columns.is_some() {
                 let error = syntax_error("query has no destination for result data");
-                return Err(error.with_hint("If you want to discard the results of a SELECT, use PERFORM instead.").into());
+                return Err(error
+                    .with_hint("If you want to discard the results of a SELECT, use PERFORM instead.")
+                    .into());
             }
             let strict = into.is_some_and(|into| into.strict);
             let at_most_one = strict || into.is_some() && !matches!(statement, Data::Select(_));
@@ -165,7 +187,8 @@ impl<'body, 'run> Body<'body, 'run> {
         let (statement, columns) = self.compiler.data(statement, &[])?;
         let mut rows = Rows { statement, targets: vec![], shape: None, found: self.found, row_count: self.row_count };
         if !names.is_empty() {
-            let columns = columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
+            let columns =
+                columns.as_ref().ok_or_else(|| syntax_error("INTO used with a command that cannot return data"))?;
             let (places, shape) = self.compiler.row_places(names, columns)?;
             (rows.targets, rows.shape) = (targets(&places, columns), shape);
         }
@@ -200,7 +223,10 @@ impl<'body, 'run> Body<'body, 'run> {
             let mut tests = choices.iter().map(test).collect::<Bound<Vec<_>>>()?;
             arms.push((if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) }, self.steps(body)?));
         }
-        let otherwise = otherwise.map_or_else(|| Ok(vec![Step::Fail(fail("20000", "case not found"))]), |steps| self.steps(steps))?;
+        let otherwise = otherwise.map_or_else(
+            || Ok(vec![Step::Fail(fail(sqlstate::CASE_NOT_FOUND, "case not found"))]),
+            |steps| self.steps(steps),
+        )?;
         steps.push(Step::If { arms, otherwise });
         Ok(())
     }
@@ -220,10 +246,19 @@ impl<'body, 'run> Body<'body, 'run> {
                 return Ok(Step::Block { label, body });
             }
         };
-        let mut option = |option: &Option<Written>| option.as_ref().map(|option| self.value(option, Type::Text)).transpose();
+        let mut option =
+            |option: &Option<Written>| option.as_ref().map(|option| self.value(option, Type::Text)).transpose();
         let (code, message) = (option(&written.code)?, option(&written.message)?);
         let (detail, hint) = (option(&written.detail)?, option(&written.hint)?);
-        Ok(Step::Raise(Box::new(Raise { severity, format: written.format.clone(), arguments, code, message, detail, hint })))
+        Ok(Step::Raise(Box::new(Raise {
+            severity,
+            format: written.format.clone(),
+            arguments,
+            code,
+            message,
+            detail,
+            hint,
+        })))
     }
 
     /// What PostgreSQL checks of a target when the function is created.

@@ -2,7 +2,7 @@
 
 use super::{Body, Returns, plain_target};
 use crate::compile::Bound;
-use crate::error::{fail, syntax_error};
+use crate::error::{fail, sqlstate, syntax_error};
 use crate::plan::{Head, Step};
 use crate::syntax::tree::{Data, Expr as Written};
 
@@ -25,12 +25,20 @@ impl Body<'_, '_> {
         self.lazy_step(|body| {
             let (mut rows, columns) = body.rows(statement, &[])?;
             if !columns.iter().flatten().map(|column| column.of).eq(body.results.iter().map(|place| place.column.of)) {
-                return Err(fail("42804", "structure of query does not match function result type").into());
+                return Err(fail(
+                    sqlstate::DATATYPE_MISMATCH,
+                    "structure of query does not match function result type",
+                )
+                .into());
             }
             // The output arguments are variables, and must keep their values.
             let slots: Vec<_> = body.results.iter().map(|_| body.compiler.allocate(1)).collect();
             rows.targets = slots.iter().copied().map(plain_target).collect();
-            Ok(Step::Loop { label: body.enclosing.len(), head: Box::new(Head::Rows(rows)), body: vec![Step::Emit(slots)] })
+            Ok(Step::Loop {
+                label: body.enclosing.len(),
+                head: Box::new(Head::Rows(rows)),
+                body: vec![Step::Emit(slots)],
+            })
         })
     }
 
@@ -39,12 +47,17 @@ impl Body<'_, '_> {
         steps.push(match (value, results) {
             (None, _) if expected => return Err(syntax_error("missing expression after RETURN").into()),
             (None, _) => return Ok(()),
-            (Some(_), _) if !expected => return Err(fail("42804", "RETURN cannot have a parameter in this function").into()),
+            (Some(_), _) if !expected => {
+                return Err(fail(sqlstate::DATATYPE_MISMATCH, "RETURN cannot have a parameter in this function").into());
+            }
             (Some(value), [only]) if only.column.name.is_empty() => self.assign(only, value)?,
             (Some(value), _) => self.lazy_step(|body| {
                 body.assign_row(value, |_, columns| match columns.is_empty() || columns.len() == results.len() {
                     true => Ok((results.to_vec(), None)),
-                    false => Err(fail("42804", "returned record type does not match expected record type")),
+                    false => Err(fail(
+                        sqlstate::DATATYPE_MISMATCH,
+                        "returned record type does not match expected record type",
+                    )),
                 })
             })?,
         });
@@ -54,7 +67,9 @@ impl Body<'_, '_> {
     fn require_set(&self, statement: &str) -> Bound<()> {
         match self.returns_set {
             true => Ok(()),
-            false => Err(fail("42804", format!("cannot use {statement} in a non-SETOF function")).into()),
+            false => {
+                Err(fail(sqlstate::DATATYPE_MISMATCH, format!("cannot use {statement} in a non-SETOF function")).into())
+            }
         }
     }
 }

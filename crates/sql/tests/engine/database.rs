@@ -1,0 +1,76 @@
+//! An engine on rows in memory, used as a client would use it.
+
+use tidemark_base::{Access, Stop};
+use tidemark_sql::{Answer, Engine, Error, split};
+use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
+
+use crate::memory::{HOME, Memory};
+
+pub struct Database {
+    pub engine: Engine,
+    pub memory: Memory,
+}
+
+impl Database {
+    pub fn new(setup: &str) -> Self {
+        let mut database = Self { engine: Engine::new(), memory: Memory::new() };
+        database.run(setup).unwrap();
+        database
+    }
+
+    /// Runs a query string as one transaction, and returns the last answer.
+    pub fn run(&mut self, query: &str) -> Result<Option<Answer>, SqlError> {
+        self.transaction(|database| {
+            split(query)?.iter().try_fold(None, |_, statement| database.execute(statement.text, &[]).map(Some))
+        })
+    }
+
+    pub fn run_at(&mut self, site: &str, query: &str) {
+        self.memory.site = self.memory.placement().site_named(site).unwrap();
+        self.run(query).unwrap();
+        self.memory.site = self.memory.placement().site_named(HOME).unwrap();
+    }
+
+    /// The rows, as `a,b;c,d`, or the SQLSTATE.
+    pub fn answer(&mut self, query: &str) -> String {
+        self.run(query).map_or_else(|error| error.code.to_string(), |answer| brief(&answer.unwrap().rows))
+    }
+
+    /// The same, for one statement whose parameters come as text with no types, as pgbench sends them.
+    pub fn answer_with(&mut self, text: &str, parameters: &[&str]) -> String {
+        let answer = self.transaction(|database| database.execute(text, parameters));
+        answer.map_or_else(|error| error.code.to_string(), |answer| brief(&answer.rows))
+    }
+
+    pub fn execute(&mut self, text: &str, parameters: &[&str]) -> Result<Answer, Error> {
+        let types = self.engine.describe(text, &[], &mut self.memory)?.parameters.clone();
+        let read = |(&of, text): (&Type, &&str)| wire::read_text(of, text);
+        let values = types.iter().zip(parameters).map(read).collect::<Result<Vec<_>, _>>()?;
+        self.engine.execute(text, &types, &values, &mut context(), &mut self.memory)
+    }
+
+    pub fn transaction<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, SqlError> {
+        (self.memory.rows_read, self.memory.owners_read) = (0, vec![]);
+        let outcome = work(self);
+        match outcome {
+            Ok(_) => self.memory.commit(),
+            Err(_) => self.memory.roll_back(),
+        }
+        outcome.map_err(|error| match error {
+            Error::Sql(error) => error,
+            Error::Stop(Stop::NotHeld(_)) => SqlError::new(sqlstate::NO_COPY_HELD, "not held"),
+            Error::Stop(Stop::NotOwned(_)) => SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, "not owned"),
+            Error::Stop(Stop::OutOfTime) => SqlError::new(sqlstate::QUERY_CANCELED, "out of time"),
+            Error::Stop(stop) => panic!("memory never gives {stop:?}"),
+        })
+    }
+}
+
+pub fn context() -> Context {
+    Context::new(Timestamp::from_unix_micros(1_800_000_000_000_000), 7)
+}
+
+fn brief(rows: &[Vec<Value>]) -> String {
+    let row = |row: &Vec<Value>| row.iter().map(Value::to_string).collect::<Vec<_>>().join(",");
+    rows.iter().map(row).collect::<Vec<_>>().join(";")
+}

@@ -1,0 +1,5 @@
+//! The engine, on rows in memory and against a real PostgreSQL.
+
+mod database;
+mod freight;
+mod memory;

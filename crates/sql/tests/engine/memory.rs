@@ -1,0 +1,170 @@
+//! One site's rows in memory, behind [`Access`], with a record of what was read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Access, Change, Changes, CopyState, Direction, Fragment, Operation, OwnerId, Placement};
+use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, TableId, Tick};
+
+/// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
+pub const HOME: &str = "SGSIN";
+
+const COPIED_TABLES: [&str; 3] = ["berth_plans", "sailings", "copied"];
+const CHANGES_KEPT: usize = 1000;
+
+pub struct Memory {
+    placement: Placement,
+    pub site: SiteId,
+    rows: BTreeMap<Bytes, Row>,
+    /// What each key that this transaction wrote held before.
+    undo: BTreeMap<Bytes, Option<Row>>,
+    changes: BTreeMap<Fragment, Vec<Change>>,
+    commits: u64,
+    /// Of users' tables: each `get`, and each row that a `scan` returned.
+    pub rows_read: usize,
+    pub owners_read: Vec<OwnerId>,
+    pub time_left: u64,
+}
+
+impl Memory {
+    pub fn new() -> Self {
+        let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+        let copies: BTreeMap<_, _> = ["BEANR", "NLRTM"].map(|owner| (owner.to_owned(), names(&[HOME]))).into();
+        let placement = Placement::new(PlacementSpec {
+            sites: ["BEANR", "NLRTM", HOME, "USLAX"].map(|site| (site.to_owned(), 1)).into(),
+            groups: [("AE1".to_owned(), names(&[HOME, "NLRTM"]))].into(),
+            copies: COPIED_TABLES.map(|table| (table.to_owned(), copies.clone())).into(),
+            report_copies: BTreeMap::new(),
+        });
+        Self {
+            site: placement.site_named(HOME).unwrap(),
+            placement,
+            rows: BTreeMap::new(),
+            undo: BTreeMap::new(),
+            changes: BTreeMap::new(),
+            commits: 0,
+            rows_read: 0,
+            owners_read: vec![],
+            time_left: u64::MAX,
+        }
+    }
+
+    pub fn commit(&mut self) {
+        self.commits += 1;
+        let position = self.position();
+        for (key, before) in std::mem::take(&mut self.undo) {
+            let (operation, value) = match (before, self.rows.get_mut(&key)) {
+                (None, None) => continue,
+                (Some(_), None) => (Operation::Delete, Bytes::new()),
+                (before, Some(row)) => {
+                    row.position = position;
+                    (if before.is_some() { Operation::Update } else { Operation::Insert }, row.value.clone())
+                }
+            };
+            let feed = self.changes.entry(Fragment::of(&key)).or_default();
+            feed.push(Change { seq: feed.len() as u64 + 1, position, operation, key, value });
+        }
+    }
+
+    pub fn roll_back(&mut self) {
+        for (key, before) in std::mem::take(&mut self.undo) {
+            match before {
+                Some(row) => self.rows.insert(key, row),
+                None => self.rows.remove(&key),
+            };
+        }
+    }
+
+    pub fn uncommitted_keys(&self) -> Vec<Bytes> {
+        self.undo.keys().cloned().collect()
+    }
+
+    fn position(&self) -> Position {
+        Position { tick: Tick(self.commits), site: self.site, counter: 1 }
+    }
+
+    fn read(&mut self, fragment: Fragment) -> Result<(), Stop> {
+        if fragment.is_schema() {
+            return Ok(());
+        }
+        self.placement.holding(self.site, fragment).ok_or(Stop::NotHeld(fragment))?;
+        if !self.owners_read.contains(&fragment.owner) {
+            self.owners_read.push(fragment.owner);
+        }
+        self.spend(1)
+    }
+
+    /// Returns the version that the row had before this transaction.
+    fn write(&mut self, key: &Bytes) -> Result<u64, Stop> {
+        let fragment = Fragment::of(key);
+        if !self.placement.holding(self.site, fragment).is_some_and(|holding| holding.is_writable()) {
+            return Err(Stop::NotOwned(fragment));
+        }
+        let before = self.undo.entry(key.clone()).or_insert_with(|| self.rows.get(key).cloned());
+        Ok(before.as_ref().map_or(0, |row| row.version))
+    }
+}
+
+impl Access for Memory {
+    fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    fn site(&self) -> SiteId {
+        self.site
+    }
+
+    fn owners(&self, table: TableId) -> Vec<OwnerId> {
+        self.placement.owners().filter(|&owner| self.copy_state(Fragment { table, owner }).is_some()).collect()
+    }
+
+    fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
+        self.read(Fragment::of(key))?;
+        self.rows_read += usize::from(!Fragment::of(key).is_schema());
+        Ok(self.rows.get(key).cloned())
+    }
+
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+        assert!(!span.is_empty() && limit > 0 && span.end <= span.fragment().span().end);
+        self.read(span.fragment())?;
+        let rows = self.rows.range(span.start.clone()..span.end.clone()).map(|(key, row)| (key.clone(), row.clone()));
+        let page: Vec<_> = match direction {
+            Direction::Forward => rows.take(limit).collect(),
+            Direction::Backward => rows.rev().take(limit).collect(),
+        };
+        self.rows_read += if span.fragment().is_schema() { 0 } else { page.len() };
+        Ok(page)
+    }
+
+    fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
+        let version = self.write(&key)? + 1;
+        self.rows.insert(key, Row { value, version, position: Position::MAX });
+        Ok(version)
+    }
+
+    fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
+        self.write(&key)?;
+        self.rows.remove(&key);
+        Ok(())
+    }
+
+    fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
+        self.read(fragment)?;
+        let feed = self.changes.get(&fragment).map_or(&[][..], Vec::as_slice);
+        let through_seq = feed.len().saturating_sub(CHANGES_KEPT) as u64;
+        if after_seq < through_seq {
+            return Ok(Changes::Gone { through_seq });
+        }
+        Ok(Changes::Found(feed.iter().skip(after_seq as usize).take(limit).cloned().collect()))
+    }
+
+    fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
+        let mode = self.placement.holding(self.site, fragment)?.mode;
+        Some(CopyState { mode, complete_through: self.position(), lag_ms: 0 })
+    }
+
+    fn spend(&mut self, units: u32) -> Result<(), Stop> {
+        self.time_left = self.time_left.checked_sub(units.into()).ok_or(Stop::OutOfTime)?;
+        Ok(())
+    }
+}
