@@ -3,6 +3,7 @@
 //! A reader of a stalled copy must read everything else at the same old position. Keeping every version since then
 //! would fill the disk in a long outage, so only the snapshot at that position is kept.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -42,8 +43,10 @@ impl History {
         let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
         let mut pins: BTreeSet<_> = stalled.filter(|&pin| pin < horizon).collect();
         // A reader that one copy sends back into another's gap goes on back to the start of that gap.
-        for inbox in frontier.inboxes.iter_mut().rev() {
-            let Some((from, to)) = inbox.gap else { continue };
+        // That may be inside a third gap, so they are taken from the one that ends last.
+        let mut gapped: Vec<_> = frontier.inboxes.iter_mut().filter_map(|inbox| Some((inbox.gap?, inbox))).collect();
+        gapped.sort_by_key(|&((_, to), _)| Reverse(to));
+        for ((from, to), inbox) in gapped {
             if pins.first().map_or(horizon, |&oldest| oldest.min(horizon)) >= to {
                 (inbox.gap, inbox.floor) = (None, to);
             } else {
