@@ -62,7 +62,8 @@ impl Leader {
         // A version that came before must not come again: a deletion that hid it may since have been collected.
         let had_through = inbox.last_update.max(Position::end_of(inbox.mark));
         chunk.updates.retain(|update| update.position > had_through);
-        self.ahead.record(Event::Reseed { writer, chunk });
+        let is_marked = placement.holdings(self.context.site).any(|(.., held)| held.marked_writers.contains(&writer));
+        self.ahead.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);
     }
 

@@ -43,6 +43,8 @@ pub(crate) enum Event {
     Reseed {
         writer: SiteId,
         chunk: ReseedChunk,
+        /// Whether any copy here goes by the writer's marks, and not only by its fences.
+        is_marked: bool,
     },
     Tidy(Tidy),
 }

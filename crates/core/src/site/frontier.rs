@@ -175,7 +175,7 @@ impl Frontier {
                 inbox.received = inbox.received.max(*through);
                 inbox.mark = inbox.mark.max(*mark);
             }
-            Event::Reseed { writer, chunk } => self.reseed(*writer, chunk),
+            Event::Reseed { writer, chunk, is_marked } => self.reseed(*writer, chunk, *is_marked),
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
@@ -219,7 +219,7 @@ impl Frontier {
         self.schema_fences -= lifted.filter(Fence::covers_schema).count();
     }
 
-    fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk) {
+    fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool) {
         let inbox = &mut self.inboxes[writer.index()];
         inbox.lineage = Some(chunk.lineage);
         inbox.reseed = Some(chunk.place);
@@ -227,8 +227,11 @@ impl Frontier {
         inbox.reseed = None;
         inbox.received = chunk.place.base;
         inbox.last_update = end.position;
-        let from = inbox.gap.map_or(Position::end_of(inbox.mark), |(from, _)| from);
-        inbox.gap = Some((from, end.exact_from.max(inbox.gap.map_or(from, |(_, to)| to))));
+        // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
+        let first_fence = inbox.fences.iter().map(|fence| fence.start).min();
+        let stop = if is_marked { Some(Position::end_of(inbox.mark)) } else { first_fence };
+        let gap = inbox.gap.or(stop.map(|from| (from, from)));
+        inbox.gap = gap.map(|(from, to)| (from, to.max(end.exact_from)));
         // The writer gave up its fences here when the reseed began, and all that it wrote under them has now come.
         self.lift(writer, |_| true);
     }

@@ -84,7 +84,7 @@ impl SiteState {
         for run in events.split_inclusive(|event| matches!(event, Event::Reseed { .. })) {
             let streamed = run.iter().filter(|event| !matches!(event, Event::Reseed { .. }));
             self.feed.append(streamed.flat_map(Event::updates), &mut batch.records);
-            if let Some(Event::Reseed { writer, chunk }) = run.last() {
+            if let Some(Event::Reseed { writer, chunk, .. }) = run.last() {
                 for &(fragment, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
                     self.feed.skip_to((fragment, *writer), end, &mut batch.records);
                 }
