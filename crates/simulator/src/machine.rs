@@ -1,5 +1,6 @@
 //! The driver of one node: the other side of the contract in the core's `driver.rs`, with every liberty that it allows.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,8 @@ pub struct Process {
     /// Whether it has been told that it is about to stop.
     pub is_leaving: bool,
     pub view: Option<Arc<View>>,
+    /// One that a slow thread may still be reading from.
+    pub older_view: Option<Arc<View>>,
 
     /// Requests with no outcome yet.
     pub open: BTreeSet<u64>,
@@ -80,6 +83,7 @@ impl Process {
             backlog: None,
             is_leaving: false,
             view: None,
+            older_view: None,
 
             open: BTreeSet::new(),
             retention: Retention::default(),
@@ -92,7 +96,7 @@ impl Process {
         }
     }
 
-    fn is_applying(&self) -> bool {
+    pub fn is_applying(&self) -> bool {
         self.unpublished.is_some() || !self.unwritten.is_empty()
     }
 }
@@ -118,10 +122,12 @@ impl Simulation {
             }
             Task::CopyArrived(store) => self.install_copy(node, store),
             Task::RunAside(job) => {
-                let now = self.process(node).clock.read(self.now);
-                let result = job.run(&|| now);
-                let delay = self.dice.millis(0..=30);
-                self.assign(node, delay, Task::Input(Input::AsideFinished(result)));
+                // Each look at the clock takes a while, so some runs meet their deadlines.
+                let began = self.process(node).clock.read(self.now);
+                let (step, took) =
+                    (Duration::from_millis(self.dice.pick(&[0, 1, 1, 3, 20])), Cell::new(Duration::ZERO));
+                let result = job.run(&|| began + took.replace(took.get() + step));
+                self.assign(node, took.get(), Task::Input(Input::AsideFinished(result)));
                 Ok(())
             }
             Task::Read(reader) => self.advance_reader(node, reader),
@@ -194,6 +200,9 @@ impl Simulation {
             Output::Send { to, message } => self.send(node, to, message),
             Output::WriteLog(write) => {
                 self.check_vote(node, &write)?;
+                if write.hard_state.is_some() || write.reset.is_some() {
+                    self.tempt_fate(node);
+                }
                 self.coverage.reach_if(write.trim.is_some(), Path::LogTrimmed);
                 self.machine_mut(node).disk.unsynced.push_back(write);
                 self.start_sync(node);
@@ -283,23 +292,31 @@ impl Simulation {
             process.retention = retention.clone();
         }
         process.unpublished = Some(Publication { view, outcomes });
+        let chance = if batch.retention.is_some() { 5.0 * self.mix.collection } else { self.mix.collection };
         self.machine_mut(node).disk.write(batch);
+        if self.dice.chance(chance) {
+            let retention = self.process(node).retention.clone();
+            self.coverage.reach_if(retention.horizon > Position::MIN, Path::VersionsCollected);
+            self.machine(node).disk.store.collect(&retention);
+        }
         Ok(true)
     }
 
     fn publish(&mut self, node: NodeId) -> Result<(), Violation> {
         let Some(Publication { view, outcomes }) = self.process(node).unpublished.take() else { return Ok(()) };
         if view.is_some() {
-            self.process(node).view = view;
+            let process = self.process(node);
+            let older = std::mem::replace(&mut process.view, view);
+            if older.is_none() {
+                self.tempt_fate(node);
+            } else if self.dice.chance(0.03) {
+                self.process(node).older_view = older;
+            }
             let damage = self.machine_mut(node).damage.take();
             self.coverage.reach_if(damage == Some(Return::Old), Path::OldDiskCaughtUp);
             self.coverage.reach_if(damage == Some(Return::Empty), Path::EmptyDiskCaughtUp);
         }
-        if self.dice.chance(self.mix.collection) {
-            let retention = self.process(node).retention.clone();
-            self.coverage.reach_if(retention.horizon > Position::MIN, Path::VersionsCollected);
-            self.machine(node).disk.store.collect(&retention);
-        }
+
         outcomes.into_iter().try_for_each(|(ticket, outcome)| self.answer(node, ticket, outcome))
     }
 

@@ -52,7 +52,7 @@ impl Mix {
         let plan = topology::draw(dice);
         let sites = plan.placement.site_count();
         Self {
-            tuning: draw_tuning(dice, sites),
+            tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             habits: Habits::draw(dice),
             faults: draw_faults(dice),
@@ -60,7 +60,7 @@ impl Mix {
             sync_time: Duration::from_micros(dice.pick(&[200, 1000, 4000, 15_000])),
             apply_time: Duration::from_micros(dice.pick(&[50, 500, 8000])),
             batching: dice.pick(&[0.0, 0.3, 1.0]),
-            collection: dice.pick(&[0.005, 0.03, 0.1]),
+            collection: dice.pick(&[0.005, 0.03, 0.2]),
             plan: Arc::new(plan),
         }
     }
@@ -78,7 +78,8 @@ impl Mix {
     }
 }
 
-fn draw_tuning(dice: &mut Dice, sites: usize) -> Tuning {
+fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
+    let sites = plan.placement.site_count();
     let usual = Tuning::default();
     let millis = Duration::from_millis;
     Tuning {
@@ -89,7 +90,8 @@ fn draw_tuning(dice: &mut Dice, sites: usize) -> Tuning {
         entry_interval: dice.pick(&[usual.entry_interval, millis(5), millis(10)]),
         stall: dice.pick(&[usual.stall, millis(250)]),
         trail_max: dice.pick(&[usual.trail_max, millis(800)]),
-        window: dice.pick(&[usual.window, millis(1500), millis(600)]),
+        // A copy that trails by more than the window counts as stalled, however well it is.
+        window: dice.pick(&[usual.window, millis(1500), millis(600)]).max(topology::healthy_lag_max(plan)),
         serial_units_max: dice.pick(&[usual.serial_units_max, usual.serial_units_max, 2000, 200]),
         exclusive_time_max: dice.pick(&[usual.exclusive_time_max, millis(100)]),
         transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
@@ -99,6 +101,10 @@ fn draw_tuning(dice: &mut Dice, sites: usize) -> Tuning {
         stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),
         packet_bytes: dice.pick(&[usual.packet_bytes, 2000, 200]),
         in_flight_bytes_max: dice.pick(&[usual.in_flight_bytes_max, 20_000, 4000]),
+        entry_bytes: dice.pick(&[usual.entry_bytes, 300]),
+        backlog_bytes_max: dice.pick(&[usual.backlog_bytes_max, usual.backlog_bytes_max, 8000]),
+        recent_bytes: dice.pick(&[usual.recent_bytes, 3000, 0]),
+        step_versions_max: dice.pick(&[usual.step_versions_max, 4, 1]),
         feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
         feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
         ..usual
@@ -112,6 +118,7 @@ fn draw_faults(dice: &mut Dice) -> Faults {
         calm: dice.millis(0..=2000),
         gap_max: Duration::from_millis(dice.pick(&[400, 1500, 1500, 4000])),
         length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),
+        spite: if share > 0.0 { dice.pick(&[0.0, 0.0, 0.05, 0.3]) } else { 0.0 },
         wall_skew_max: Duration::from_millis(dice.pick(&[0, 0, 5, 200])),
         wall_jumps: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.05, 0.3]),
         drift_ppm_max: dice.pick(&[0, 0, 100, 5000]),

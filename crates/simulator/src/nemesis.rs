@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId};
+use tidemark_core::Input;
 
 use crate::check::Violation;
 use crate::fault::{Fault, Return};
+use crate::machine::Task;
 use crate::simulation::{Event, Simulation};
 
 /// The faults of one seed.
@@ -17,6 +19,8 @@ pub struct Faults {
     pub calm: Duration,
     pub gap_max: Duration,
     pub length_max: Duration,
+    /// The chance that a node is struck just after it has done something delicate.
+    pub spite: f64,
     pub wall_skew_max: Duration,
     /// The chance that a node starts with its wall clock an hour off.
     pub wall_jumps: f64,
@@ -40,6 +44,8 @@ pub enum Kind {
     SlowSite,
     SlowDisk,
     DiskFull,
+    /// A node is wrongly told that another's connection has closed.
+    FalseAlarm,
     HandOver,
 }
 
@@ -58,6 +64,7 @@ impl Kind {
         Self::SlowSite,
         Self::SlowDisk,
         Self::DiskFull,
+        Self::FalseAlarm,
         Self::HandOver,
     ];
 }
@@ -104,6 +111,7 @@ impl Simulation {
                 }
             }
             Kind::DiskFull => self.during(length, Fault::DiskFull(node, true), Fault::DiskFull(node, false)),
+            Kind::FalseAlarm => self.assign(anyone, Duration::ZERO, Task::Input(Input::Disconnected(node))),
             Kind::HandOver => {
                 self.inject(Fault::HandOver(node))?;
                 let notice = self.dice.millis(0..=200);
@@ -111,6 +119,27 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// `node` has just voted, caught up, swapped its store or the like. Chance alone seldom strikes at such moments.
+    pub(crate) fn tempt_fate(&mut self, node: NodeId) {
+        if self.is_healed || self.now < self.mix.faults.calm || !self.dice.chance(self.mix.faults.spite) {
+            return;
+        }
+        let victim = self.leader(node.site).filter(|_| self.dice.chance(0.3)).unwrap_or(node);
+        let soon = self.dice.pick(&[0, 3, 100]);
+        let (after, length) = (self.dice.millis(0..=soon), self.draw_length());
+        match self.dice.pick(&[
+            None,
+            Some(Return::Intact),
+            Some(Return::Intact),
+            Some(Return::Old),
+            Some(Return::Empty),
+        ]) {
+            Some(disk) => self.restart(victim, after, length, disk),
+            None => self.during(length, Fault::Pause(victim), Fault::Resume(victim)),
+        }
+        self.schedule(Duration::ZERO, Event::Fault(Fault::BackUp(victim)));
     }
 
     fn draw_length(&mut self) -> Duration {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_base::{Access, NodeId, Position};
 use tidemark_core::{Answer, Attempt, Budget, Freshness, ReadRequest, Refusal, Snapshot, Step, View};
 
-use crate::check::Violation;
+use crate::check::{Violation, ensure};
 use crate::coverage::Path;
 use crate::history::Read;
 use crate::machine::Task;
@@ -63,14 +63,28 @@ impl Simulation {
 
     pub(crate) fn advance_reader(&mut self, node: NodeId, mut reader: Box<Reader>) -> Result<(), Violation> {
         let Some(view) = self.process(node).view.clone() else { return Ok(()) };
+        let older_view = self.process(node).older_view.clone().filter(|_| reader.waits == 0 && self.dice.chance(0.1));
         let next = match reader.snapshot {
             Some(_) => self.run_statement(node, &view, &mut reader)?,
-            None => match self.attempt(node, &view, &reader) {
+            None => match self.attempt(node, older_view.as_ref().unwrap_or(&view), &reader) {
                 Attempt::Answered(answer) => {
                     self.record(node, &reader, answer);
                     None
                 }
-                Attempt::Wait(_) => self.wait(&mut reader),
+                Attempt::Wait(refusal) => {
+                    let is_easy =
+                        reader.request.freshness == Freshness::default() && reader.request.previous == Position::MIN;
+                    // Versions are let go as soon as a newer view is made, so only the newest must always answer.
+                    let is_newest = older_view.is_none() && !self.process(node).is_applying();
+                    ensure!(
+                        !(is_easy && is_newest),
+                        Availability,
+                        "{} made a read with no demands wait, for {refusal:?}: {:?}",
+                        self.name(node),
+                        reader.statements
+                    );
+                    self.wait(&mut reader)
+                }
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };

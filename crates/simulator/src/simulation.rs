@@ -217,6 +217,9 @@ impl Simulation {
         for node in self.nodes() {
             let Some(status) = self.status(node) else { continue };
             self.members.check_status(node, &status)?;
+            if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
+                self.tempt_fate(node);
+            }
             self.coverage.reach_if(status.pins > 0, Path::Pinned);
             self.coverage.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
             self.coverage.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);

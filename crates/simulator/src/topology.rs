@@ -24,6 +24,21 @@ pub fn draw(dice: &mut Dice) -> Plan {
     plan_with(&Cluster::parse(&file).expect("the file is well formed"), Effort::Low).plan
 }
 
+/// More than any copy should trail by when all is well.
+pub fn healthy_lag_max(plan: &Plan) -> Duration {
+    let streams = plan.placement.sites().flat_map(|writer| plan.placement.sites().map(move |holder| (writer, holder)));
+    let lag = |(writer, holder)| {
+        let hops = plan.relays(writer, holder).len() + usize::from(writer.0);
+        plan.lag(writer) + travel_time(plan, writer, holder) + Duration::from_millis(100 + 30 * hops as u64)
+    };
+    streams.map(lag).max().unwrap_or_default()
+}
+
+fn travel_time(plan: &Plan, writer: SiteId, holder: SiteId) -> Duration {
+    let route = [&[writer], plan.relays(writer, holder), &[holder]].concat();
+    route.windows(2).map(|hop| plan.round_trip(hop[0], hop[1]) / 2).sum()
+}
+
 fn draw_spec(dice: &mut Dice) -> PlacementSpec {
     let count = match dice.below(100) {
         0..=84 => dice.within(2..=4),
@@ -91,10 +106,7 @@ fn arbitrary_plan(dice: &mut Dice, spec: PlacementSpec, round_trips: Vec<Vec<Dur
     }
     let mut plan = Plan { placement, round_trips, relays, lags: Vec::new(), settings };
     for site in plan.placement.sites() {
-        let through = |writer: SiteId| {
-            let route = [&[writer], plan.relays(writer, site), &[site]].concat();
-            plan.lag(writer) + route.windows(2).map(|hop| plan.round_trip(hop[0], hop[1]) / 2).sum::<Duration>()
-        };
+        let through = |writer| plan.lag(writer) + travel_time(&plan, writer, site);
         let lag = plan.placement.upstream(site).into_iter().map(through).max().unwrap_or_default();
         plan.lags.push(lag);
     }

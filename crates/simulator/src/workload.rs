@@ -29,6 +29,7 @@ pub struct Habits {
     feeds: f64,
     ddl: f64,
     long: f64,
+    bulk: f64,
     failing: f64,
     trespassing: f64,
     demanding: f64,
@@ -58,6 +59,7 @@ impl Habits {
             feeds: dice.pick(&[0.0, 0.1, 0.3]),
             ddl: dice.pick(&[0.0, 0.0, 0.01, 0.05]),
             long: dice.pick(&[0.0, 0.0, 0.02, 0.2]),
+            bulk: dice.pick(&[0.0, 0.0, 0.03]),
             failing: dice.pick(&[0.0, 0.05]),
             trespassing: dice.pick(&[0.0, 0.0, 0.02]),
             demanding: dice.pick(&[0.0, 0.05, 0.3]),
@@ -152,6 +154,13 @@ impl Simulation {
         for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2, 2, 3, 7]) {
             ops.push(self.draw_write(site));
         }
+        if self.dice.chance(habits.bulk) {
+            let place = self.draw_place(site, is_writable);
+            let (first, deletes) = (self.draw_key(), self.dice.chance(0.4));
+            ops.extend(
+                (first..first + 20).map(|key| if deletes { Op::Delete(place, key) } else { Op::put(place, key) }),
+            );
+        }
         if self.dice.chance(habits.long) {
             ops.insert(self.dice.below(ops.len() + 1), Op::Compute(100_000));
         }
@@ -166,7 +175,7 @@ impl Simulation {
 
     fn draw_read(&mut self, site: SiteId, can_write: bool) -> Op {
         let place = self.draw_place(site, |mode| !can_write || mode != Mode::Report);
-        if !can_write && self.dice.chance(self.mix.habits.feeds) {
+        if self.dice.chance(self.mix.habits.feeds / if can_write { 8.0 } else { 1.0 }) {
             let furthest = self.dice.pick(&[0, 10, 100]);
             return Op::Changes {
                 place,

@@ -17,6 +17,7 @@ impl Feeds {
         feed.push(Fed { seq: feed.len() as u64 + 1, position, operation, key, value });
     }
 
+    /// `found` must be the next `limit` changes after `after_seq`, or all that there are.
     pub fn check(&self, fragment: Fragment, after_seq: u64, limit: usize, found: &[Fed]) -> Result<(), String> {
         let mut expected = self.0.get(&fragment).into_iter().flatten().skip(after_seq as usize).take(limit);
         let mut found = found.iter();

@@ -45,6 +45,8 @@ pub enum Concern {
     Contract,
     /// No node stops of its own accord.
     Stopped,
+    /// Reads go on through faults, and writes that cannot are refused in time.
+    Availability,
     /// Once the faults end, the cluster gets well.
     Progress,
 }

@@ -28,7 +28,8 @@ impl<'a> Model<'a> {
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
-    pub fn run(&mut self, transcript: &[Observation]) -> Result<Writes, Violation> {
+    /// At the leader, a feed need only be a prefix: it is no part of what a write depends on.
+    pub fn run(&mut self, transcript: &[Observation], is_at_leader: bool) -> Result<Writes, Violation> {
         let mut writes = Writes::new();
         for observation in transcript {
             match observation {
@@ -46,7 +47,8 @@ impl<'a> Model<'a> {
                 }
                 Observation::Deleted { key } => drop(writes.insert(key.clone(), None)),
                 Observation::Fed { fragment, after_seq, limit, changes } => {
-                    let checked = self.feeds.check(*fragment, *after_seq, *limit, changes);
+                    let limit = if is_at_leader { changes.len().min(*limit) } else { *limit };
+                    let checked = self.feeds.check(*fragment, *after_seq, limit, changes);
                     checked.map_err(|words| self.bad_feed(*fragment, &words))?;
                 }
                 Observation::FeedGone { fragment, after_seq, through_seq } if through_seq <= after_seq => {
