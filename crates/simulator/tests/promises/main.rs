@@ -2,5 +2,6 @@
 //! must get well, and has its whole history judged.
 
 mod between_sites;
+mod bugs;
 mod cluster;
 mod within_a_site;

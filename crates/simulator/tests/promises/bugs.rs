@@ -1,0 +1,163 @@
+//! A script for each bug that the seeds have found. A seed means another run once the core changes; a script does not.
+
+use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId};
+use tidemark_core::{Freshness, Outcome};
+use tidemark_simulator::{Fault, Mix, Op, Path, Return, Simulation, Violation};
+
+use crate::cluster::*;
+
+#[test]
+fn a_site_that_first_hears_the_time_from_afar_does_not_understate_its_lag() -> Script {
+    let mut cluster = start()?;
+    let berths = cluster.place("berths", "TOP");
+    members(MIDDLE).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    cluster.run_for(millis(1000))?;
+    for node in members(MIDDLE) {
+        cluster.inject(Fault::Start(node, Return::Intact))?;
+        cluster.run_for(millis(200))?;
+    }
+    cluster.settle()?;
+    for key in 0..50 {
+        cluster.commit(members(TOP)[0], berths, key)?;
+        cluster.run_for(millis(3))?;
+        cluster.scan(members(MIDDLE)[0], berths);
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn no_long_run_commits_while_another_has_the_site_to_itself() -> Script {
+    let mut cluster = start()?;
+    let (notes, node) = (cluster.place("notes", "TOP"), members(TOP)[0]);
+    for _ in 0..40 {
+        let long = |ops: [Op; 2]| [&ops[..], &[Op::Compute(100_000)]].concat();
+        cluster.submit(node, long([Op::scan_all(notes), Op::put(notes, 0)]))?;
+        cluster.commit(node, notes, 0)?;
+        for key in 1..4 {
+            cluster.submit(node, long([Op::Get(notes, key), Op::put(notes, key)]))?;
+        }
+        cluster.run_for(millis(1500))?;
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_node_can_stand_for_election_straight_after_copying_a_store() -> Script {
+    let mut mix = mix();
+    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (2000, 2000);
+    let mut cluster = start_with(mix)?;
+    let [leader, behind, other] = cluster.roles(TOP);
+    cluster.separate(vec![behind], vec![leader])?;
+    cluster.run_for(millis(3000))?;
+    cluster.heal()?;
+    assert!(cluster.run_until(millis(3000), |cluster| cluster.coverage().count(Path::StoreCopied) > 0)?);
+    cluster.separate(vec![behind], vec![leader, other])?;
+    cluster.run_for(millis(3000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_request_is_not_stranded_when_the_word_that_it_was_returned_is_lost() -> Script {
+    // The leader must miss its majority for a moment without stepping down, which depends on the phase of its timer.
+    for phase in 0..8 {
+        let mut cluster = start()?;
+        let (slots, [leader, gateway, other]) = (cluster.place("slots", "LOW"), cluster.roles(LOW));
+        cluster.run_for(millis(50 * phase))?;
+        let id = cluster.submit(gateway, vec![Op::put(slots, 0)])?;
+        cluster.run_for(millis(1))?;
+        cluster.separate(vec![leader], vec![gateway])?;
+        cluster.inject(Fault::Cut(vec![other], vec![leader]))?;
+        cluster.run_for(millis(460))?;
+        cluster.heal()?;
+        assert_ne!(cluster.await_outcome(id)?, Outcome::Unknown);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reads_go_on_when_one_reseeds_gap_leads_back_into_anothers() -> Script {
+    let mut cluster = star(&["SECOND", "FIRST", "STALLED", "HOLDER"])?;
+    for writer in ["FIRST", "SECOND"] {
+        cut_from_holder(&mut cluster, writer, true)?;
+        overflow_stream(&mut cluster, writer, "berths")?;
+    }
+    await_reseed(&mut cluster, "FIRST")?;
+    cut_from_holder(&mut cluster, "STALLED", true)?;
+    cluster.run_for(millis(2000))?;
+    await_reseed(&mut cluster, "SECOND")?;
+    read_in_turn(&mut cluster, &["STALLED", "SECOND", "FIRST"]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn reads_go_on_when_a_stalled_copy_leads_back_into_the_gap_of_an_eager_one() -> Script {
+    let mut cluster = star(&["STALLED", "HOLDER", "EAGER", "LAST"])?;
+    cut_from_holder(&mut cluster, "EAGER", true)?;
+    // All that the holder misses is the request for a fence, so nothing there has been pinned for this writer.
+    cluster.submit(only_node(&cluster, "EAGER"), vec![Op::put(cluster.place("berths", "EAGER"), 0)])?;
+    cluster.run_for(millis(1000))?;
+    cut_from_holder(&mut cluster, "STALLED", true)?;
+    overflow_stream(&mut cluster, "EAGER", "slots")?;
+    await_reseed(&mut cluster, "EAGER")?;
+    read_in_turn(&mut cluster, &["STALLED", "EAGER"]);
+    cluster.finish().map(drop)
+}
+
+/// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
+/// last site copies their `slots`.
+fn star(order: &[&str]) -> Result<Simulation, Violation> {
+    let copied_at = |holder: &str| {
+        let owners = order.iter().filter(|&&owner| owner != holder && owner != "LAST");
+        owners.map(|&owner| (owner.into(), [holder.into()].into())).collect()
+    };
+    let spec = PlacementSpec {
+        sites: order.iter().map(|&site| (site.into(), 1)).collect(),
+        copies: [("berths".into(), copied_at("HOLDER")), ("slots".into(), copied_at(order[order.len() - 1]))].into(),
+        ..PlacementSpec::default()
+    };
+    let sites = || 0..order.len();
+    let mut mix = Mix::quiet(Plan {
+        placement: Placement::new(spec),
+        round_trips: sites().map(|from| sites().map(|to| millis(if from == to { 0 } else { 20 })).collect()).collect(),
+        relays: [].into(),
+        lags: sites().map(|rank| millis(15 * rank as u64)).collect(),
+        settings: Settings::default(),
+    });
+    (mix.tuning.stream_bytes_max, mix.tuning.window) = (500, millis(600));
+    start_with(mix)
+}
+
+fn only_node(cluster: &Simulation, name: &str) -> NodeId {
+    let site: SiteId = cluster.placement().site_named(name).unwrap();
+    NodeId { site, member: 0 }
+}
+
+fn cut_from_holder(cluster: &mut Simulation, writer: &str, is_cut: bool) -> Script {
+    let (from, to) = (vec![only_node(cluster, writer)], vec![only_node(cluster, "HOLDER")]);
+    cluster.inject(if is_cut { Fault::Cut(from, to) } else { Fault::Mend(from, to) })
+}
+
+/// Two seconds of writes, far more than a stream keeps.
+fn overflow_stream(cluster: &mut Simulation, writer: &str, table: &str) -> Script {
+    for key in 0..20 {
+        let put = Op::Put { place: cluster.place(table, writer), key, padding: 300 };
+        cluster.submit(only_node(cluster, writer), vec![put])?;
+        cluster.run_for(millis(100))?;
+    }
+    Ok(())
+}
+
+fn await_reseed(cluster: &mut Simulation, writer: &str) -> Script {
+    cut_from_holder(cluster, writer, false)?;
+    let writer = only_node(cluster, writer);
+    let is_reseeding =
+        |cluster: &Simulation| cluster.status(writer).unwrap().streams.iter().any(|stream| stream.reseeding);
+    assert!(cluster.run_until(millis(1000), is_reseeding)?);
+    cluster.run_for(millis(1000))
+}
+
+fn read_in_turn(cluster: &mut Simulation, owners: &[&str]) {
+    let ops = owners.iter().map(|owner| Op::scan_all(cluster.place("berths", owner))).collect();
+    cluster.read(only_node(cluster, "HOLDER"), ops, Freshness::default()).expect("reads go on");
+}
