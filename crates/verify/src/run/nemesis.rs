@@ -49,7 +49,10 @@ impl Nemesis {
             let Some(episode) = deck.pop() else { continue };
             let Some(cast) = self.cast(episode).await else { continue };
             let kind = episode.to_possible_value().expect("none is hidden");
-            let name = format!("{} {}", kind.get_name(), self.run.layout.sites[cast.site]);
+            let name = match episode {
+                Episode::KillAll => kind.get_name().to_owned(),
+                _ => format!("{} {}", kind.get_name(), self.run.layout.sites[cast.site]),
+            };
             eprintln!("{:6.1} s  {name}", self.run.now() as f64 / 1e6);
             for command in episode.script(cast).into_iter().chain([Command::AwaitRecovery]) {
                 if !self.obey(&name, command).await? {

@@ -40,7 +40,10 @@ pub async fn probe_all(run: &Arc<Run>, probe: Probe) -> Result<bool> {
     }
     let failures: Vec<_> = probes.join_all().await.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
     let passed = failures.is_empty();
-    run.record(&Event::Recovery(Recovery { start, end: run.now(), failures }))?;
+    // Reading all that a node holds takes long, and is no recovery.
+    if matches!(probe, Probe::Serves) || !passed {
+        run.record(&Event::Recovery(Recovery { start, end: run.now(), failures }))?;
+    }
     Ok(passed)
 }
 
