@@ -1,20 +1,15 @@
-//! Tokens of bounded number and depth, and the small steps that the hand-written grammars take over them.
+//! The small steps that the hand-written grammars take over tokens.
 
 use sqlparser::ast::Ident;
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::scan;
+use super::tokens::{NESTING_MAX, longest_path, tokenize};
 use super::tree::{Name, TypeName};
-use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex, unsupported};
+use crate::error::{Checked, SqlError, syntax_error, too_complex, unsupported};
 
-/// Enough for 100,000 rows of ten literals. A token takes 88 bytes, and a literal about 400 more.
-const TOKENS_MAX: usize = 4_000_000;
-const NESTING_MAX: usize = 100;
-/// The most tokens on any path from the root of a tree to a leaf.
-const PATH_MAX: usize = 50_000;
 const NAME_BYTES_MAX: usize = 63;
 
 pub struct Cursor<'text> {
@@ -24,17 +19,10 @@ pub struct Cursor<'text> {
 
 impl<'text> Cursor<'text> {
     /// Lets `grammar` read all of `text`, on a stack with room for whatever tree `sqlparser` can make of it.
-    pub fn read<T>(text: &'text str, grammar: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
-        if text.len() > TOKENS_MAX && scan::pieces(text).nth(TOKENS_MAX).is_some() {
-            return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "statement is too long")
-                .with_hint("Use COPY, or several statements."));
-        }
-        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
-            .tokenize_with_location()
-            .map_err(|error| syntax_error(format!("syntax error: {error}")))?;
-        tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    pub fn read<T>(text: &str, grammar: impl FnOnce(&mut Cursor) -> Checked<T>) -> Checked<T> {
+        let (text, tokens) = tokenize(text)?;
         let stack = (512 << 10) + longest_path(&tokens)? * 2048;
-        stacker::maybe_grow(stack, stack, || Self::over(text, tokens).read_all(grammar))
+        stacker::maybe_grow(stack, stack, || Cursor::over(&text, tokens).read_all(grammar))
     }
 
     /// Lets `grammar` read all of `tokens`, which came from this cursor.
@@ -233,37 +221,4 @@ fn fold(mut name: String, quoted: bool) -> Checked<String> {
     }
     name.truncate(name.floor_char_boundary(NAME_BYTES_MAX));
     Ok(name)
-}
-
-/// A bound on the depth of any tree over `tokens`. The parser limits its own recursion, but it builds chains such as
-/// `1 + 1 + ...` in a loop, and those are as deep as they are long when they are dropped.
-fn longest_path(tokens: &[TokenWithSpan]) -> Checked<usize> {
-    /// One pair of brackets: the tokens since its last comma, the deepest brackets among them, and its deepest item.
-    #[derive(Clone, Copy, Default)]
-    struct Level {
-        run: usize,
-        inner: usize,
-        deepest: usize,
-    }
-    let depth = |level: Level| level.deepest.max(level.run + level.inner);
-    let (mut outer, mut level, mut set_operations) = (Vec::new(), Level::default(), 0);
-    for token in tokens {
-        match &token.token {
-            Token::LParen | Token::LBracket if outer.len() == NESTING_MAX => return Err(too_complex()),
-            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut level)),
-            Token::RParen | Token::RBracket if let Some(parent) = outer.pop() => {
-                level = Level { run: parent.run + 1, inner: parent.inner.max(depth(level)), ..parent };
-            }
-            Token::Comma | Token::SemiColon => level = Level { deepest: depth(level), ..Level::default() },
-            // These chain across commas.
-            Token::Word(word) if is_chained(word.keyword) => set_operations += 1,
-            _ => level.run += 1,
-        }
-    }
-    let path = set_operations + depth(level) + outer.into_iter().map(depth).sum::<usize>();
-    if path > PATH_MAX { Err(too_complex()) } else { Ok(path) }
-}
-
-fn is_chained(keyword: Keyword) -> bool {
-    matches!(keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS)
 }

@@ -50,7 +50,7 @@ pub fn drop(cursor: &mut Cursor) -> Checked<Schema> {
         })?;
         Schema::DropFunctions { functions, if_exists }
     };
-    // Nothing can depend on a table or a function, so these mean the same.
+    // Nothing is dropped with it either way. What names it fails when it is next used.
     cursor.eat_any(&["cascade", "restrict"]);
     Ok(statement)
 }

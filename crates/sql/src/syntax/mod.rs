@@ -14,6 +14,7 @@ mod query;
 pub mod scan;
 mod session;
 mod statement;
+mod tokens;
 pub mod tree;
 
 pub use procedure::parse_block;

@@ -4,30 +4,15 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::cursor::{Cursor, is_word};
 use super::procedure_tree::{Block, Declaration, Declared, Into, LoopHead, Raise, Step};
-use super::scan::{self, Piece};
 use super::statement::{data, expression};
+use super::tokens::RANGE;
 use super::tree::{Data, Expr, Item, Name};
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
 
 const NESTING_MAX: usize = 64;
 
-/// Stands for `..`, which the tokenizer would take for parts of the numbers in `1..9`.
-const RANGE: Token = Token::Backslash;
-
 pub fn parse_block(source: &str) -> Checked<Block> {
-    let mut text = String::with_capacity(source.len());
-    let mut after_dot = false;
-    for (piece, range) in scan::pieces(source) {
-        let dot = piece == Piece::Symbol(b'.');
-        if dot && after_dot {
-            text.pop();
-            text.push_str(" \\");
-        } else {
-            text.push_str(&source[range]);
-        }
-        after_dot = dot && !after_dot;
-    }
-    Cursor::read(&text, |cursor| {
+    Cursor::read(source, |cursor| {
         let label = label(cursor)?;
         block(cursor, label, 0)
     })

@@ -2,4 +2,8 @@
 
 mod database;
 mod freight;
+mod interface;
+mod limits;
 mod memory;
+mod reads;
+mod scripts;

@@ -1,0 +1,124 @@
+//! Bad input gets an error. Tests run on a stack of 2 MiB, as the server's threads do.
+
+use proptest::prelude::*;
+
+use crate::database::Database;
+
+#[test]
+fn deep_and_long_statements_are_too_complex() {
+    let mut database = Database::new("");
+    for count in [300, 5_000, 20_000, 200_000] {
+        let nest = |open: &str, core: &str, close: &str| format!("{}{core}{}", open.repeat(count), close.repeat(count));
+        for query in [
+            format!("SELECT {}", nest("(", "1", ")")),
+            format!("SELECT {}", nest("", "1", " + 1")),
+            format!("SELECT {}", nest("", "1", "::int")),
+            format!("SELECT {}", nest("", "1", " IS NULL")),
+            format!("SELECT {}", nest("- ", "1", "")),
+            format!("SELECT {}", nest("(SELECT ", "1", ")")),
+            format!("SELECT {}", nest("CASE WHEN true THEN ", "1", " END")),
+            format!("SELECT {}", nest("NOT ", "true", "")),
+            format!("SELECT * FROM {}", nest("(SELECT * FROM ", "t", ") t")),
+            format!("SELECT ({}) SIMILAR TO 'a'", nest("", "1", " + 1")),
+            format!("SELECT 1::int{}", nest("", "", "[]")),
+            format!("SELECT 1, 2{}", nest("", "", " UNION SELECT 1, 2")),
+            format!("DO $$ {} $$", nest("BEGIN ", "NULL;", " END;")),
+        ] {
+            let code = database.answer(&query);
+            assert!(["54001", "0A000", "42601"].contains(&code.as_str()), "{code} for {query:.60}");
+        }
+    }
+    assert_eq!(database.answer(&format!("SELECT {}1{}", "(".repeat(300), ")".repeat(300))), "54001");
+    assert_eq!(database.answer(&format!("SELECT 1{}", " + 1".repeat(200_000))), "54001");
+    assert_eq!(database.answer(&format!("SELECT 1{}", ", 1".repeat(2_000_000))), "54000");
+}
+
+#[test]
+fn statements_within_the_limits_work() {
+    let mut database = Database::new("");
+    assert_eq!(database.answer_with(&format!("SELECT $1::int{}", " + 1".repeat(240)), &["1"]), "241");
+    assert_eq!(database.answer(&format!("SELECT false{} OR true", " OR 1 = 2".repeat(5000))), "t");
+    assert_eq!(database.answer(&format!("SELECT {}1{}", "(SELECT ".repeat(40), ")".repeat(40))), "1");
+}
+
+#[test]
+fn a_plan_that_would_double_with_each_level_is_too_complex() {
+    let query = format!("SELECT {}true{}", "(".repeat(40), " BETWEEN false AND true)".repeat(40));
+    assert_eq!(Database::new("").answer(&query), "54001");
+}
+
+#[test]
+fn recursion_through_deep_expressions_runs_out_of_depth_and_not_of_stack() {
+    let deep = format!("{}f(n){}{}", "(SELECT ".repeat(20), ")".repeat(20), " + n".repeat(130));
+    let body = format!("{} RETURN {deep}; {}", "BEGIN LOOP ".repeat(30), "END LOOP; END; ".repeat(30));
+    let mut database = Database::new(&format!("CREATE FUNCTION f(n int) RETURNS int AS '{body}' LANGUAGE plpgsql"));
+    assert_eq!(database.answer("SELECT f(1)"), "54001");
+}
+
+#[test]
+fn endless_work_is_stopped() {
+    for query in [
+        "DO $$ BEGIN LOOP END LOOP; END $$",
+        "DO $$ BEGIN FOR i IN 1..2147483647 LOOP CONTINUE; END LOOP; END $$",
+        "SELECT count(*) FROM generate_series(1, 1000000000000)",
+        "SELECT 1 FROM generate_series(1, 1000000000000) i WHERE i < 0",
+        "SELECT wide(60)",
+    ] {
+        let wide = "CREATE FUNCTION wide(n int) RETURNS int LANGUAGE sql
+                    AS 'SELECT CASE WHEN n > 0 THEN wide(n - 1) + wide(n - 1) END'";
+        let mut database = Database::new(wide);
+        database.memory.time_left = 100_000;
+        assert_eq!(database.answer(query), "57014", "{query}");
+    }
+}
+
+#[test]
+fn memory_is_bounded() {
+    let rows = "FROM (SELECT i, repeat('x', 1000000) AS big FROM generate_series(1, 1000) i) t";
+    let mut database = Database::new("");
+    for query in [
+        format!("SELECT big {rows}"),
+        format!("SELECT count(*) FROM (SELECT big {rows} ORDER BY i DESC) sorted"),
+        format!("SELECT count(*) {rows} GROUP BY i, big"),
+        format!("SELECT array_agg(big) {rows}"),
+        format!("SELECT ARRAY(SELECT big {rows})"),
+        "DO $$ DECLARE t text := 'x'; BEGIN LOOP t := t || t; END LOOP; END $$".to_owned(),
+        "DO $$ BEGIN LOOP RAISE NOTICE '%', repeat('x', 1000000); END LOOP; END $$".to_owned(),
+    ] {
+        assert_eq!(database.answer(&query), "54000", "{query}");
+    }
+    assert_eq!(database.answer(&format!("SELECT sum(length(big)) {rows}")), "1000000000");
+}
+
+/// Takes the statements of the SQL tests, and swaps, drops and repeats their words.
+#[test]
+fn damaged_statements_never_panic() {
+    let scripts = [
+        include_str!("../../../../tests/sql/select.slt"),
+        include_str!("../../../../tests/sql/expressions.slt"),
+        include_str!("../../../../tests/sql/writes.slt"),
+        include_str!("../../../../tests/sql/functions.slt"),
+    ];
+    let records = scripts.iter().flat_map(|script| script.split("\n\n")).filter_map(|record| record.split_once('\n'));
+    let statements: Vec<_> = records.filter_map(|(_, rest)| rest.split("\n----").next()).collect();
+    let setup: Vec<_> =
+        statements.iter().filter(|text| text.starts_with("CREATE") || text.starts_with("INSERT")).collect();
+    let mut database = Database::new("");
+    setup.iter().for_each(|text| drop(database.run(text)));
+    let pieces = |text: &'static str| text.split_inclusive([' ', '(', ')', ',', '[']);
+    let words: Vec<_> = statements.iter().flat_map(|text| pieces(text)).collect();
+    let edit = (any::<prop::sample::Index>(), 0..3usize, prop::option::of(prop::sample::select(words)));
+    let database = std::cell::RefCell::new(database);
+    proptest!(ProptestConfig::with_cases(20_000), |(text in prop::sample::select(statements), edits in prop::collection::vec(edit, 1..3))| {
+        let mut damaged: Vec<_> = pieces(text).collect();
+        for (at, removed, inserted) in edits {
+            let start = at.index(damaged.len() + 1);
+            damaged.splice(start..damaged.len().min(start + removed), inserted);
+        }
+        let mut database = database.borrow_mut();
+        database.memory.time_left = 100_000;
+        // The last statement fails, so that each case starts from the same rows.
+        let text = damaged.concat().replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION") + "\n; SELECT 1 / 0";
+        prop_assert!(database.run(&text).err().is_none_or(|error| error.code != "XX000"));
+    });
+}

@@ -1,0 +1,134 @@
+//! Which rows a statement reads. That decides whom it waits for, so it is behaviour, and not only speed.
+
+use proptest::prelude::*;
+use tidemark_base::Access;
+
+use crate::database::Database;
+
+/// A hundred rows for each of three owners. The table `private` is copied nowhere.
+fn three_owners() -> Database {
+    let mut database = Database::new(
+        "CREATE TABLE copied (port text, a int, b int, n int, PRIMARY KEY (port, a, b));
+         CREATE TABLE private (port text PRIMARY KEY, n int)",
+    );
+    for port in ["BEANR", "NLRTM", "SGSIN"] {
+        let rows = format!("INSERT INTO copied SELECT '{port}', i / 10, i % 10, i FROM generate_series(0, 99) i");
+        database.run_at(port, &rows);
+    }
+    database
+}
+
+#[test]
+fn no_more_rows_are_read_than_are_needed() {
+    let mut database = three_owners();
+    for (query, answer, rows_read) in [
+        ("SELECT n FROM copied WHERE port = 'NLRTM' AND a = 2 AND b = 3", "23", 1),
+        ("SELECT count(*) FROM copied WHERE port = 'NLRTM' AND a > 2 AND a <= 4", "20", 20),
+        ("SELECT n FROM copied WHERE port = 'NLRTM' AND a = 2 AND b >= 5 ORDER BY b LIMIT 1", "25", 1),
+        ("SELECT n FROM copied WHERE port = 'NLRTM' ORDER BY a DESC, b DESC LIMIT 2 OFFSET 1", "98;97", 3),
+        ("SELECT n FROM copied WHERE port = 'NLRTM' AND n % 4 = 3 ORDER BY a, b LIMIT 2", "3;7", 8),
+        ("SELECT n FROM copied WHERE port = 'NLRTM' AND (a, b) > (4, 8) ORDER BY a, b LIMIT 2", "49;50", 2),
+        ("SELECT port FROM copied ORDER BY port DESC LIMIT 1", "SGSIN", 1),
+        ("SELECT n FROM copied ORDER BY a DESC, b DESC LIMIT 2", "99;99", 6),
+        ("SELECT EXISTS (SELECT * FROM copied WHERE port = 'NLRTM' AND a = 7)", "t", 1),
+        ("SELECT min(b), max(b) FROM copied WHERE port = 'NLRTM' AND a = 7", "0,9", 2),
+        ("SELECT max(a) FROM copied WHERE port IN ('BEANR', 'NLRTM')", "9", 2),
+        ("SELECT count(*) FROM copied WHERE 1 = 0", "0", 0),
+        ("DELETE FROM copied WHERE port = 'SGSIN' AND a IN (1, 2) AND b = 0 RETURNING n", "10;20", 2),
+    ] {
+        assert_eq!((database.answer(query).as_str(), database.memory.rows_read), (answer, rows_read), "{query}");
+    }
+}
+
+#[test]
+fn only_the_owners_that_are_named_are_read() {
+    let mut database = three_owners();
+    for (condition, owners) in [
+        ("true", "AE1 BEANR NLRTM SGSIN"),
+        ("port IN ('SGSIN', 'BEANR', 'nowhere')", "BEANR SGSIN"),
+        ("port = ANY (ARRAY['NLRTM'] || 'SGSIN'::text)", "NLRTM SGSIN"),
+        ("port = 'SGSIN' AND a = 1 OR port = 'BEANR' AND n = 2", "BEANR SGSIN"),
+        ("n > 0 AND (port = 'SGSIN' OR port = 'AE1')", "AE1 SGSIN"),
+        ("port = (SELECT 'NLRTM')", "NLRTM"),
+        ("port <> 'NLRTM' AND port > 'B'", "BEANR SGSIN"),
+    ] {
+        database.run(&format!("SELECT * FROM copied WHERE {condition}")).unwrap();
+        let names: Vec<_> =
+            database.memory.owners_read.iter().map(|&owner| database.memory.placement().owner_name(owner)).collect();
+        assert_eq!(names.join(" "), owners, "{condition}");
+    }
+}
+
+#[test]
+fn other_owners_rows_are_refused() {
+    let mut database = three_owners();
+    for (query, code) in [
+        ("SELECT * FROM copied WHERE port IN ('SGSIN', 'USLAX')", "55T03"),
+        ("SELECT * FROM private WHERE port = 'NLRTM'", "55T03"),
+        ("SELECT * FROM tidemark.changes('copied', 'USLAX', 0, 1)", "55T03"),
+        ("UPDATE copied SET n = (SELECT n FROM private WHERE port = 'NLRTM') WHERE port = 'SGSIN'", "55T03"),
+        ("UPDATE copied SET n = 0 WHERE port = 'NLRTM'", "42501"),
+        ("UPDATE copied SET n = 0 WHERE port = 'USLAX'", "42501"),
+        ("UPDATE copied SET port = 'NLRTM' WHERE port = 'SGSIN'", "42501"),
+        ("DELETE FROM copied WHERE a = 1", "42501"),
+        ("DELETE FROM private WHERE port = 'NLRTM'", "42501"),
+        ("INSERT INTO copied VALUES ('NLRTM', 1, 1) ON CONFLICT DO NOTHING", "42501"),
+        ("INSERT INTO copied VALUES ('USLAX', 1, 1)", "42501"),
+    ] {
+        assert_eq!(database.answer(query), code, "{query}");
+    }
+}
+
+#[test]
+fn the_change_feed_is_paged_and_says_when_changes_are_gone() {
+    let mut database = Database::new("CREATE TABLE t (port text, id int, PRIMARY KEY (port, id))");
+    database.run("INSERT INTO t SELECT 'SGSIN', i FROM generate_series(1, 1200) i").unwrap();
+    assert_eq!(database.answer("SELECT count(*), max(seq) FROM tidemark.changes('t', 'SGSIN', 200, 900)"), "900,1100");
+    assert_eq!(database.answer("SELECT * FROM tidemark.changes('t', 'SGSIN', 199, 1)"), "55T04");
+}
+
+fn condition() -> impl Strategy<Value = String> {
+    let of = |choices: &'static [&'static str]| proptest::sample::select(choices);
+    let comparison = || of(&["=", "=", "<", "<=", ">", ">=", "<>"]);
+    let number = || of(&["-1", "0", "1", "2", "5", "9", "10", "NULL", "b"]);
+    let port = || of(&["'BEANR'", "'NLRTM'", "'SGSIN'", "'M'"]);
+    let column = || of(&["a", "a", "b", "b", "n"]);
+    let term = prop_oneof![
+        (column(), comparison(), number()).prop_map(|(column, operator, value)| format!("{column} {operator} {value}")),
+        (column(), comparison(), number()).prop_map(|(column, operator, value)| format!("{value} {operator} {column}")),
+        (column(), number(), number()).prop_map(|(column, one, other)| format!("{column} IN ({one}, {other})")),
+        (comparison(), port()).prop_map(|(operator, port)| format!("port {operator} {port}")),
+        (port(), port()).prop_map(|(one, other)| format!("port IN ({one}, {other})")),
+        (comparison(), number(), number()).prop_map(|(operator, a, b)| format!("(a, b) {operator} ({a}, {b})")),
+    ];
+    term.prop_recursive(3, 12, 4, move |inner| {
+        let joined = (proptest::collection::vec(inner, 2..4), of(&[" AND ", " AND ", " OR "]));
+        joined.prop_map(|(terms, connective)| format!("({})", terms.join(connective)))
+    })
+}
+
+/// The planner cannot see through a subquery in FROM, so that gives the answer of a full scan and a sort.
+#[test]
+fn seeks_give_the_answers_of_full_scans() {
+    let shapes = proptest::sample::select(
+        &[
+            ("port, a, b", "ORDER BY port, a, b"),
+            ("port, a, b", "ORDER BY port DESC, a DESC, b DESC LIMIT 7"),
+            ("a, b", "ORDER BY a, b LIMIT 5 OFFSET 2"),
+            ("b", "ORDER BY b DESC LIMIT 4"),
+            ("port, b", "ORDER BY port, b LIMIT 12"),
+            ("a, b", "ORDER BY b, a DESC LIMIT 4"),
+            ("min(a), max(a)", ""),
+            ("max(b), min(port)", ""),
+            ("count(*), sum(n)", ""),
+        ][..],
+    );
+    let database = std::cell::RefCell::new(three_owners());
+    proptest!(ProptestConfig::with_cases(3000), |(condition in condition(), (outputs, order) in shapes)| {
+        let answer = |source| {
+            let answer = database.borrow_mut().run(&format!("SELECT {outputs} FROM {source} WHERE {condition} {order}"));
+            answer.unwrap().unwrap().rows
+        };
+        prop_assert_eq!(answer("copied"), answer("(SELECT * FROM copied) whole"));
+    });
+}
