@@ -5,10 +5,11 @@
 //! runs at, and DDL's fences hold it back as they would any reader.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use quick_cache::{Equivalent, Weighter};
+use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use tidemark_base::Access;
 use tidemark_value::{Context, Type, Value};
 
@@ -19,15 +20,19 @@ use crate::plan::{Callee, Plan, Routine};
 use crate::{Answer, Description, Error, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
+/// Few, because an entry that is larger than a shard is never kept.
+const CACHE_SHARDS: usize = 4;
 /// What an entry costs besides its expressions and its text.
 const ENTRY_BYTES: usize = 2048;
 
 /// Compiles and runs statements, and keeps a bounded cache of their plans. One serves a whole node, from any thread.
 pub struct Engine {
-    plans: Cache<(Box<str>, Box<[Type]>), Arc<Plan>, Size>,
+    plans: Cache<OwnedPlanKey, Arc<Plan>, Size>,
     /// Apart from the plans, so that a call with literals in it, which is new text each time, compiles only itself.
     routines: Cache<Callee, Arc<Routine>, Size>,
 }
+
+type OwnedPlanKey = (Box<str>, Box<[Type]>);
 
 /// Looks a plan up without copying its text.
 #[derive(Hash)]
@@ -38,11 +43,7 @@ struct Size;
 
 impl Engine {
     pub fn new() -> Self {
-        let entries = CACHE_BYTES_MAX as usize / ENTRY_BYTES / 8;
-        Self {
-            plans: Cache::with_weighter(entries, CACHE_BYTES_MAX, Size),
-            routines: Cache::with_weighter(entries / 16, CACHE_BYTES_MAX, Size),
-        }
+        Self { plans: cache(), routines: cache() }
     }
 
     /// Compiles one statement, or finds its plan. A parameter that is `Unknown` in `declared`, or past its end, has
@@ -155,8 +156,8 @@ impl Default for Engine {
     }
 }
 
-impl Equivalent<(Box<str>, Box<[Type]>)> for PlanKey<'_> {
-    fn equivalent(&self, (text, types): &(Box<str>, Box<[Type]>)) -> bool {
+impl Equivalent<OwnedPlanKey> for PlanKey<'_> {
+    fn equivalent(&self, (text, types): &OwnedPlanKey) -> bool {
         self.0 == &**text && self.1 == &**types
     }
 }
@@ -171,4 +172,16 @@ impl Weighter<Callee, Arc<Routine>> for Size {
     fn weight(&self, _: &Callee, routine: &Arc<Routine>) -> u64 {
         (ENTRY_BYTES + routine.unit.bytes) as u64
     }
+}
+
+fn cache<Key: Eq + Hash, Entry: Clone>() -> Cache<Key, Entry, Size>
+where
+    Size: Weighter<Key, Entry>,
+{
+    let mut options = OptionsBuilder::new();
+    options
+        .shards(CACHE_SHARDS)
+        .weight_capacity(CACHE_BYTES_MAX)
+        .estimated_items_capacity(CACHE_BYTES_MAX as usize / ENTRY_BYTES);
+    Cache::with_options(options.build().expect("the options are fixed"), Size, Default::default(), Default::default())
 }

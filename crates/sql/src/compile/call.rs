@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
-use tidemark_value::{Cast, CastContext, Type, is_aggregate, is_function, resolve_function, resolve_operator};
+use tidemark_value::{
+    Cast, CastContext, Type, is_aggregate, is_function, parameter_names, resolve_function, resolve_operator,
+};
 
 use super::{Bound, Compiler, Typed, types_of};
 use crate::catalog::{self, is_public, signature};
@@ -30,13 +32,16 @@ pub enum Resolved {
 
 impl Compiler<'_> {
     pub fn call(&mut self, call: &Call) -> Bound<Typed> {
-        if is_builtin_schema(&call.name) && is_aggregate(&call.name.name) {
+        if call.named.is_empty() && is_builtin_schema(&call.name) && is_aggregate(&call.name.name) {
             return self.aggregate(call);
         }
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());
         }
-        let arguments = self.exprs(&call.arguments)?;
+        let mut arguments = self.exprs(&call.arguments)?;
+        if !call.named.is_empty() {
+            self.add_named(call, &mut arguments)?;
+        }
         match self.resolve(&call.name, arguments)? {
             Resolved::Other(arguments) => self.builtin_call(&call.name, arguments),
             Resolved::User(Invocation { function, callee, arguments }) => match function.results[..] {
@@ -132,6 +137,35 @@ impl Compiler<'_> {
         })
     }
 
+    /// Appends the named arguments in their places, with defaults for those that are left out.
+    fn add_named(&mut self, call: &Call, arguments: &mut Vec<Typed>) -> Bound<()> {
+        let zero = |name: &&str| catalog::Argument {
+            name: Some((*name).to_owned()),
+            of: Type::Int4,
+            input: true,
+            output: false,
+            default: Some("0".to_owned()),
+        };
+        let inputs: Vec<_> = match (parameter_names(&call.name.name), &self.catalog.functions(&call.name.name)?[..]) {
+            (Some(names), []) => names.iter().map(zero).collect(),
+            (None, [only]) => only.inputs().cloned().collect(),
+            _ => return Err(unsupported("naming this function's arguments", "Pass them in order.").into()),
+        };
+        let missing =
+            || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not take these arguments", call.name));
+        let mut used = 0;
+        for input in inputs.iter().skip(arguments.len()) {
+            let given = call.named.iter().find(|(name, _)| input.name.as_ref() == Some(name));
+            used += usize::from(given.is_some());
+            arguments.push(match given {
+                Some((_, value)) => self.expr(value)?,
+                None if input.default.is_some() => Typed::new(self.argument_default(input)?, input.of),
+                None => return Err(missing().into()),
+            });
+        }
+        if used == call.named.len() { Ok(()) } else { Err(missing().into()) }
+    }
+
     fn null_if(&mut self, value: Typed, marker: Typed) -> Bound<Typed> {
         let of = match value.of {
             Type::Unknown => resolve_operator("=", &[value.of, marker.of])?.arguments[0],
@@ -148,6 +182,9 @@ impl Compiler<'_> {
     /// Whether `written` is a call that gives a set of rows.
     pub fn returns_set(&mut self, written: &Written) -> Bound<bool> {
         let Written::Call(call) = written else { return Ok(false) };
+        if !call.named.is_empty() || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
+            return Ok(false);
+        }
         if matches!(call.name.name.as_str(), "generate_series" | "unnest") {
             return Ok(true);
         }

@@ -86,6 +86,7 @@ struct Typed {
 }
 
 pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Bound<Compiled> {
+    spend_on_parsing(text, access)?;
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     let (action, columns) = match statement {
@@ -243,6 +244,11 @@ impl Typed {
     fn constant(value: impl Into<Value>, of: Type) -> Self {
         Self::new(Expr::Constant(value.into()), of)
     }
+}
+
+/// Parsing cannot be interrupted, so it is paid for first: a long text then leaves the site's serial thread in time.
+fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Bound<()> {
+    Ok(access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?)
 }
 
 fn types_of(all: &[Typed]) -> Vec<Type> {

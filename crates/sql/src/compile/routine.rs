@@ -5,7 +5,7 @@ use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
 
 use super::step::{Body, Returns, plain_target};
 use super::variable::{Kind, Place};
-use super::{Bound, Compiler};
+use super::{Bound, Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, signature};
 use crate::error::{Error, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Head, Routine, Rows, Step, Target, Unit};
@@ -20,6 +20,7 @@ pub fn compile_function(
     access: &mut dyn Access,
     dependencies: &mut Vec<Dependency>,
 ) -> Bound<Routine> {
+    spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
     let compiled = compiler.function(function);
     dependencies.append(&mut compiler.catalog.dependencies);
@@ -130,7 +131,7 @@ impl Compiler<'_> {
             false => run(last),
             true => {
                 let body = vec![Step::Emit(results.iter().map(|place| place.slot).collect())];
-                Step::Loop { label: 0, head: Box::new(Head::Rows(last)), body }
+                Step::Loop { label: 0, head: Box::new(Head::Rows(Box::new(last))), body }
             }
         };
         Ok(all.into_iter().map(run).chain([last]).collect())

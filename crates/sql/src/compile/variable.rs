@@ -41,6 +41,9 @@ pub struct Place {
     pub not_null: bool,
 }
 
+/// Where each column of a row goes. For a record, also its slot and the number of its new shape.
+pub type RowPlaces = (Vec<Place>, Option<(Slot, i64)>);
+
 impl Place {
     pub fn value(&self) -> Typed {
         Typed { expr: Expr::Slot(self.slot), of: self.column.of, modifier: self.column.modifier }
@@ -106,8 +109,8 @@ impl Compiler<'_> {
         })
     }
 
-    /// Where a row with `columns` goes when it is assigned to `targets`. For a record, also its slot and new shape.
-    pub fn row_places(&mut self, targets: &[Name], columns: &[Column]) -> Checked<(Vec<Place>, Option<(Slot, i64)>)> {
+    /// Where a row with `columns` goes when it is assigned to `targets`.
+    pub fn row_places(&mut self, targets: &[Name], columns: &[Column]) -> Checked<RowPlaces> {
         let record = match targets {
             [only] if self.is_record(only) => self.known_variable(only)?.0,
             _ => return Ok((targets.iter().map(|name| self.assignable(name)).collect::<Checked<_>>()?, None)),

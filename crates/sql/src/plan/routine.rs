@@ -78,7 +78,7 @@ pub enum Head {
         bounds: [Expr; 3],
         found: Slot,
     },
-    Rows(Rows),
+    Rows(Box<Rows>),
     Elements {
         target: Target,
         array: Expr,

@@ -40,9 +40,20 @@ impl Lowering {
         let lower = |argument| match argument {
             ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => self.expr(expr),
             ast::FunctionArg::Unnamed(_) => Err(refuse_foreign("an argument")),
-            _ => Err(unsupported("a named argument", "Pass the arguments in order.")),
+            _ => Err(unsupported("a named argument here", "Pass the arguments in order.")),
         };
         written.into_iter().map(lower).collect()
+    }
+
+    fn named_argument(self, written: ast::FunctionArg) -> Checked<(String, Expr)> {
+        match written {
+            ast::FunctionArg::ExprNamed {
+                name: Written::Identifier(name),
+                arg: ast::FunctionArgExpr::Expr(value),
+                operator: ast::FunctionArgOperator::RightArrow | ast::FunctionArgOperator::Assignment,
+            } => Ok((identifier(name)?, self.expr(value)?)),
+            _ => Err(refuse_foreign("an argument")),
+        }
     }
 
     fn boxed(self, written: Written) -> Checked<Box<Expr>> {
@@ -130,16 +141,22 @@ impl Lowering {
             }
             Written::AnyOp { left, compare_op, right, .. } => self.quantified(*left, compare_op, false, *right),
             Written::AllOp { left, compare_op, right } => self.quantified(*left, compare_op, true, *right),
-            Written::Like { negated, expr, pattern, any: false, escape_char: None } => {
-                let (left, right) = (self.boxed(*expr)?, self.boxed(*pattern)?);
-                Ok(not(negated, Expr::Binary { operator: "~~".to_owned(), left, right }))
+            Written::Like { negated, expr, pattern, any: false, escape_char } => {
+                Ok(not(negated, self.like("~~", *expr, *pattern, escape_char)?))
             }
-            Written::ILike { negated, expr, pattern, any: false, escape_char: None } => {
-                let (left, right) = (self.boxed(*expr)?, self.boxed(*pattern)?);
-                Ok(not(negated, Expr::Binary { operator: "~~*".to_owned(), left, right }))
+            Written::ILike { negated, expr, pattern, any: false, escape_char } => {
+                Ok(not(negated, self.like("~~*", *expr, *pattern, escape_char)?))
             }
             other => self.special_call(other),
         }
+    }
+
+    fn like(self, operator: &str, text: Written, pattern: Written, escape: Option<Box<Written>>) -> Checked<Expr> {
+        let pattern = match escape {
+            Some(escape) => Expr::call("like_escape", self.list(vec![pattern, *escape])?),
+            None => self.expr(pattern)?,
+        };
+        Ok(Expr::Binary { operator: operator.to_owned(), left: self.boxed(text)?, right: Box::new(pattern) })
     }
 
     /// Functions with a syntax of their own.
@@ -254,16 +271,20 @@ impl Lowering {
             return Err(unsupported("a window function or WITHIN GROUP", "Use GROUP BY, or a loop in a function."));
         }
         let (name, filter) = (name(written)?, self.optional(filter.map(|filter| *filter))?);
-        let mut call = Call { name, arguments: vec![], star: false, distinct: false, filter, order_by: vec![] };
+        let mut call =
+            Call { name, arguments: vec![], named: vec![], star: false, distinct: false, filter, order_by: vec![] };
         match args {
             ast::FunctionArguments::None => {}
             ast::FunctionArguments::Subquery(query) if call.name.name == "array" => {
                 return Ok(Expr::ArrayOf(self.query(*query)?));
             }
             ast::FunctionArguments::Subquery(_) => return Err(syntax_error("syntax error at or near \"SELECT\"")),
-            ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args, clauses }) => {
+            ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, mut args, clauses }) => {
                 call.distinct = duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
                 call.star = matches!(args[..], [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]);
+                while let Some(last) = args.pop_if(|last| !matches!(last, ast::FunctionArg::Unnamed(_))) {
+                    call.named.push(self.named_argument(last)?);
+                }
                 call.arguments = if call.star { vec![] } else { self.arguments(args)? };
                 for clause in clauses {
                     let ast::FunctionArgumentClause::OrderBy(keys) = clause else {
@@ -273,7 +294,11 @@ impl Lowering {
                 }
             }
         }
-        Ok(if call.name == Name::bare("row") { Expr::Row(call.arguments) } else { Expr::Call(Box::new(call)) })
+        Ok(if call.name == Name::bare("row") && call.named.is_empty() {
+            Expr::Row(call.arguments)
+        } else {
+            Expr::Call(Box::new(call))
+        })
     }
 }
 

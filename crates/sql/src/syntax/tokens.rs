@@ -4,6 +4,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use super::cursor::is_word;
 use super::scan::{self, Piece};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex};
 
@@ -103,11 +104,9 @@ fn mend(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             Token::LParen => doubled.push(false),
             Token::RParen if doubled.pop() == Some(true) => mended.push(added(Token::RParen)),
-            Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") => {
-                if back(0) != &Token::Period && keyword(back(0)) != Keyword::AS {
-                    mended.extend(["IS", "NULL"].map(|word| added(Token::make_keyword(word))));
-                    continue;
-                }
+            word if is_word(word, "isnull") && back(0) != &Token::Period && keyword(back(0)) != Keyword::AS => {
+                mended.extend(["IS", "NULL"].map(|word| added(Token::make_keyword(word))));
+                continue;
             }
             Token::Word(word) if is_only_a_name(word.keyword, back(0), rest.peek().map(|next| &next.token)) => {
                 word.keyword = Keyword::NoKeyword;

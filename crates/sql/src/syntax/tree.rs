@@ -200,6 +200,8 @@ pub enum Set {
 pub struct Call {
     pub name: Name,
     pub arguments: Vec<Expr>,
+    /// The arguments given as `name => value`, which follow the others.
+    pub named: Vec<(String, Expr)>,
     /// As in `count(*)`.
     pub star: bool,
     pub distinct: bool,
@@ -292,7 +294,15 @@ impl std::fmt::Display for Name {
 impl Expr {
     pub fn call(name: &str, arguments: Vec<Expr>) -> Self {
         let name = Name::bare(name);
-        Self::Call(Box::new(Call { name, arguments, star: false, distinct: false, filter: None, order_by: vec![] }))
+        Self::Call(Box::new(Call {
+            name,
+            arguments,
+            named: vec![],
+            star: false,
+            distinct: false,
+            filter: None,
+            order_by: vec![],
+        }))
     }
 }
 

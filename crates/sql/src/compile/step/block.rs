@@ -55,7 +55,7 @@ impl Body<'_, '_> {
     fn head(&mut self, label: Option<&str>, written: &LoopHead) -> Bound<Head> {
         Ok(match written {
             LoopHead::While(condition) => Head::While(self.value(condition, Type::Bool)?),
-            LoopHead::Rows { targets, statement } => Head::Rows(self.rows(statement, targets)?.0),
+            LoopHead::Rows { targets, statement } => Head::Rows(Box::new(self.rows(statement, targets)?.0)),
             LoopHead::Integers { variable, reverse, from, to, by } => {
                 let by = by.as_ref().map_or(Ok(Expr::Constant(1.into())), |by| self.value(by, Type::Int4))?;
                 let bounds = [self.value(from, Type::Int4)?, self.value(to, Type::Int4)?, by];

@@ -9,7 +9,7 @@ mod result;
 
 use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type};
 
-use super::variable::{Kind, Place};
+use super::variable::{Kind, Place, RowPlaces};
 use super::{Bound, Compiler, Restriction, Typed};
 use crate::error::{Error, fail, sqlstate, syntax_error};
 use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
@@ -143,7 +143,7 @@ impl<'body, 'run> Body<'body, 'run> {
     fn assign_row(
         &mut self,
         value: &Written,
-        places: impl FnOnce(&mut Compiler, &[Column]) -> Result<(Vec<Place>, Option<(Slot, i64)>), SqlError>,
+        places: impl FnOnce(&mut Compiler, &[Column]) -> Result<RowPlaces, SqlError>,
     ) -> Bound<Step> {
         let items = match value {
             Written::Name(name) if self.compiler.is_record(name) => vec![Item::All(Some(name.name.clone()))],

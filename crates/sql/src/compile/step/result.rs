@@ -36,7 +36,7 @@ impl Body<'_, '_> {
             rows.targets = slots.iter().copied().map(plain_target).collect();
             Ok(Step::Loop {
                 label: body.enclosing.len(),
-                head: Box::new(Head::Rows(rows)),
+                head: Box::new(Head::Rows(Box::new(rows))),
                 body: vec![Step::Emit(slots)],
             })
         })
