@@ -54,7 +54,7 @@ impl Simulation {
         let request = Request { program: encode(&program), freshness, timeout };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
         let mut submission =
-            Submission { node, program, freshness, began: self.now, site_had_acknowledged, ended: None };
+            Submission { node, program, freshness, timeout, began: self.now, site_had_acknowledged, ended: None };
         match &mut self.machine_mut(node).process {
             Some(process) => drop(process.open.insert(id)),
             None => submission.ended = Some((self.now, Outcome::Unknown)),
@@ -68,6 +68,7 @@ impl Simulation {
         let was_open = self.process(node).open.remove(&id);
         ensure!(was_open, Contract, "{} answered T{id}, which was not open there, with {outcome:?}", self.name(node));
         self.note(&encode(&outcome));
+        self.check_outcome(id, &outcome)?;
         match &outcome {
             Outcome::Finished(finished) => {
                 let position = finished.position;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId, Tick};
-use tidemark_core::{Input, Node, Outcome, Setup, Ticket};
+use tidemark_core::{Input, Node, Outcome, Setup};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
@@ -47,9 +47,9 @@ impl Simulation {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
         tracing::info!("fault: {}", self.describe(&fault));
         match fault {
-            Fault::Crash(node) => self.crash(node)?,
+            Fault::Crash(node) => self.crash(node),
             Fault::Kill(node) => {
-                self.crash(node)?;
+                self.crash(node);
                 for other in self.placement().nodes(node.site).filter(|&other| other != node) {
                     self.assign(other, Duration::from_millis(1), Task::Input(Input::Disconnected(node)));
                 }
@@ -83,21 +83,20 @@ impl Simulation {
         Ok(())
     }
 
-    pub(crate) fn crash(&mut self, node: NodeId) -> Result<(), Violation> {
-        let Some(process) = &self.machine(node).process else { return Ok(()) };
-        for id in process.open.clone() {
-            self.answer(node, Ticket(id), Outcome::Unknown)?;
+    pub(crate) fn crash(&mut self, node: NodeId) {
+        let Some(process) = self.machine_mut(node).process.take() else { return };
+        for id in &process.open {
+            self.history.submissions.get_mut(id).expect("it is open").ended = Some((self.now, Outcome::Unknown));
         }
         let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
         self.coverage.reach_if(!machine.disk.unsynced.is_empty(), Path::LogWritesLost);
         self.coverage.reach_if(!machine.disk.unflushed.is_empty(), Path::BatchesLost);
-        machine.process = None;
+
         machine.disk.lose_power(&mut self.dice);
         self.members.note_durable(node, self.machine(node).disk.log_state().last.index);
         let members = &self.machines[node.site.index()];
         let down = members.iter().filter(|machine| machine.process.is_none()).count();
         self.coverage.reach_if(down > 1 && down == members.len() / 2 + 1, Path::MajorityRestarted);
-        Ok(())
     }
 
     pub(crate) fn start(&mut self, node: NodeId, disk: Return) -> Result<(), Violation> {
@@ -164,8 +163,8 @@ impl Simulation {
 
     fn each_link(&mut self, from: &[NodeId], to: &[NodeId], change: impl Fn(u32) -> u32) {
         for link in from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))) {
-            let cuts = self.network.cuts.entry(link).or_default();
-            *cuts = change(*cuts);
+            let (cuts, since) = self.network.cuts.remove(&link).unwrap_or((0, self.now));
+            self.network.cuts.extend((change(cuts) > 0).then_some((link, (change(cuts), since))));
         }
     }
 

@@ -24,6 +24,7 @@ pub struct Submission {
     pub node: NodeId,
     pub program: Program,
     pub freshness: Freshness,
+    pub timeout: Option<Duration>,
     pub began: Duration,
     /// The highest position that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,

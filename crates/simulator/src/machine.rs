@@ -27,6 +27,8 @@ pub struct Machine {
     /// How its disk came back, for as long as it has yet to catch up from that.
     pub damage: Option<Return>,
     pub disk_delay: Duration,
+    /// When it last was paused or had a slow disk.
+    pub was_slow_until: Duration,
     pub is_disk_full: bool,
 }
 
@@ -170,7 +172,7 @@ impl Simulation {
                 format!("{} stopped on a sound disk: {error}", self.name(node)),
             ));
         }
-        self.crash(node)?;
+        self.crash(node);
         self.start(node, Return::Empty)
     }
 

@@ -24,8 +24,8 @@ pub struct Weather {
 #[derive(Default)]
 pub struct Network {
     pub weather: Weather,
-    /// How many faults cut each link, from and to.
-    pub cuts: BTreeMap<(NodeId, NodeId), u32>,
+    /// For each link that is cut, from and to: by how many faults, and since when.
+    pub cuts: BTreeMap<(NodeId, NodeId), (u32, Duration)>,
     /// What is added to all that a site sends to others.
     pub slow_sites: BTreeMap<SiteId, Duration>,
     /// When the last message on each link arrives.
@@ -39,7 +39,11 @@ const ENCODED_SHARE: f64 = 0.1;
 
 impl Network {
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0)
+        self.cuts.contains_key(&(from, to))
+    }
+
+    pub fn cut_since(&self, from: NodeId, to: NodeId) -> Option<Duration> {
+        self.cuts.get(&(from, to)).map(|&(_, since)| since)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Mode, NodeId, Position, SiteId};
-use tidemark_core::{Freshness, Outcome, Status, Store};
+use tidemark_core::{Freshness, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::fault::{Fault, Return};
@@ -58,6 +58,7 @@ impl Simulation {
         }
         self.settle()?;
         self.write_everywhere()?;
+        self.contend()?;
         for node in self.nodes() {
             self.eventually(|simulation| Ok(simulation.read_everything(node)))?;
         }
@@ -116,6 +117,25 @@ impl Simulation {
             is_alone = true;
             Ok(refusal)
         })
+    }
+
+    /// Sends a burst of transactions that may wait for a long time. A deadlock hides behind any shorter timeout.
+    fn contend(&mut self) -> Result<(), Violation> {
+        let mut sent = Vec::new();
+        for _ in 0..self.mix.habits.burst {
+            let node = self.dice.pick(&self.nodes());
+            let mut ops = self.draw_ops(node.site, true);
+            ops.retain(|op| !matches!(op, Op::Compute(_)));
+            sent.push(self.submit_with(node, ops, Freshness::default(), Some(Duration::from_secs(15)))?);
+            let gap = self.dice.millis(0..=10);
+            self.run_for(gap)?;
+        }
+        for id in sent {
+            let outcome = self.await_outcome(id)?;
+            let is_stuck = matches!(outcome, Outcome::Unknown | Outcome::Refused(Refusal::TimedOut));
+            ensure!(!is_stuck, Progress, "with no fault, T{id} ended with {outcome:?}");
+        }
+        Ok(())
     }
 
     /// Reads all rows and feeds that a node holds, after the last commit. The replay then shows that copies converged.

@@ -215,6 +215,10 @@ impl Simulation {
 
     fn watch(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
+            let (now, machine) = (self.now, self.machine_mut(node));
+            if machine.disk_delay > Duration::ZERO || machine.process.as_ref().is_some_and(|it| it.backlog.is_some()) {
+                machine.was_slow_until = now + WATCH_INTERVAL;
+            }
             let Some(status) = self.status(node) else { continue };
             self.members.check_status(node, &status)?;
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {

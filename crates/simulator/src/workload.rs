@@ -34,7 +34,10 @@ pub struct Habits {
     trespassing: f64,
     demanding: f64,
     impatient: f64,
+    /// The share of reads that come on a connection that has read before.
     pub loyal: f64,
+    /// How many transactions meet after the heal.
+    pub burst: usize,
 }
 
 pub struct Workload {
@@ -64,6 +67,7 @@ impl Habits {
             trespassing: dice.pick(&[0.0, 0.0, 0.02]),
             demanding: dice.pick(&[0.0, 0.05, 0.3]),
             impatient: dice.pick(&[0.0, 0.05, 0.2]),
+            burst: dice.pick(&[4, 16]),
             loyal: dice.pick(&[0.1, 0.6]),
         }
     }
@@ -138,7 +142,7 @@ impl Simulation {
         Freshness { max_lag, after }
     }
 
-    fn draw_ops(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
+    pub(crate) fn draw_ops(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
         let habits = self.mix.habits.clone();
         let mut ops: Vec<_> =
             (0..self.dice.below(3) + usize::from(!can_write)).map(|_| self.draw_read(site, can_write)).collect();

@@ -5,6 +5,7 @@ mod feed;
 mod freshness;
 mod members;
 mod model;
+mod refusals;
 mod replay;
 
 use std::fmt;

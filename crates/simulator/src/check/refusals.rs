@@ -1,0 +1,80 @@
+//! A write that cannot go on is refused, and no request is left waiting.
+
+use std::time::Duration;
+
+use tidemark_base::NodeId;
+use tidemark_core::Outcome;
+
+use super::{Violation, ensure};
+use crate::history::Submission;
+use crate::program::{Op, Transcript, decode};
+use crate::simulation::Simulation;
+
+/// Every write that starts this long after a cut must be refused.
+const CUT_NOTICED_WITHIN: Duration = Duration::from_millis(500);
+/// What an outcome may take beyond the request's own limit: the log, and the word to and from the leader.
+const OUTCOME_SLACK: Duration = Duration::from_secs(2);
+
+impl Simulation {
+    /// Judges an outcome at the moment that a node gives it.
+    pub(crate) fn check_outcome(&self, id: u64, outcome: &Outcome) -> Result<(), Violation> {
+        let submission = &self.history.submissions[&id];
+        let (node, began) = (submission.node, submission.began);
+        let was_cut = |some: &[NodeId], others: &[NodeId]| {
+            let is_old = |from, to| self.network.cut_since(from, to).is_some_and(|at| at + CUT_NOTICED_WITHIN <= began);
+            let links = || some.iter().flat_map(|&one| others.iter().map(move |&other| (one, other)));
+            links().all(|(one, other)| is_old(one, other)) || links().all(|(one, other)| is_old(other, one))
+        };
+        let members: Vec<_> = self.placement().nodes(node.site).collect();
+        let others: Vec<_> = members.iter().copied().filter(|&member| member != node).collect();
+        ensure!(
+            matches!(outcome, Outcome::Refused(_)) || others.is_empty() || !was_cut(&[node], &others),
+            Availability,
+            "T{id} began long after {} was cut off from its site, but was not refused",
+            self.name(node)
+        );
+        if let Outcome::Finished(finished) = outcome
+            && submission.writes()
+        {
+            let transcript: Transcript = decode(&finished.answer);
+            let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
+            let holdings = puts.filter_map(|put| self.placement().holding(node.site, put.fragment()));
+            for &peer in holdings.flat_map(|holding| &holding.eager_peers).filter(|_| only_puts(submission)) {
+                ensure!(
+                    !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
+                    Availability,
+                    "T{id} began long after its eager peer {} was cut off, but committed",
+                    self.placement().site_name(peer)
+                );
+            }
+        }
+        self.check_punctuality(submission, outcome)
+    }
+
+    /// Nothing is promised while a site's own nodes are paused or its disks are slow, or for time spent computing.
+    fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
+        let Submission { node, began, timeout, program, .. } = submission;
+        let wait_max = self.mix.tuning.wait_max;
+        let mut limit = timeout.unwrap_or(wait_max) + OUTCOME_SLACK;
+        if program.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. })) {
+            limit += wait_max;
+        }
+        let is_excused = self.machines[node.site.index()].iter().any(|machine| machine.was_slow_until >= *began)
+            || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))
+            || self.mix.weather.loss + self.mix.weather.straggling > 0.0;
+        let took = self.now - *began;
+        ensure!(
+            took <= limit || is_excused,
+            Availability,
+            "T{}, sent to {} at {began:?} with timeout {timeout:?}, took {took:?} to end with {outcome:?}",
+            program.id,
+            self.name(*node)
+        );
+        Ok(())
+    }
+}
+
+/// A row that is put and then deleted may have needed no peer.
+fn only_puts(submission: &Submission) -> bool {
+    !submission.program.ops.iter().any(|op| matches!(op, Op::Delete(..)))
+}
