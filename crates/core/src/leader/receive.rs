@@ -63,8 +63,13 @@ impl Leader {
         let had_through = inbox.last_update.max(Position::end_of(inbox.mark));
         chunk.updates.retain(|update| update.position > had_through);
         let is_marked = placement.holdings(self.context.site).any(|(.., held)| held.marked_writers.contains(&writer));
+        let is_last = chunk.end.is_some();
         self.ahead.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);
+        if is_last {
+            // Any grant in the part of its stream that the reseed stands in for will never come.
+            self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, writer));
+        }
     }
 
     fn relay(&self, around: &mut Surroundings, packet: &Packet) {
