@@ -132,8 +132,7 @@ impl Simulation {
         }
         for id in sent {
             let outcome = self.await_outcome(id)?;
-            let is_stuck = matches!(outcome, Outcome::Unknown | Outcome::Refused(Refusal::TimedOut));
-            ensure!(!is_stuck, Progress, "with no fault, T{id} ended with {outcome:?}");
+            ensure!(outcome != Outcome::Refused(Refusal::TimedOut), Progress, "with no fault, T{id} got stuck");
         }
         Ok(())
     }

@@ -104,6 +104,22 @@ fn reads_go_on_when_a_stalled_copy_leads_back_into_the_gap_of_an_eager_one() -> 
     cluster.finish().map(drop)
 }
 
+#[test]
+fn a_write_whose_grant_is_lost_in_a_reseed_does_not_wait_for_it() -> Script {
+    let mut cluster = star(&["HOLDER", "EAGER"])?;
+    let (holder, eager) = (only_node(&cluster, "HOLDER"), only_node(&cluster, "EAGER"));
+    // A full disk takes pings but no records, so the peer stays in reach while the grant falls off its stream.
+    let id = cluster.submit(eager, vec![Op::put(cluster.place("berths", "EAGER"), 0)])?;
+    cluster.run_for(millis(5))?;
+    cluster.inject(Fault::DiskFull(eager, true))?;
+    cluster.submit(holder, vec![Op::Put { place: cluster.place("slots", "HOLDER"), key: 0, padding: 1000 }])?;
+    cluster.run_for(millis(300))?;
+    cluster.heal()?;
+    cluster.run_for(millis(1400))?;
+    assert!(cluster.outcome(id).is_some());
+    cluster.finish().map(drop)
+}
+
 /// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
 /// last site copies their `slots`.
 fn star(order: &[&str]) -> Result<Simulation, Violation> {
