@@ -36,7 +36,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub record: Option<PathBuf>,
     /// How long to keep starting new faults. The default is about enough for every kind
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3000))]
+    #[arg(long, default_value_t = 130, value_parser = clap::value_parser!(u64).range(1..=3000))]
     pub seconds: u64,
     /// Fixes the faults and the clients' choices [default: random]
     #[arg(long)]

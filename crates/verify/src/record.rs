@@ -296,7 +296,7 @@ impl Fragment {
 
 impl Request {
     pub fn can_write(&self) -> bool {
-        self.steps.iter().any(|step| !matches!(step.action, Action::Read { for_update: false, .. }))
+        self.steps.iter().any(|step| !step.action.only_reads())
     }
 
     pub fn in_one_piece(&self) -> bool {
@@ -310,6 +310,10 @@ impl Request {
 }
 
 impl Action {
+    pub fn only_reads(self) -> bool {
+        matches!(self, Self::Read { for_update: false, .. })
+    }
+
     pub fn written_key(self) -> Option<i32> {
         match self {
             Self::Read { .. } => None,

@@ -1,6 +1,6 @@
 //! A store that refused everything would keep every other promise. This asks that it does its work.
 //!
-//! It counts outcomes and does not time them, and its bar is low, so that a busy machine passes and a stuck site fails.
+//! Its bars are low, so that a busy machine passes and a stuck site fails.
 
 use std::collections::BTreeMap;
 
@@ -14,27 +14,12 @@ const ADJUST: Time = 1_500 * MILLISECOND;
 const ATTEMPTS_MIN: usize = 6;
 /// One in this many must succeed.
 const SUCCEED_ONE_IN: usize = 4;
+/// How far behind a site may be on the data of sites in reach, while another is lost or slow.
+const BEHIND_LOST_MS: f64 = 1_000.0;
+const BEHIND_SLOW_MS: f64 = 3_000.0;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
-    for phase in &history.record.phases {
-        let grace = if phase.name.is_empty() { 0 } else { ADJUST };
-        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for attempt in history.record.attempts.iter().filter(|attempt| phase.covers(attempt.start, attempt.end, grace))
-        {
-            if let Some(group) = must_go_on(history, phase, attempt) {
-                groups.entry(group).or_default().push(attempt);
-            }
-        }
-        for ((kind, place), attempts) in groups.into_iter().filter(|(_, attempts)| attempts.len() >= ATTEMPTS_MIN) {
-            let failed: Vec<_> = attempts.iter().filter(|attempt| attempt.commit().is_none()).collect();
-            let succeeded = attempts.len() - failed.len();
-            verdict.require(Promise::Progress, succeeded * SUCCEED_ONE_IN >= attempts.len(), phase.end, || {
-                let during = if phase.name.is_empty() { "calm" } else { &phase.name };
-                let (tried, from, example) = (attempts.len(), seconds(phase.start), history.describe(failed[failed.len() - 1]));
-                format!("Only {succeeded} of {tried} {kind} at {place} succeeded in the {during} from {from}, though all that they need was there. One is {example}.")
-            });
-        }
-    }
+    history.record.phases.iter().for_each(|phase| check_phase(history, phase, verdict));
     for recovery in &history.record.recoveries {
         verdict.require(Promise::Progress, recovery.failures.is_empty(), recovery.end, || {
             let said = recovery.failures.iter().map(|(node, said)| format!("\n{}: {said}", history.node(*node)));
@@ -48,19 +33,47 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     });
 }
 
-/// The group in which an attempt is counted, if the faults are no excuse for it to fail.
-fn must_go_on<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Option<(&'static str, &'a str)> {
+fn check_phase(history: &History, phase: &Phase, verdict: &mut Verdict) {
+    let (grace, during) = if phase.name.is_empty() { (0, "calm") } else { (ADJUST, phase.name.as_str()) };
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for attempt in history.record.attempts.iter().filter(|attempt| phase.covers(attempt.start, attempt.end, grace)) {
+        for (kind, place, succeeded) in duties(history, phase, attempt) {
+            groups.entry((kind, place)).or_default().push((attempt, succeeded));
+        }
+    }
+    for ((kind, place), attempts) in groups.into_iter().filter(|(_, attempts)| attempts.len() >= ATTEMPTS_MIN) {
+        let (tried, succeeded) = (attempts.len(), attempts.iter().filter(|(_, succeeded)| *succeeded).count());
+        verdict.require(Promise::Progress, succeeded * SUCCEED_ONE_IN >= tried, phase.end, || {
+            let (example, _) = attempts.iter().rfind(|(_, succeeded)| !succeeded).expect("it is broken");
+            let (from, example) = (seconds(phase.start), history.describe(example));
+            format!(
+                "Only {succeeded} of {tried} {kind} at {place} in the {during} from {from}, \
+                 though all that they need was there. The last that did not is {example}."
+            )
+        });
+    }
+}
+
+/// What the faults are no excuse for an attempt to fail at, where it is counted, and whether it succeeded.
+fn duties<'a>(history: &'a History, phase: &Phase, attempt: &Attempt) -> Vec<(&'static str, &'a str, bool)> {
     let (request, layout, site) = (&attempt.request, history.layout, history.site_of(attempt.node));
     let may_fail = request.purpose != Purpose::Load || request.style == Style::RolledBack || attempt.repeat;
     if may_fail || attempt.outcome.code() == Some("40001") || !reach::is_serving(&phase.faults, attempt.node) {
-        return None;
-    }
-    if !request.can_write() {
-        return request.is_plain_read().then(|| ("reads", history.node(attempt.node)));
+        return Vec::new();
     }
     let needed = reach::depended_on(layout, site, request);
-    let kind =
-        if needed.iter().all(|other| *other == site) { "local writes" } else { "writes that involve other sites" };
-    let possible = needed.iter().all(|other| reach::surely_reaches(layout, &phase.faults, attempt.node, *other));
-    possible.then(|| (kind, layout.sites[site].as_str()))
+    let in_reach = needed.iter().all(|other| reach::surely_reaches(layout, &phase.faults, attempt.node, *other));
+    let (committed, mut duties) = (attempt.commit().is_some(), Vec::new());
+    if request.is_plain_read() {
+        duties.push(("reads were answered", history.node(attempt.node), committed));
+        if let Some(view) = attempt.view().filter(|_| in_reach) {
+            let limit_ms = if phase.faults.slow.is_some() { BEHIND_SLOW_MS } else { BEHIND_LOST_MS };
+            duties.push(("reads were fresh", history.node(attempt.node), view.lag_ms <= limit_ms));
+        }
+    } else if request.can_write() && in_reach {
+        let local = needed.iter().all(|other| *other == site);
+        let kind = if local { "local writes committed" } else { "writes that involve other sites committed" };
+        duties.push((kind, layout.sites[site].as_str(), committed));
+    }
+    duties
 }

@@ -25,11 +25,11 @@ pub fn needed_to_write(layout: &Layout, site: SiteIndex, fragments: impl Iterato
     [site].into_iter().chain(peers.copied()).collect()
 }
 
-/// All the sites whose loss may stop a request that can write: also the writers of all that it reads.
+/// All the sites whose loss may stop a request or age its view: also the writers of all that it reads.
 pub fn depended_on(layout: &Layout, site: SiteIndex, request: &Request) -> Vec<SiteIndex> {
-    let touched = || request.steps.iter().map(|step| step.fragment);
-    let mut sites = needed_to_write(layout, site, touched());
-    sites.extend(touched().flat_map(|fragment| &layout.fragments[fragment].writers));
+    let locked = request.steps.iter().filter(|step| !step.action.only_reads());
+    let mut sites = needed_to_write(layout, site, locked.map(|step| step.fragment));
+    sites.extend(request.steps.iter().flat_map(|step| &layout.fragments[step.fragment].writers));
     sites
 }
 

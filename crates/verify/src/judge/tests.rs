@@ -239,10 +239,15 @@ fn a_table_that_is_not_everywhere_or_was_refused() {
 
 #[test]
 fn a_site_that_stops_without_cause_or_never_recovers() {
-    catches(Promise::Progress, "0 of 10 local writes at A", |record| {
+    catches(Promise::Progress, "0 of 10 local writes committed at A", |record| {
         record.phases.push(cut_off(B));
         let refusal = |id| Attempt { outcome: refused("55T01"), ..committed(id, A, vec![append(A, 0, &[])]) };
         record.attempts.extend((20..30).map(refusal));
+    });
+    catches(Promise::Progress, "0 of 10 reads were fresh at A-1", |record| {
+        record.phases.push(cut_off(B));
+        record.attempts.extend((20..30).map(|id| committed(id, A, vec![read(A, 1, 1, vec![])])));
+        (20..30).for_each(|id| view(attempt(record, id)).lag_ms = 1_500.0);
     });
     catches(Promise::Progress, "B-1: stuck", |record| {
         record.recoveries.push(Recovery { start: 0, end: 1, failures: vec![(B, "stuck".into())] });

@@ -24,6 +24,10 @@ pub enum Episode {
     OldDisk,
     /// The only nodes up are one that missed the last writes and one with an empty disk.
     WipeBesideStale,
+    /// The same, but the one that missed them is the old leader.
+    WipeBesideDeposed,
+    /// Each member in turn, with no time for the last one to be readmitted.
+    RollingKill,
     KillMajority,
     KillSite,
     PauseSite,
@@ -79,7 +83,10 @@ pub struct Cast {
 impl Episode {
     /// Whether it needs a site that outlives the loss of a node.
     pub fn needs_spare_node(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::OldDisk | Self::WipeBesideStale | Self::KillMajority)
+        matches!(
+            self,
+            Self::WipeDisk | Self::OldDisk | Self::WipeBesideStale | Self::WipeBesideDeposed | Self::KillMajority
+        )
     }
 
     pub fn script(self, cast: Cast) -> Vec<Command> {
@@ -99,12 +106,11 @@ impl Episode {
                 let save = [Kill(one()), SaveDisk(victim), Start(one()), AwaitRecovery, BRIEFLY];
                 save.into_iter().chain([Kill(one()), RestoreDisk(victim), Start(one())]).collect()
             }
-            Self::WipeBesideStale => {
-                // Were the emptied node to vote, it and the stale ones would be a majority that lacks the last writes.
-                let (current, stale) = members.split_at(members.len() / 2 + 1);
-                let (&wiped, kept) = current.split_last().expect("a majority has members");
-                let fall_behind = [Cut(stale.to_vec(), Direction::Both), BRIEFLY, Kill(current.to_vec()), Wipe(wiped)];
-                fall_behind.into_iter().chain([Heal, Start(vec![wiped]), HOLD, Start(kept.to_vec())]).collect()
+            Self::WipeBesideStale => wipe_beside_stale(&members),
+            Self::WipeBesideDeposed => wipe_beside_stale(&members.iter().copied().rev().collect::<Vec<_>>()),
+            Self::RollingKill => {
+                let gap = || Hold(Duration::from_millis(delay_ms.min(500)));
+                members.iter().flat_map(|&node| [Kill(vec![node]), gap(), Start(vec![node])]).collect()
             }
             Self::KillMajority => kill(members.iter().copied().filter(|node| *node != victim).collect()),
             Self::KillSite => kill(members),
@@ -130,4 +136,14 @@ impl Episode {
             }
         }
     }
+}
+
+/// Lets the last members fall behind, and then leaves them alone with one whose disk is empty. Were it to vote, they
+/// would be a majority that lacks the last writes.
+fn wipe_beside_stale(members: &[NodeIndex]) -> Vec<Command> {
+    use Command::*;
+    let (current, stale) = members.split_at(members.len() / 2 + 1);
+    let (&wiped, kept) = current.split_last().expect("a majority has members");
+    let fall_behind = [Cut(stale.to_vec(), Direction::Both), BRIEFLY, BRIEFLY, Kill(current.to_vec()), Wipe(wiped)];
+    fall_behind.into_iter().chain([Heal, Start(vec![wiped]), HOLD, Start(kept.to_vec())]).collect()
 }
