@@ -49,6 +49,7 @@ fn exchange(wire: &mut Wire, random: &mut ChaCha8Rng) {
             5 => wire.parse("", "SELECT id FROM t ORDER BY id").bind(name, "", &[], true).execute(name, 1),
             6 => wire.execute(name, 2),
             7 => wire.message(b'H', &[]),
+            8 => wire.message(b'D', &[b"S", name.as_bytes(), b"\0"]),
             _ => wire.statement(pick(random), &[]),
         };
     }
@@ -60,7 +61,10 @@ fn converse(dsn: &str, seed: u64) -> Vec<(String, String)> {
     assert!(wire.query(RESET).replies().ends_with("CREATE TABLE; idle"));
     let mut turn = || {
         exchange(&mut wire, &mut random);
-        (wire.unsent.escape_ascii().to_string(), wire.replies())
+        // Two differences are known. PostgreSQL describes the columns of a query that then fails, which clients
+        // discard; and in a failed block it tells a portal that never was from one that is dead.
+        let sent = wire.unsent.escape_ascii().to_string();
+        (sent, wire.replies().replace("<n>; !", "!").replace("!34000; failed", "!25P02; failed"))
     };
     (0..40).map(|_| turn()).collect()
 }

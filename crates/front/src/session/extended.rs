@@ -7,7 +7,8 @@ use tidemark_sql::{Column, Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 
 use super::pending::{Cursor, Fetch, Style};
-use super::{Failure, Session, show};
+use super::{Block, Failure, Session, show};
+use crate::errors;
 use crate::program::{Input, Statement};
 use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
@@ -113,11 +114,14 @@ impl Session {
         let (prepared, formats) = match target_type {
             STATEMENT => {
                 let prepared = self.statements.get(&name).ok_or_else(|| no_such_statement(&name))?;
+                if self.block == Block::Failed && prepared.columns().is_some() {
+                    return Err(errors::in_failed_transaction());
+                }
                 reply::parameter_description(out, &prepared.oids);
                 (prepared, &Formats::Text)
             }
             PORTAL => {
-                let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name))?;
+                let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name, self.block))?;
                 (&portal.prepared, &portal.formats)
             }
             other => return Err(violation(format!("invalid DESCRIBE message subtype {other}"))),
@@ -133,7 +137,7 @@ impl Session {
         let Execute { name, max_rows, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
         let rows_max = usize::try_from(max_rows).ok().filter(|&rows_max| rows_max > 0);
-        let portal = self.portals.get_mut(&name).ok_or_else(|| no_such_portal(&name))?;
+        let portal = self.portals.get_mut(&name).ok_or_else(|| no_such_portal(&name, self.block))?;
         let (prepared, formats) = (portal.prepared.clone(), portal.formats.clone());
         match (&prepared.kind, std::mem::replace(&mut portal.progress, Progress::Done)) {
             (Kind::Empty, _) => reply::bare(&mut self.socket.output, reply::EMPTY_QUERY),
@@ -195,9 +199,8 @@ impl Session {
 
     fn check_prepared(&self, prepared: &Prepared) -> Result<()> {
         match &prepared.kind {
-            Kind::Empty => Ok(()),
             Kind::Session(command) => self.check_block(command),
-            Kind::Engine(..) => self.check_block(&Command::Engine),
+            Kind::Empty | Kind::Engine(..) => self.check_block(&Command::Engine),
         }
     }
 
@@ -238,7 +241,11 @@ fn formats(codes: &[i16], count: usize, what: &str) -> Result<Formats> {
     }
 }
 
-fn no_such_portal(name: &str) -> SqlError {
+/// A block's portals go when it fails, and that is the better explanation.
+fn no_such_portal(name: &str, block: Block) -> SqlError {
+    if block == Block::Failed {
+        return errors::in_failed_transaction();
+    }
     SqlError::new(sqlstate::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
 }
 
