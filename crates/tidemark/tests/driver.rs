@@ -25,7 +25,8 @@ fn a_large_transaction_of_binary_values_goes_in_and_comes_back() {
     let mut writer = BinaryCopyInWriter::new(transaction.copy_in("COPY t FROM STDIN BINARY").unwrap(), &TYPES);
     (0..100_000).for_each(|id: i32| writer.write(&[&"A", &id, &at, &data]).unwrap());
     assert_eq!(writer.finish().unwrap(), 100_000);
-    let portal = transaction.bind("SELECT id, at FROM t WHERE owner = $1 AND id = ANY($2)", &[&"A", &vec![3, 5, 8]]).unwrap();
+    let portal =
+        transaction.bind("SELECT id, at FROM t WHERE owner = $1 AND id = ANY($2)", &[&"A", &vec![3, 5, 8]]).unwrap();
     let rows = transaction.query_portal(&portal, 2).unwrap();
     assert_eq!(rows.iter().map(|row| (row.get(0), row.get(1))).collect::<Vec<_>>(), [(3, at), (5, at)]);
     transaction.commit().unwrap();

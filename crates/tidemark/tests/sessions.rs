@@ -162,3 +162,37 @@ fn a_position_carries_a_write_to_another_site() {
         assert_eq!(at_b.value(&format!("{after}; SELECT max(id) FROM notes WHERE owner = 'A'")), id.to_string());
     }
 }
+
+#[test]
+fn a_block_that_a_stalled_copy_sent_back_is_retried_from_the_older_prefix() {
+    let cluster = Cluster::start(THREE_SITES, NOTES);
+    cluster.save_note("B", 1);
+    cluster.await_notes("B", "B", &[1]);
+    cluster.run("fault partition A rest");
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let (own, stalled) = ("SELECT max(id) FROM notes WHERE owner = 'B'", "SELECT id FROM notes WHERE owner = 'A'");
+    eventually(|| wire.query(stalled).replies(), |replies| replies.contains("?01000"));
+    cluster.save_note("B", 2);
+
+    assert_eq!(wire.value(&format!("BEGIN READ ONLY; {own}")), "2");
+    assert!(wire.query(stalled).replies().ends_with("!40001; failed"));
+    assert!(wire.error[&'M'].contains("notes (B, 2)"), "{:?}", wire.error);
+    assert_ne!(wire.value(&format!("ROLLBACK; BEGIN READ ONLY; {own}")), "2");
+    assert!(wire.error[&'M'].contains("site A has stalled"), "{:?}", wire.error);
+    assert!(wire.query(&format!("{stalled}; COMMIT")).replies().ends_with("COMMIT; idle"));
+    assert_eq!(wire.value(own), "2");
+}
+
+#[test]
+fn a_request_id_outlives_the_node_that_took_it() {
+    let cluster = Cluster::start("[sites]\nA = 3\n", SCHEMA);
+    let request = format!("SET tidemark.request_id = 'r'; {TAKE} RETURNING free; {POSITION}");
+    let mut answers = Vec::new();
+    for node in ["A-1", "A-2", "A-3"] {
+        answers.push(eventually(|| cluster.try_sql(node, &request), Result::is_ok).unwrap());
+        cluster.run(&format!("fault kill {node}"));
+        cluster.run(&format!("fault start {node}"));
+        cluster.await_rows(node, FREE, "9");
+    }
+    assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
+}

@@ -15,11 +15,14 @@ impl DB for Connection {
     type ColumnType = DefaultColumnType;
 
     fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, postgres::Error> {
-        let show = |text: Option<&str>| text.map_or("NULL", |text| if text.is_empty() { "(empty)" } else { text }).into();
+        let show =
+            |text: Option<&str>| text.map_or("NULL", |text| if text.is_empty() { "(empty)" } else { text }).into();
         let (mut types, mut rows, mut count) = (None, Vec::new(), 0);
         for message in self.0.simple_query(sql)? {
             match message {
-                SimpleQueryMessage::RowDescription(columns) => types = Some(vec![DefaultColumnType::Text; columns.len()]),
+                SimpleQueryMessage::RowDescription(columns) => {
+                    types = Some(vec![DefaultColumnType::Text; columns.len()])
+                }
                 SimpleQueryMessage::Row(row) => rows.push((0..row.len()).map(|index| show(row.get(index))).collect()),
                 SimpleQueryMessage::CommandComplete(changed) => count = changed,
                 _ => {}

@@ -18,14 +18,13 @@ pub struct Guard<'a> {
     reads: Option<Reads>,
 }
 
-/// The first row that two runs of one call saw differently, or else the first that they read at all: a row that the
-/// transaction wrote itself looks the same in both.
-pub fn first_difference<'a>(before: &'a Reads, after: &'a Reads) -> Option<&'a Bytes> {
-    let same = before.iter().zip(after).take_while(|(before, after)| before == after).count();
-    let in_both = |read: &&(Bytes, Option<Position>)| before.contains(read) && after.contains(read);
-    let differing = before.get(same).into_iter().chain(after.get(same)).filter(|read| !in_both(read));
-    let own = after.iter().find(|(_, position)| *position == Some(Position::MAX));
-    differing.min().or(own).or(after.first()).map(|(key, _)| key)
+/// The row most likely to have made two runs of one call differ, given where the transaction's `snapshot` now stands.
+pub fn culprit<'a>(before: &'a Reads, after: &'a Reads, snapshot: Option<Position>) -> Option<&'a Bytes> {
+    let written_since = || after.iter().find(|read| read.1 > snapshot && !before.contains(read));
+    let no_longer_seen = || before.iter().find(|read| !after.contains(read));
+    // A row that the transaction wrote itself looks the same in both runs, whatever lay beneath.
+    let own = || after.iter().find(|read| read.1 == Some(Position::MAX));
+    written_since().or_else(no_longer_seen).or_else(own).or(after.first()).map(|(key, _)| key)
 }
 
 impl<'a> Guard<'a> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use executor::SqlExecutor;
-pub use guard::{Reads, first_difference};
+pub use guard::{Reads, culprit};
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;

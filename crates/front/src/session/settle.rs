@@ -10,7 +10,7 @@ use super::compute::{Look, Patience, Try};
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
-use crate::program::{Answer, End, Report, first_difference, footprint};
+use crate::program::{Answer, End, Report, culprit, footprint};
 
 /// An older view comes with a warning, unless the client has set a limit of its own.
 const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
@@ -101,8 +101,9 @@ impl Session {
             End::Failed(error) => return (answers, Some(error)),
             End::Changed { call, reads } => {
                 let before = work.open.as_ref().and_then(|open| open.reads.get(call));
-                let key = first_difference(before.unwrap_or(&reads), &reads);
-                let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(key, access)));
+                let snapshot = work.open.as_ref().and_then(|open| open.snapshot.position());
+                let key = culprit(before.unwrap_or(&Vec::new()), &reads, snapshot).cloned();
+                let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(&key, access)));
                 let has_only_read = !work.can_write && work.open.as_ref().is_some_and(|open| !open.needs_leader);
                 if has_only_read && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
                     work.program.calls.drain(..work.answered);
