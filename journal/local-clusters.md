@@ -14,7 +14,8 @@ runs `down` when it is gone.
 
 **Ports.** Probing for free ports is not enough: a killed node's port is free, and it will want it back. Clusters take
 blocks of 100 below the ephemeral range. Listening on a block's first port settles a race between two `up`s, and a link in
-the temporary folder keeps the block for as long as the cluster's folder exists.
+/tmp keeps the block for as long as the cluster's folder exists. The links were first under TMPDIR, and within minutes a
+benchmark with another TMPDIR took a stopped cluster's ports. Another user's program still can; `up --new-ports` moves on.
 
 **Gone means gone.** A killed process's first thread shows as a zombie while the others still hold its files, so
 `fault kill` waits for the thread count too.

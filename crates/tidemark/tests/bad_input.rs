@@ -40,6 +40,9 @@ fn a_port_in_use_is_named() {
     cluster.run("down");
     cluster.check_fails(&up(), &format!("B-1 needs {address}"));
     assert_eq!(cluster.processes(), [""; 0]);
+
+    cluster.run(&format!("{} --new-ports", up()));
+    cluster.save_note("B", 1);
 }
 
 #[test]

@@ -14,6 +14,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match stop_all(&folder, folder.lock().ok().as_ref())? {
         0 if !folder.path.exists() => anyhow::bail!("there is no folder {folder}; give the --dir that `up` was given"),
         0 => say!("Nothing is running in {folder}."),
+        count if !folder.has_cluster() => say!("Stopped {count} nodes."),
         count => say!("Stopped {count} nodes. Resume with `{}`.", folder.command("up")),
     }
     Ok(())

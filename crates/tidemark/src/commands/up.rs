@@ -31,6 +31,10 @@ pub struct Arguments {
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     memory: Option<u64>,
 
+    /// Find free ports again, rather than resume on those that the cluster had
+    #[arg(long)]
+    new_ports: bool,
+
     /// Give up if a site does not serve within this time
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u64,
@@ -43,6 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         schema: arguments.schema.as_deref().map(Source::read).transpose()?,
         memory_mib: arguments.memory,
         owner_pid: arguments.stop_with,
+        keeps_ports: !arguments.new_ports,
         patience: Duration::from_secs(arguments.timeout),
     };
     let mut has_served = false;

@@ -25,6 +25,8 @@ pub struct Launch {
     pub memory_mib: Option<u64>,
     /// A process that the cluster must not outlive, even once it is let go.
     pub owner_pid: Option<u32>,
+    /// Whether a cluster that is resumed must have the ports that it had.
+    pub keeps_ports: bool,
     pub patience: Duration,
 }
 
@@ -72,10 +74,10 @@ impl Launch {
         );
         let wanted = match given {
             Some(wanted) => wanted,
-            None if folder.has_cluster() => Wanted::new(&Source::read(&folder.cluster_file())?)?,
+            None if folder.has_cluster() => Wanted::new(&Source::read(&folder.cluster_file())?)?.without_addresses(),
             None => Wanted::new(&Source::freight_cluster())?,
         };
-        let (cluster, reservation) = wanted.resolve(&folder)?;
+        let (cluster, reservation) = wanted.resolve(&folder, self.keeps_ports)?;
         let roster = Roster::new(cluster, Secrets::load_or_generate(&folder.secrets_file())?)?;
         roster.members.iter().try_for_each(check_free)?;
 

@@ -16,7 +16,6 @@ const FIRST_BLOCK: u16 = 5600;
 const BLOCK_SIZE: u16 = 100;
 
 /// Keep it until the nodes listen.
-#[derive(Default)]
 pub struct Reservation {
     pub ports: Vec<u16>,
     _locks: Vec<TcpListener>,
@@ -31,12 +30,12 @@ pub fn reserve(count: usize, cluster_file: &Path, avoid: &[u16]) -> anyhow::Resu
             break;
         }
         let inside = block + 1..block + BLOCK_SIZE;
-        let Some(lock) = (!avoid.iter().any(|port| port / BLOCK_SIZE == block / BLOCK_SIZE)).then(|| listen(block))
-        else {
+        if avoid.iter().any(|&port| port == block || inside.contains(&port)) {
             continue;
-        };
-        let Ok(lock) = lock else { continue };
-        if (heeds_claims && claim_file(block).exists()) || inside.clone().any(|port| listen(port).is_err()) {
+        }
+        let Ok(lock) = listen(block) else { continue };
+        let is_claimed = claim_file(block).canonicalize().is_ok_and(|claimant| claimant != cluster_file);
+        if (heeds_claims && is_claimed) || inside.clone().any(|port| listen(port).is_err()) {
             continue;
         }
         // Without a claim the cluster still runs, and only risks its ports while it is down.
@@ -59,7 +58,7 @@ pub fn check_free(member: &Member) -> anyhow::Result<()> {
         }
         bind().with_context(|| {
             let (name, port) = (&member.name, address.port);
-            format!("{name} needs {address}; stop the program that has it (`ss -ltnp sport = {port}` names it)")
+            format!("{name} needs {address}; stop the program that has it (`ss -ltnp sport = {port}`), or use `up --new-ports`")
         })?;
     }
     Ok(())
@@ -69,8 +68,9 @@ fn listen(port: u16) -> std::io::Result<TcpListener> {
     TcpListener::bind(("127.0.0.1", port))
 }
 
+/// Not under TMPDIR, which may differ between two commands that share the machine's ports.
 fn claim_file(block: u16) -> PathBuf {
-    std::env::temp_dir().join(format!("tidemark-ports-{}/{block}", rustix::process::getuid().as_raw()))
+    format!("/tmp/tidemark-ports-{}/{block}", rustix::process::getuid().as_raw()).into()
 }
 
 fn claim(block: u16, cluster_file: &Path) -> std::io::Result<()> {

@@ -30,8 +30,15 @@ impl Wanted {
         Ok(Self { name: source.name.clone(), cluster, placement })
     }
 
-    /// Keeps the ports that the folder's cluster already has, unless the file lists others on loopback.
-    pub fn resolve(mut self, folder: &Folder) -> anyhow::Result<(Cluster, Reservation)> {
+    /// Drops the addresses that the file lists.
+    pub fn without_addresses(mut self) -> Self {
+        self.cluster.sites.iter_mut().for_each(|site| site.nodes = Nodes::Count(site.nodes.count()));
+        self
+    }
+
+    /// A site gets the addresses that the file lists, if they are on loopback; or else those that it had in this
+    /// folder, if it `keeps_ports`; or else free ones.
+    pub fn resolve(mut self, folder: &Folder, keeps_ports: bool) -> anyhow::Result<(Cluster, Reservation)> {
         let old = folder.has_cluster().then(|| Source::read(&folder.cluster_file())?.cluster()).transpose()?;
         if let Some(old) = &old {
             self.check_placement(old, folder)?;
@@ -44,7 +51,7 @@ impl Wanted {
             if let Nodes::Listed(_) = site.nodes {
                 note!("note: {}'s addresses are not on loopback, so its nodes get other ones here.", site.name);
             }
-            let kept = old.as_ref().and_then(|old| old.site(&site.name));
+            let kept = old.as_ref().filter(|_| keeps_ports).and_then(|old| old.site(&site.name));
             site.nodes = kept.map_or(Nodes::Count(site.nodes.count()), |kept| kept.nodes.clone());
         }
         let reservation = fill_in_ports(&mut self.cluster, folder)?;
