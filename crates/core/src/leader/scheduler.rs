@@ -194,7 +194,13 @@ impl Scheduler {
             None if self.long.has_site() => Decision::Wait(Blocker::Room),
             None => self.attempt(turn, id, &mut transaction)?,
         };
+        // The run saw the copies as they were when it began. What it now waits for may have come meanwhile.
+        let awaited = match &decision {
+            Decision::Wait(blocker @ (Blocker::Mark(_) | Blocker::Lift(..))) => Some(blocker.clone()),
+            _ => None,
+        };
         self.carry_out(turn, id, transaction, decision);
+        awaited.into_iter().for_each(|blocker| self.waiting.wake(blocker));
         Ok(())
     }
 
