@@ -120,6 +120,22 @@ fn a_write_whose_grant_is_lost_in_a_reseed_does_not_wait_for_it() -> Script {
     cluster.finish().map(drop)
 }
 
+#[test]
+fn a_long_run_does_not_wait_for_a_lift_that_came_while_it_ran() -> Script {
+    let mut cluster = star(&["HOLDER", "EAGER"])?;
+    let (holder, eager) = (only_node(&cluster, "HOLDER"), only_node(&cluster, "EAGER"));
+    let (berths, notes) = (cluster.place("berths", "EAGER"), cluster.place("notes", "HOLDER"));
+    for delay in 0..60 {
+        cluster.submit(eager, vec![Op::put(berths, 0)])?;
+        cluster.run_for(millis(delay % 20))?;
+        let id = cluster.submit(holder, vec![Op::Get(berths, 0), Op::Compute(100_000), Op::put(notes, 0)])?;
+        cluster.commit(holder, notes, 0)?;
+        assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+        cluster.run_for(millis(500))?;
+    }
+    cluster.finish().map(drop)
+}
+
 /// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
 /// last site copies their `slots`.
 fn star(order: &[&str]) -> Result<Simulation, Violation> {
