@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position};
+use tidemark_base::Moment;
 use tidemark_core::{Request, Ticket, View};
 use tidemark_front::rustls::pki_types::PrivateKeyDer;
 use tidemark_front::rustls::{ClientConfig, RootCertStore, ServerConfig};

@@ -12,6 +12,7 @@ use crate::errors;
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
+const DECODED_BYTES_PER_UNIT: usize = 16;
 
 /// Runs the programs that sessions submit. Give the same one to the node and to [`crate::serve`], so that they share
 /// compiled statements.
@@ -46,6 +47,8 @@ impl SqlExecutor {
 
 impl Executor for SqlExecutor {
     fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
+        // Paid for first, so that a large program is not decoded on the leader's own thread.
+        access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let Ok(program) = postcard::from_bytes::<Program>(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
             return Ok(Verdict { commit: false, answer: encode(&report) });
