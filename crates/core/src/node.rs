@@ -35,7 +35,6 @@ pub struct Node {
     early_errands: Vec<(u8, Incarnation, Errand)>,
     /// The site's lineage, should this node be its first leader.
     lineage: Lineage,
-    is_disk_full: bool,
     is_flushing: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
@@ -62,7 +61,6 @@ impl Node {
             replica,
             leader: None,
             early_errands: Vec::new(),
-            is_disk_full: false,
             is_flushing: false,
             outbox: Vec::new(),
         })
@@ -75,7 +73,9 @@ impl Node {
                 self.consensus.handle_disconnect(now, node.member)
             }
             Input::Disconnected(_) => {}
-            Input::Submit { ticket, .. } if self.is_disk_full => self.outbox.push(refuse(ticket, Refusal::DiskFull)),
+            Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
+                self.outbox.push(refuse(ticket, Refusal::DiskFull))
+            }
             Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.requests_max => {
                 self.outbox.push(refuse(ticket, Refusal::Overloaded));
             }
@@ -101,7 +101,7 @@ impl Node {
             Input::AsideFinished(result) => {
                 self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
             }
-            Input::DiskFull(is_full) => self.is_disk_full = is_full,
+            Input::DiskFull(is_full) => self.consensus.is_disk_full = is_full,
             Input::HandOver => self.consensus.hand_over(),
         }
         self.resign_if_deposed(now);
@@ -361,7 +361,7 @@ impl Node {
             replica: &self.replica,
             can_propose: self.consensus.can_propose(),
             is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
-            is_disk_full: self.is_disk_full,
+            is_disk_full: !self.consensus.has_room(),
             outputs: &mut self.outbox,
         };
         Some(act(leader, &mut around))

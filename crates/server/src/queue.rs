@@ -1,6 +1,5 @@
 //! Work for a thread that waits for it.
 //!
-//! The standard channel spins and yields before it sleeps, which is wasted on a queue that gets one item a millisecond.
 //! A queue has no bound of its own: whoever pushes must limit what it has outstanding.
 
 use std::collections::VecDeque;

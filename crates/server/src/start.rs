@@ -6,7 +6,6 @@ use std::time::Instant;
 use anyhow::Context;
 use tidemark_core::{Node, Setup, Tuning};
 use tidemark_front::{FrontConfig, SqlExecutor};
-use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tracing::{error, info};
@@ -77,7 +76,7 @@ impl Parts {
         let (stopping, mut told_to_stop) = watch::channel(false);
         let switchboard =
             Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
-        tokio::spawn(switchboard.clone().listen(TcpListener::from_std(listeners.peer)?));
+        tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
         let around = Surroundings {
             mailbox: mailbox.clone(),
@@ -100,12 +99,12 @@ impl Parts {
             stopping: stopping.subscribe(),
             started: Instant::now(),
         };
-        tokio::spawn(admin.serve(TcpListener::from_std(listeners.admin)?));
+        tokio::spawn(admin.serve(listeners.admin.listen()?));
 
         let backend = Arc::new(NodeBackend::new(mailbox.clone(), views));
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
-            let listener = TcpListener::from_std(listeners.client)?;
+            let listener = listeners.client.listen()?;
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
         });
 

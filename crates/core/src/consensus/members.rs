@@ -37,6 +37,7 @@ pub(super) struct Hello {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Standing {
     pub is_voter: bool,
+    pub is_disk_full: bool,
     pub term: Term,
     pub last: EntryId,
 }

@@ -40,6 +40,7 @@ pub(crate) struct Consensus {
     campaign_at: Option<Moment>,
     is_fetching_snapshot: bool,
     is_leaving: bool,
+    pub is_disk_full: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -84,6 +85,7 @@ impl Consensus {
             campaign_at: None,
             is_fetching_snapshot: false,
             is_leaving: false,
+            is_disk_full: false,
             outbox: Vec::new(),
         })
     }
@@ -124,6 +126,12 @@ impl Consensus {
 
     pub fn reaches_majority(&self, now: Moment) -> bool {
         self.members.reaches_majority(now)
+    }
+
+    /// Whether this node, and enough others to make a majority, have room on their disks, as far as it has heard.
+    pub fn has_room(&self) -> bool {
+        let is_full = |&member: &u8| self.members.standing(member).is_some_and(|it| it.is_disk_full);
+        !self.is_disk_full && self.members.others().filter(is_full).count() * 2 <= self.members.others().count()
     }
 
     pub fn is_voter(&self) -> bool {
@@ -321,7 +329,7 @@ impl Consensus {
     fn standing(&self) -> Standing {
         let log = &self.raft.raft.raft_log;
         let last = EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) };
-        Standing { is_voter: self.is_voter(), term: self.term(), last }
+        Standing { is_voter: self.is_voter(), is_disk_full: self.is_disk_full, term: self.term(), last }
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.
@@ -401,13 +409,15 @@ impl Consensus {
         }
     }
 
+    /// One full disk should cost the site no more than one dead node does.
     fn seek_successor(&mut self, now: Moment) {
-        if !self.is_leaving || !self.can_propose() {
+        if !(self.is_leaving || self.is_disk_full) || !self.can_propose() {
             return;
         }
         let matched = |&member: &u8| self.raft.raft.prs().get(raft_id(member)).map(|progress| progress.matched);
         let fit = |&member: &u8| {
-            self.members.is_reachable(now, member) && self.members.standing(member).is_some_and(|it| it.is_voter)
+            let is_better = |it: Standing| it.is_voter && (self.is_leaving || !it.is_disk_full);
+            self.members.is_reachable(now, member) && self.members.standing(member).is_some_and(is_better)
         };
         if let Some(successor) = self.members.others().filter(fit).max_by_key(matched) {
             self.raft.transfer_leader(raft_id(successor));

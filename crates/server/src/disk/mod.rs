@@ -72,6 +72,10 @@ impl Disk {
         Arc::new(WatchedStore { store, disk: self.clone() })
     }
 
+    pub fn is_waiting_for_room(&self) -> bool {
+        self.waiting_for_room.load(Ordering::Relaxed) > 0
+    }
+
     /// Makes a write, however long it must wait for room.
     pub fn insist<T>(&self, mut write: impl FnMut() -> Result<T, DiskError>) -> T {
         let mut result = write();

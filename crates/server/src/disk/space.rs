@@ -1,7 +1,6 @@
 //! Tells the core to refuse writes while there is still room for the node's own housekeeping.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidemark_core::Input;
@@ -26,7 +25,7 @@ pub fn watch_space(
             let free_bytes = disk.expect(disk.folder.free_bytes());
             // The margin keeps it from flapping as files come and go.
             let needed = if was_full { reserve_bytes + reserve_bytes / 4 } else { reserve_bytes };
-            let full = free_bytes < needed || disk.waiting_for_room.load(Ordering::Relaxed) > 0;
+            let full = free_bytes < needed || disk.is_waiting_for_room();
             if full != was_full {
                 match full {
                     true => warn!(free_bytes, reserve_bytes, "the disk is nearly full: refusing writes"),

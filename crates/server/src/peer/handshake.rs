@@ -119,7 +119,7 @@ impl Handshake {
 
     async fn check_proof(&self, stream: &mut (impl AsyncRead + Unpin), transcript: &[u8]) -> anyhow::Result<()> {
         let mut proof = [0; PROOF_BYTES];
-        stream.read_exact(&mut proof).await.context("it hung up; do both nodes have the same node_secret?")?;
+        stream.read_exact(&mut proof).await.context("it hung up; if this goes on, compare the nodes' node_secret")?;
         ensure!(hmac::verify(&self.key, transcript, &proof).is_ok(), "it does not have this node's node_secret");
         Ok(())
     }

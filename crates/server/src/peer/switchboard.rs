@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::NodeId;
@@ -29,6 +29,8 @@ const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Every try at a snapshot costs its source a flush.
+const SNAPSHOT_PAUSE_MAX: Duration = Duration::from_secs(3);
 /// A peer that is down, or a port scanner, must not fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -40,6 +42,8 @@ pub struct Switchboard {
     disk: Arc<Disk>,
     injector: Arc<Injector>,
     snapshots_sent: Semaphore,
+    /// How long to wait if the next fetch fails.
+    snapshot_pause: Mutex<Duration>,
     last_warning: Mutex<Option<Instant>>,
 }
 
@@ -52,8 +56,18 @@ impl Switchboard {
         injector: Arc<Injector>,
     ) -> Arc<Self> {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
-        let last_warning = Mutex::default();
-        Arc::new(Self { config, handshake, runtime, mailbox, disk, injector, snapshots_sent, last_warning })
+        let (snapshot_pause, last_warning) = (Mutex::new(RETRY_PAUSE), Mutex::default());
+        Arc::new(Self {
+            config,
+            handshake,
+            runtime,
+            mailbox,
+            disk,
+            injector,
+            snapshots_sent,
+            snapshot_pause,
+            last_warning,
+        })
     }
 
     /// Posts [`Event::Connected`] or [`Event::DialFailed`].
@@ -76,14 +90,20 @@ impl Switchboard {
             let from = own.config.name_of(peer);
             info!(from, "fetching a snapshot");
             let fetch = async {
+                ensure!(!own.disk.is_waiting_for_room(), "the disk is full");
                 let stream = own.connect(peer, Purpose::Snapshot).await?;
                 own.transfer(peer, stream, |transfer| transfer.receive()).await
             };
             match fetch.await {
-                Ok(staged) => own.mailbox.post(Event::SnapshotStaged(staged)),
+                Ok(staged) => {
+                    *own.snapshot_pause.lock() = RETRY_PAUSE;
+                    own.mailbox.post(Event::SnapshotStaged(staged));
+                }
                 Err(error) => {
                     warn!(from, "cannot fetch a snapshot: {error:#}");
-                    sleep(RETRY_PAUSE).await;
+                    let pause = *own.snapshot_pause.lock();
+                    *own.snapshot_pause.lock() = SNAPSHOT_PAUSE_MAX.min(2 * pause);
+                    sleep(pause).await;
                     own.mailbox.post(Event::Input(Input::SnapshotFailed));
                 }
             }

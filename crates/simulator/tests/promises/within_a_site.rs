@@ -154,3 +154,17 @@ fn a_full_disk_refuses_writes_until_space_is_freed() -> Script {
     assert_eq!(keys(&cluster.scan(node, notes)), [1]);
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_site_takes_writes_for_as_long_as_a_majority_of_its_disks_have_room() -> Script {
+    let mut cluster = start()?;
+    let (notes, [first, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.inject(Fault::DiskFull(first, true))?;
+    cluster.run_for(millis(500))?;
+    let [second, followers @ ..] = cluster.roles(TOP);
+    cluster.commit(second, notes, 0)?;
+    followers.into_iter().try_for_each(|node| cluster.inject(Fault::DiskFull(node, true)))?;
+    cluster.run_for(millis(500))?;
+    assert_eq!(cluster.write(second, vec![Op::put(notes, 1)])?, Outcome::Refused(Refusal::DiskFull));
+    cluster.finish().map(drop)
+}
