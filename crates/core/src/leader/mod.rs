@@ -189,6 +189,10 @@ impl Leader {
     pub fn handle_ping(&mut self, around: &mut Surroundings, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
         let known_as = ping.reply.as_ref().and_then(|reply| reply.progress.lineage);
         if known_as.is_some_and(|lineage| Some(lineage) != self.ahead.frontier.lineage) {
+            // Until its own lineage is committed, this may be a first leader that has been replaced.
+            if around.replica.state.frontier.lineage.is_none() {
+                return Ok(());
+            }
             return Err(DiskError::Failed(format!(
                 "{} has data from this site that none of this site's nodes has; restore their disks",
                 self.context.name(from.site)
