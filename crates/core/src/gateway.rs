@@ -125,7 +125,7 @@ impl Gateway {
     }
 
     /// Answers what cannot go on, and returns what is to go to the leader.
-    pub fn poll(&mut self, now: Moment, reach: Reach, outputs: &mut Vec<Output>) -> Option<Errand> {
+    pub fn poll(&mut self, now: Moment, reach: Reach, outputs: &mut Vec<Output>) -> Vec<Errand> {
         let mut requests = Vec::new();
         let is_sweeping = now >= self.sweep_at;
         if is_sweeping {
@@ -151,8 +151,26 @@ impl Gateway {
                 self.held.push_back(open);
             }
         }
-        let oldest_open = *self.sent.keys().next()?;
-        (!requests.is_empty()).then_some(Errand::Run { term: reach.leader?, oldest_open, requests })
+        reach.leader.map_or_else(Vec::new, |term| self.pack(term, requests))
+    }
+
+    /// All that piled up during an election could be too much for one message.
+    fn pack(&self, term: Term, requests: Vec<Forwarded>) -> Vec<Errand> {
+        let Some(&oldest_open) = self.sent.keys().next() else { return Vec::new() };
+        let (mut errands, mut bytes) = (Vec::new(), 0);
+        for request in requests {
+            bytes += request.request.program.len();
+            match errands.last_mut() {
+                Some(Errand::Run { requests, .. }) if bytes <= self.context.tuning.packet_bytes => {
+                    requests.push(request)
+                }
+                _ => {
+                    bytes = request.request.program.len();
+                    errands.push(Errand::Run { term, oldest_open, requests: vec![request] });
+                }
+            }
+        }
+        errands
     }
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {

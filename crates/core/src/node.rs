@@ -119,7 +119,7 @@ impl Node {
             leader: has_leader.then(|| self.consensus.term()),
             has_majority: self.consensus.reaches_majority(now),
         };
-        if let Some(errand) = self.gateway.poll(now, reach, outputs) {
+        for errand in self.gateway.poll(now, reach, outputs) {
             self.send_to_leader(now, errand);
         }
         self.lead(now)?;

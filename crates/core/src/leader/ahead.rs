@@ -8,7 +8,7 @@ use tidemark_base::{Moment, Position};
 use crate::run::Overlay;
 use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
-use crate::{LogIndex, Tuning};
+use crate::{LogIndex, Outcome, Tuning};
 
 pub(super) struct Ahead {
     pub frontier: Frontier,
@@ -66,6 +66,9 @@ impl Ahead {
                     written.push(write.key.clone());
                 }
             }
+        }
+        if let Event::Conclude { outcome: Outcome::Finished(finished), .. } = &event {
+            self.bytes += finished.answer.len();
         }
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
         self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
