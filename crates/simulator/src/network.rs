@@ -28,9 +28,13 @@ pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), (u32, Duration)>,
     /// What is added to all that a site sends to others.
     pub slow_sites: BTreeMap<SiteId, Duration>,
+    tap: Option<Tap>,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
 }
+
+/// Is shown each message with its sender and receiver, and may change it.
+type Tap = Box<dyn FnMut(NodeId, NodeId, &mut Message)>;
 
 const LOCAL_DELAY: Duration = Duration::from_micros(100);
 const STRAGGLER_DELAY_MAX: Duration = Duration::from_secs(3);
@@ -48,8 +52,16 @@ impl Network {
 }
 
 impl Simulation {
+    /// Shows `tap` every message that is sent from now on.
+    pub fn tap(&mut self, tap: impl FnMut(NodeId, NodeId, &mut Message) + 'static) {
+        self.network.tap = Some(Box::new(tap));
+    }
+
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
         tracing::trace!("send to {}: {message:?}", self.name(to));
+        if let Some(tap) = &mut self.network.tap {
+            tap(from, to, &mut message);
+        }
         let weather = self.network.weather;
         if self.network.is_cut(from, to) || self.dice.chance(weather.loss) {
             return;

@@ -1,10 +1,66 @@
 //! A script for each bug that the seeds have found. A seed means another run once the core changes; a script does not.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId};
 use tidemark_core::{Freshness, Outcome};
 use tidemark_simulator::{Fault, Mix, Op, Path, Return, Simulation, Violation};
 
 use crate::cluster::*;
+
+#[test]
+fn a_first_leader_that_was_replaced_unawares_does_not_think_its_site_has_lost_its_disks() -> Script {
+    let mut cluster = Simulation::new(mix(), 0)?;
+    let is_in_office = |cluster: &Simulation| {
+        cluster.leader(TOP).is_some_and(|leader| !cluster.status(leader).unwrap().streams.is_empty())
+    };
+    assert!(cluster.run_until(millis(3000), is_in_office)?);
+    let [first, second, third] = cluster.roles(TOP);
+    // The pause outlasts the election, but the lineage that it has just drawn never leaves it.
+    cluster.separate(vec![first], vec![second, third])?;
+    cluster.inject(Fault::Pause(first))?;
+    cluster.run_for(millis(3000))?;
+    // With its new leader out of reach, the site below pings all of its nodes.
+    cluster.separate(vec![second, third], members(MIDDLE))?;
+    cluster.run_for(millis(500))?;
+    cluster.inject(Fault::Resume(first))?;
+    cluster.run_for(millis(500))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn large_requests_that_waited_for_an_election_do_not_travel_as_one_message() -> Script {
+    let mut mix = mix();
+    mix.tuning.packet_bytes = 10_000;
+    let mut cluster = start_with(mix)?;
+    let (roles, largest) = (cluster.roles(TOP), watch_sizes(&mut cluster));
+    cluster.inject(Fault::Kill(roles[0]))?;
+    cluster.run_for(millis(2))?;
+    for &node in roles[1..].iter().cycle().take(40) {
+        cluster.submit(node, vec![Op::Compute(0); 5000])?;
+    }
+    cluster.run_for(millis(1000))?;
+    assert!((10_000..30_000).contains(&largest.get()), "{largest:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn large_answers_fill_a_log_entry_as_writes_do() -> Script {
+    let mut mix = mix();
+    (mix.tuning.entry_bytes, mix.tuning.packet_bytes) = (10_000, 10_000);
+    let mut cluster = start_with(mix)?;
+    let (notes, leader) = (cluster.place("notes", "TOP"), cluster.roles(TOP)[0]);
+    cluster.write(leader, vec![Op::Put { place: notes, key: 0, padding: 10_000 }])?;
+    cluster.run_for(millis(100))?;
+    let largest = watch_sizes(&mut cluster);
+    for _ in 0..40 {
+        cluster.submit(leader, vec![Op::Get(notes, 0)])?;
+    }
+    cluster.run_for(millis(1000))?;
+    assert!((10_000..30_000).contains(&largest.get()), "{largest:?}");
+    cluster.finish().map(drop)
+}
 
 #[test]
 fn a_site_that_first_hears_the_time_from_afar_does_not_understate_its_lag() -> Script {
@@ -192,4 +248,12 @@ fn await_reseed(cluster: &mut Simulation, writer: &str) -> Script {
 fn read_in_turn(cluster: &mut Simulation, owners: &[&str]) {
     let ops = owners.iter().map(|owner| Op::scan_all(cluster.place("berths", owner))).collect();
     cluster.read(only_node(cluster, "HOLDER"), ops, Freshness::default()).expect("reads go on");
+}
+
+/// The size of the largest message from now on. One that is too large for a frame would stop its sender.
+fn watch_sizes(cluster: &mut Simulation) -> Rc<Cell<usize>> {
+    let largest = Rc::new(Cell::new(0));
+    let noted = largest.clone();
+    cluster.tap(move |_, _, message| noted.set(noted.get().max(postcard::to_stdvec(message).unwrap().len())));
+    largest
 }
