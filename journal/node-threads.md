@@ -66,3 +66,11 @@ with a restart while full. No acknowledged row of 38,714 was lost and no refused
 
 Still so: a write that has committed gets its answer only once its own node has applied it, which took 10 s at the node
 whose disk was full.
+
+## The wall clock must be read more than once
+
+`tidemark verify` found 88 understated lags, by a few milliseconds each, after nodes restarted. The first guess was a node
+held up between reading its two clocks. In fact this machine's wall clock gains 5 ms a second on its monotonic one. Nodes read
+it only at their start, so one that restarted after 23 s came back 115 ms ahead. The others jumped to what they heard from
+it, each late by its own distance, and stayed that far apart. Now every turn of the core thread passes the wall clock in, and
+the network's time follows it forward, unless it is more than 10 s ahead.

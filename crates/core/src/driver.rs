@@ -25,7 +25,7 @@ pub struct Setup {
     pub store: Arc<dyn Store>,
     pub log: Arc<dyn Log>,
     pub now: Moment,
-    /// The wall clock at `now`. It is never read again.
+    /// The wall clock at `now`.
     pub wall: Tick,
 }
 
@@ -58,6 +58,8 @@ pub enum Input {
     AsideFinished(AsideResult),
     /// Whether the disk is too nearly full to take more writes from clients.
     DiskFull(bool),
+    /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
+    WallClock(Tick),
     /// The node is about to stop: it should let another lead.
     HandOver,
 }

@@ -1,8 +1,8 @@
 //! The time that all sites agree on, more or less.
 //!
-//! It starts from the wall clock and then runs on the monotonic one, so a wall clock that jumps changes nothing. Sites
-//! pass it on, and whoever is behind jumps forward: otherwise a site whose clock is an hour ahead would grant fences
-//! that start an hour from now. No site's clock passes it, so measuring lag against it never underestimates.
+//! It starts from the wall clock and then runs on the monotonic one, so a wall clock that jumps back or far changes
+//! nothing. Sites pass it on, and whoever is behind jumps forward: otherwise a site whose clock is an hour ahead would
+//! grant fences that start an hour from now. No site's clock passes it, so lag measured against it is never too small.
 
 use std::time::Duration;
 
@@ -51,9 +51,32 @@ impl NetworkTime {
         }
     }
 
+    /// Keeps up with a wall clock that gains on the monotonic one. Otherwise the next node to start would bring the
+    /// whole gain at once, and distant sites, which hear of it late, would understate their lag from then on.
+    pub fn follow_wall(&mut self, now: Moment, wall: Tick) {
+        self.wall_offset = wall.0.wrapping_sub(now.0);
+        if wall > self.at(now) && wall.since(self.at(now)) <= LEAD_MAX {
+            self.offset = self.wall_offset;
+        }
+    }
+
     /// A leader has nobody to ask, so it vouches for what it has, as long as that is not behind its site's `clock`.
     pub fn lead(&mut self, now: Moment, clock: Tick) {
         self.is_shared = true;
         self.hear(now, clock);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_follows_a_wall_clock_that_gains_but_not_one_that_jumps_back_or_far() {
+        let mut time = NetworkTime::from_wall(Moment(0), Tick(1000));
+        for (wall, expected) in [(1105, 1105), (50, 1105), (3_600_000_000, 1105), (1110, 1110)] {
+            time.follow_wall(Moment(100), Tick(wall));
+            assert_eq!(time.at(Moment(100)), Tick(expected));
+        }
     }
 }

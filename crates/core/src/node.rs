@@ -102,6 +102,7 @@ impl Node {
                 self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
             }
             Input::DiskFull(is_full) => self.consensus.is_disk_full = is_full,
+            Input::WallClock(wall) => self.time.follow_wall(now, wall),
             Input::HandOver => self.consensus.hand_over(),
         }
         self.resign_if_deposed(now);

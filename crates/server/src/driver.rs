@@ -50,6 +50,7 @@ impl Driver {
     pub fn run(mut self) -> ! {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         loop {
+            self.pass_wall_clock();
             self.around.mailbox.take(&mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
             for arrival in arrivals.drain(..) {
@@ -74,6 +75,12 @@ impl Driver {
             let timeout = self.around.mailbox.fall_asleep(now, wake_at);
             self.around.network.wait(timeout, &mut arrivals);
         }
+    }
+
+    fn pass_wall_clock(&mut self) {
+        let wall = clock::wall();
+        let handled = self.node.handle(clock::now(), Input::WallClock(wall));
+        self.around.disk.expect(handled);
     }
 
     fn handle_event(&mut self, event: Event) {

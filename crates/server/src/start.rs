@@ -124,8 +124,9 @@ impl Parts {
             executor,
             store: self.disk.watch(folder.store()),
             log: folder.log(),
-            now: clock::now(),
+            // In this order, being held up in between cannot put the node's time ahead of everyone's.
             wall: clock::wall(),
+            now: clock::now(),
         }))
     }
 }
