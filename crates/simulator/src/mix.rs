@@ -30,6 +30,16 @@ pub struct Mix {
     pub(crate) collection: f64,
 }
 
+/// Some states need several unlikely things at once. A share of the seeds is spent on arranging those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Theme {
+    Anything,
+    /// Sites are cut off for longer than their streams and their old versions are kept, several at a time.
+    Outages,
+    /// The members of a site restart again and again, while messages from their earlier runs are still on the way.
+    Restarts,
+}
+
 impl Mix {
     /// For scripts: the real bounds and timers, perfect clocks, and no work or fault but those that the script makes.
     pub fn quiet(plan: Plan) -> Self {
@@ -49,9 +59,10 @@ impl Mix {
 
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
-        let plan = topology::draw(dice);
+        let theme = dice.pick(&[Theme::Anything, Theme::Anything, Theme::Anything, Theme::Outages, Theme::Restarts]);
+        let plan = topology::draw(dice, theme);
         let sites = plan.placement.site_count();
-        Self {
+        let mut mix = Self {
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             habits: Habits::draw(dice),
@@ -62,7 +73,13 @@ impl Mix {
             batching: dice.pick(&[0.0, 0.3, 1.0]),
             collection: dice.pick(&[0.005, 0.03, 0.2]),
             plan: Arc::new(plan),
+        };
+        match theme {
+            Theme::Anything => {}
+            Theme::Outages => mix.arrange_outages(dice),
+            Theme::Restarts => mix.arrange_restarts(dice),
         }
+        mix
     }
 
     /// For the head of a trace.
@@ -75,6 +92,26 @@ impl Mix {
              {weather:?}\nsyncs take {sync_time:?}; the heal is at {length:?}",
             placement.spec()
         )
+    }
+
+    fn arrange_outages(&mut self, dice: &mut Dice) {
+        self.length = Duration::from_secs(14);
+        self.tuning.stream_bytes_max = dice.pick(&[300, 1500]);
+        self.tuning.window = topology::healthy_lag_max(&self.plan).max(Duration::from_millis(400));
+        self.collection = 0.2;
+        self.habits.favour_wide_reads(dice);
+        self.faults.kinds.truncate(1);
+        self.faults.kinds.extend([Kind::Outage; 4]);
+        (self.faults.gap_max, self.faults.length_max) = (dice.millis(700..=2000), Duration::from_secs(4));
+    }
+
+    fn arrange_restarts(&mut self, dice: &mut Dice) {
+        let kinds = [Kind::Crash, Kind::OldDisk, Kind::EmptyDisk, Kind::Ambush, Kind::SitePower, Kind::Pause];
+        self.faults.kinds = [&dice.some(&kinds, 0.6)[..], &[Kind::NodeCut, Kind::FalseAlarm, Kind::SlowDisk]].concat();
+        (self.faults.gap_max, self.faults.length_max) = (dice.millis(200..=1000), dice.millis(100..=1200));
+        self.faults.spite = dice.pick(&[0.05, 0.15, 0.4]);
+        self.weather.duplication = dice.pick(&[0.02, 0.3]);
+        self.weather.straggling = dice.pick(&[0.01, 0.1, 0.3]);
     }
 }
 

@@ -40,6 +40,8 @@ pub enum Kind {
     Pause,
     NodeCut,
     SiteCut,
+    /// One site hears nothing from one other, for a long time.
+    Outage,
     Flapping,
     SlowSite,
     SlowDisk,
@@ -60,6 +62,7 @@ impl Kind {
         Self::Pause,
         Self::NodeCut,
         Self::SiteCut,
+        Self::Outage,
         Self::Flapping,
         Self::SlowSite,
         Self::SlowDisk,
@@ -93,6 +96,13 @@ impl Simulation {
             Kind::Pause => self.during(length, Fault::Pause(node), Fault::Resume(node)),
             Kind::NodeCut => self.cut_node(node).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
             Kind::SiteCut => self.cut_site(node.site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
+            Kind::Outage => {
+                let from = SiteId(self.dice.below(self.machines.len()) as u16);
+                let length = self.dice.up_to(self.mix.faults.length_max);
+                if from != node.site {
+                    self.cut((self.members_of(&[from]), self.members_of(&[node.site])), Duration::ZERO, length);
+                }
+            }
             Kind::Flapping => {
                 let cuts = if self.dice.chance(0.5) { self.cut_node(node) } else { self.cut_site(node.site) };
                 let period = self.dice.millis(20..=600);

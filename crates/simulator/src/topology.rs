@@ -8,9 +8,10 @@ use tidemark_base::{FencePolicy, Placement, PlacementSpec, Plan, Settings, SiteI
 use tidemark_plan::{Cluster, Effort, Goal, Nodes, Site, plan_with};
 
 use crate::dice::Dice;
+use crate::mix::Theme;
 
-pub fn draw(dice: &mut Dice) -> Plan {
-    let spec = draw_spec(dice);
+pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
+    let spec = draw_spec(dice, theme);
     let round_trips = draw_round_trips(dice, spec.sites.len());
     let settings = Settings { leave_behind: dice.chance(0.85), fences: dice.pick(&[FencePolicy::Exclusive]) };
     if dice.chance(0.4) {
@@ -39,13 +40,17 @@ fn travel_time(plan: &Plan, writer: SiteId, holder: SiteId) -> Duration {
     route.windows(2).map(|hop| plan.round_trip(hop[0], hop[1]) / 2).sum()
 }
 
-fn draw_spec(dice: &mut Dice) -> PlacementSpec {
+fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
     let count = match dice.below(100) {
-        0..=84 => dice.within(2..=4),
-        85..=97 => dice.within(5..=8),
+        _ if theme == Theme::Restarts => 2,
+        _ if theme == Theme::Outages => dice.within(3..=5),
+        0..=79 => dice.within(2..=4),
+        80..=96 => dice.within(5..=8),
         _ => dice.within(9..=20),
     };
     let sizes: &[u8] = match count {
+        _ if theme == Theme::Restarts => &[3, 3, 5],
+        _ if theme == Theme::Outages => &[1, 1, 1, 3],
         9.. => &[1, 1, 1, 3],
         _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),
     };

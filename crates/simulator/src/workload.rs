@@ -20,6 +20,7 @@ pub struct Habits {
     /// Zero for no work at all.
     gap_max: Duration,
     keys: u8,
+    reads_max: usize,
     padding_max: u16,
     read_only: f64,
     multi_statement: f64,
@@ -53,6 +54,7 @@ impl Habits {
         Self {
             gap_max: Duration::from_millis(dice.pick(&[5, 15, 15, 40, 150])),
             keys: dice.pick(&[1, 3, 8, 8, 30]),
+            reads_max: 2,
             padding_max: dice.pick(&[0, 0, 200]),
             read_only: dice.pick(&[0.3, 0.5, 0.7]),
             multi_statement: dice.pick(&[0.0, 0.1, 0.3]),
@@ -70,6 +72,12 @@ impl Habits {
             burst: dice.pick(&[4, 16]),
             loyal: dice.pick(&[0.1, 0.6]),
         }
+    }
+
+    /// One copy sends a reader back in time, and it then looks at many others.
+    pub fn favour_wide_reads(&mut self, dice: &mut Dice) {
+        (self.gap_max, self.read_only, self.scans) = (Duration::from_millis(8), 0.6, 0.6);
+        (self.keys, self.reads_max, self.deletes) = (dice.pick(&[3, 8]), 5, dice.pick(&[0.1, 0.4]));
     }
 }
 
@@ -144,8 +152,10 @@ impl Simulation {
 
     pub(crate) fn draw_ops(&mut self, site: SiteId, can_write: bool) -> Vec<Op> {
         let habits = self.mix.habits.clone();
-        let mut ops: Vec<_> =
-            (0..self.dice.below(3) + usize::from(!can_write)).map(|_| self.draw_read(site, can_write)).collect();
+        let reads_max = if can_write { 2 } else { habits.reads_max };
+        let mut ops: Vec<_> = (0..self.dice.below(reads_max + 1) + usize::from(!can_write))
+            .map(|_| self.draw_read(site, can_write))
+            .collect();
         if self.dice.chance(habits.ddl) {
             ops.push(Op::ListTables);
         }
