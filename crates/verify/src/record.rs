@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -39,6 +40,8 @@ pub struct Record {
     pub table_probes: Vec<TableProbe>,
     pub phases: Vec<Phase>,
     pub recoveries: Vec<Recovery>,
+    /// When the recording process itself did not run, as when the whole machine is suspended.
+    pub blackouts: Vec<Range<Time>>,
     /// Whether the run got as far as its final reads.
     pub complete: bool,
 }
@@ -53,6 +56,7 @@ pub enum Event {
     TableProbe(TableProbe),
     Phase(Phase),
     Recovery(Recovery),
+    Blackout(Range<Time>),
     Complete,
 }
 
@@ -267,6 +271,7 @@ impl Record {
                 Event::TableProbe(probe) => record.table_probes.push(probe),
                 Event::Phase(phase) => record.phases.push(phase),
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
+                Event::Blackout(blackout) => record.blackouts.push(blackout),
                 Event::Complete => record.complete = true,
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::judge::{Promise, Verdict};
-use crate::record::{Outcome, Record};
+use crate::record::{Outcome, Record, SECOND};
 
 /// One fault often breaks a promise thousands of times, and the first few tell the story.
 const EXPLAINED_MAX: usize = 3;
@@ -25,6 +25,14 @@ impl fmt::Display for Summary<'_> {
         }
         let outcomes: Vec<_> = outcomes.iter().map(|(name, count)| format!("{count} {name}")).collect();
         writeln!(out, "\nseed {}, {} attempts: {}", record.layout.seed, record.attempts.len(), outcomes.join(", "))?;
+        for blackout in &record.blackouts {
+            writeln!(
+                out,
+                "this process itself stood still from {} s to {} s",
+                blackout.start / SECOND,
+                blackout.end / SECOND
+            )?;
+        }
         let slowest = record.recoveries.iter().map(|recovery| recovery.end - recovery.start).max().unwrap_or(0);
         writeln!(out, "the longest wait for every node to serve again was {:.1} s\n", slowest as f64 / 1e6)?;
 

@@ -97,16 +97,20 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
     match code {
         "rollback" => true,
         "lost" => !serving,
-        "silent" => {
-            let overlap = |phase: &Phase| phase.end.min(attempt.end).saturating_sub(phase.start.max(attempt.start));
-            let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&attempt.node));
-            attempt.end - attempt.start - stopped.map(overlap).sum::<Time>() < SILENCE_MAX
-        }
+        "silent" => time_to_answer(history, attempt) < SILENCE_MAX,
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),
         "42501" | "55T03" => request.purpose == Purpose::Trespass,
         "55T01" | "55T02" | "57P03" if request.is_plain_read() => !serving,
         _ => PASSING_CODES.contains(&code),
     }
+}
+
+/// How long an attempt waited while both its node and the machine were running.
+fn time_to_answer(history: &History, attempt: &Attempt) -> Time {
+    let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&attempt.node));
+    let excused = stopped.map(|phase| phase.start..phase.end).chain(history.record.blackouts.iter().cloned());
+    let overlaps = excused.map(|time| time.end.min(attempt.end).saturating_sub(time.start.max(attempt.start)));
+    (attempt.end - attempt.start).saturating_sub(overlaps.sum())
 }
 
 fn phase_around<'a>(history: &History<'a>, start: Time, end: Time, grace: Time) -> Option<&'a Phase> {

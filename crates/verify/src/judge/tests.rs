@@ -221,14 +221,23 @@ fn failures_that_are_not_documented() {
     for code in ["XX000", "40001", "42501"] {
         catches(Promise::DocumentedErrors, code, |record| attempt(record, 4).outcome = refused(code));
     }
-    catches(Promise::DocumentedErrors, "silent", |record| {
-        (attempt(record, 4).outcome, attempt(record, 4).end) = (refused("silent"), 11 * SECOND);
-    });
     catches(Promise::DocumentedErrors, "T6", |record| {
         record.phases.push(cut_off(B));
         attempt(record, 6).outcome = refused("55T02");
     });
     catches(Promise::DocumentedErrors, "may not use", |record| attempt(record, 5).request.purpose = Purpose::Trespass);
+}
+
+#[test]
+fn a_node_that_keeps_silent_while_the_machine_runs() {
+    let silence = |record: &mut Record, blackout_seconds| {
+        (attempt(record, 4).outcome, attempt(record, 4).end) = (refused("silent"), 11 * SECOND);
+        record.blackouts.push(0..blackout_seconds * SECOND);
+    };
+    catches(Promise::DocumentedErrors, "silent", |record| silence(record, 2));
+    let mut record = sound();
+    silence(&mut record, 10);
+    assert!(judge(&record).anomalies.is_empty());
 }
 
 #[test]

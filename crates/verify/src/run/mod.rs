@@ -66,6 +66,7 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     let recorded = tokio::select! {
         biased;
         stop = interrupted() => stop,
+        failed = note_blackouts(&run) => failed,
         recorded = exercise(&run, &mut nemesis, settings, &mut random) => recorded,
     };
     if recorded.is_err() {
@@ -108,6 +109,18 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
         run.record(&Event::Complete)?;
     }
     Ok(())
+}
+
+/// Never ends, unless the record cannot be written.
+async fn note_blackouts(run: &Run) -> Result<()> {
+    let mut awake = run.now();
+    loop {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let asleep = std::mem::replace(&mut awake, run.now())..awake;
+        if asleep.end - asleep.start > SECOND {
+            run.record(&Event::Blackout(asleep))?;
+        }
+    }
 }
 
 impl Run {
