@@ -63,9 +63,8 @@ with a restart while full. No acknowledged row of 38,714 was lost and no refused
   for room, and failed tries back off.
 - A node that waited for room at its start left callers hanging in its listen queue. Ports are now bound first and
   listened on last.
-
-Still so: a write that has committed gets its answer only once its own node has applied it, which took 10 s at the node
-whose disk was full.
+- Writes under way at the full node got no answer for 10 s, until it had room to apply them. Those known to have
+  committed are now answered without waiting for the store, and the rest get `40003` at their deadline.
 
 ## The wall clock must be read more than once
 

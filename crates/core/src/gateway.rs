@@ -35,6 +35,8 @@ pub(crate) struct Reach {
     /// The term of a leader that can be reached.
     pub leader: Option<Term>,
     pub has_majority: bool,
+    /// Then the log may not get here, nor the outcomes in it.
+    pub is_disk_full: bool,
 }
 
 struct Open {
@@ -178,7 +180,11 @@ impl Gateway {
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let grace = if is_with_leader { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
+            let grace = if is_with_leader && !reach.is_disk_full {
+                tuning.wait_max + 2 * tuning.aside_time_max
+            } else {
+                Duration::ZERO
+            };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
                 return false;

@@ -119,6 +119,7 @@ impl Node {
         let reach = Reach {
             leader: has_leader.then(|| self.consensus.term()),
             has_majority: self.consensus.reaches_majority(now),
+            is_disk_full: self.consensus.is_disk_full,
         };
         for errand in self.gateway.poll(now, reach, outputs) {
             self.send_to_leader(now, errand);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tidemark_base::Moment;
-use tidemark_core::{Batch, Input, LogWrite, Outcome, View};
+use tidemark_core::{Batch, DiskError, Input, LogWrite, Outcome, View};
 use tokio::sync::{oneshot, watch};
 
 use super::Disk;
@@ -69,15 +69,20 @@ impl Writers {
 
     fn run_applies(&self, disk: &Disk, mailbox: &Mailbox, views: &watch::Sender<Option<Arc<View>>>) {
         loop {
-            let ApplyJob { mut batch, view, answers } = self.applies.take_one();
+            let ApplyJob { mut batch, view, mut answers } = self.applies.take_one();
             // The store is replaced only while no apply is open.
             let store = disk.folder.store();
-            disk.insist(|| store.write(&batch));
+            disk.insist(|| {
+                store.write(&batch).inspect_err(|error| {
+                    // They have committed, and a full disk may last for hours. Reads treat the old view as stalled.
+                    if matches!(error, DiskError::Full(_)) {
+                        deliver(&mut answers);
+                        self.applies.for_each_waiting(|job| deliver(&mut job.answers));
+                    }
+                })
+            });
             views.send_replace(view);
-            for (reply, outcome) in answers {
-                // The client may have gone.
-                let _ = reply.send(outcome);
-            }
+            deliver(&mut answers);
             if let Some(retention) = batch.retention.take() {
                 store.set_retention(retention);
             }
@@ -91,5 +96,12 @@ impl Writers {
             let flushed = disk.insist(|| disk.folder.store().flush());
             mailbox.post(Event::Input(Input::Flushed(flushed)));
         }
+    }
+}
+
+fn deliver(answers: &mut Vec<(oneshot::Sender<Outcome>, Outcome)>) {
+    for (reply, outcome) in answers.drain(..) {
+        // The client may have gone.
+        let _ = reply.send(outcome);
     }
 }
