@@ -15,6 +15,9 @@ use crate::context::Context;
 use crate::message::{Errand, Forwarded};
 use crate::{Outcome, Output, Refusal, Request, Term, Ticket};
 
+/// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
+const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
+
 pub(crate) struct Gateway {
     context: Arc<Context>,
     /// Not with any leader, so they can still be refused.
@@ -190,7 +193,9 @@ impl Gateway {
                 return false;
             }
             if is_with_leader && now >= sent.repeat.0 {
-                sent.repeat = (now + 2 * sent.repeat.1, 2 * sent.repeat.1);
+                let is_large = sent.open.request.program.len() > CHEAP_REPEAT_BYTES_MAX;
+                let wait = if is_large { 2 * sent.repeat.1 } else { sent.repeat.1 };
+                sent.repeat = (now + wait, wait);
                 repeats.push(sent.open.forward(now, sequence));
             }
             true
