@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId, Tick};
+use tidemark_base::{NodeId, SiteId};
 use tidemark_core::{Input, Node, Outcome, Setup};
 
 use crate::check::Violation;
@@ -31,6 +31,8 @@ pub enum Fault {
     SlowDisk(NodeId, Duration),
     DiskFull(NodeId, bool),
     HandOver(NodeId),
+    /// Sets the wall clock seconds or an hour off, either way, until the next start.
+    ClockJump(NodeId),
     /// Copies the node's disks, for a later [`Return::Old`].
     BackUp(NodeId),
 }
@@ -72,6 +74,7 @@ impl Simulation {
                 self.machine_mut(node).is_disk_full = is_full;
                 self.perform(node, Task::Input(Input::DiskFull(is_full)))?;
             }
+            Fault::ClockJump(node) => self.set_wall_clock(node, true),
             Fault::HandOver(node) => {
                 self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
                 self.perform(node, Task::Input(Input::HandOver))?;
@@ -106,7 +109,9 @@ impl Simulation {
         self.tamper(node, disk);
         self.members.note_start(node);
         self.machine_mut(node).starts += 1;
-        let (clock, wall) = self.draw_clocks();
+        let clock = self.draw_clock();
+        let jumps = self.dice.chance(self.mix.faults.wall_jumps);
+        self.set_wall_clock(node, jumps);
         let store = self.machine(node).disk.store.clone();
         let applied = Node::applied_in(&*store).expect("memory does not fail");
         let setup = Setup {
@@ -119,7 +124,7 @@ impl Simulation {
             store,
             log: self.machine(node).disk.log.clone(),
             now: clock.read(self.now),
-            wall,
+            wall: self.machine(node).wall_zero + self.now,
         };
         let _span = tracing::info_span!("on", node = %self.name(node)).entered();
         match Node::start(setup) {
@@ -149,16 +154,19 @@ impl Simulation {
         machine.damage = Some(disk);
     }
 
-    fn draw_clocks(&mut self) -> (Clock, Tick) {
+    fn draw_clock(&mut self) -> Clock {
         let faults = &self.mix.faults;
         let drift = self.dice.within(0..=2 * u64::from(faults.drift_ppm_max)) as i64 - i64::from(faults.drift_ppm_max);
-        let clock = Clock::new(self.dice.within(0..=1_000_000_000), drift);
-        let error = match self.dice.chance(faults.wall_jumps) {
-            true => Duration::from_secs(3600),
-            false => self.dice.up_to(faults.wall_skew_max),
+        Clock::new(self.dice.within(0..=1_000_000_000), drift)
+    }
+
+    fn set_wall_clock(&mut self, node: NodeId, is_far_off: bool) {
+        let error = match is_far_off {
+            true => Duration::from_secs(self.dice.pick(&[1, 8, 12, 3600, 3600])),
+            false => self.dice.up_to(self.mix.faults.wall_skew_max),
         };
         self.wall_error_max = self.wall_error_max.max(error);
-        (clock, if self.dice.chance(0.5) { EPOCH + self.now + error } else { EPOCH + self.now - error })
+        self.machine_mut(node).wall_zero = if self.dice.chance(0.5) { EPOCH + error } else { EPOCH - error };
     }
 
     fn each_link(&mut self, from: &[NodeId], to: &[NodeId], change: impl Fn(u32) -> u32) {
@@ -181,6 +189,7 @@ impl Simulation {
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
+            Fault::ClockJump(node) => format!("the wall clock of {} jumps", self.name(*node)),
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, Position};
+use tidemark_base::{NodeId, Position, Tick};
 use tidemark_core::{
     Apply, AsideJob, DiskError, Input, LogIndex, MemoryStore, Node, Outcome, Output, Retention, Ticket, View,
 };
@@ -24,6 +24,8 @@ pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
     pub starts: u32,
+    /// What its wall clock would have shown when the run began.
+    pub wall_zero: Tick,
     /// How its disk came back, for as long as it has yet to catch up from that.
     pub damage: Option<Return>,
     pub disk_delay: Duration,
@@ -60,6 +62,7 @@ pub struct Process {
 pub enum Task {
     Input(Input),
     Wake(Duration),
+    ReadWallClock,
     Synced(u64),
     /// Takes the next step with the oldest [`Apply`].
     Apply,
@@ -114,6 +117,7 @@ impl Simulation {
         let _span = tracing::info_span!("on", node = %self.name(node)).entered();
         match task {
             Task::Input(input) => self.input(node, input),
+            Task::ReadWallClock => self.input(node, Input::WallClock(self.machine(node).wall_zero + self.now)),
             Task::Wake(at) if self.process(node).wake.take_if(|wake| *wake == at).is_some() => self.poll(node),
             Task::Wake(_) => Ok(()),
             Task::Synced(number) => self.synced(node, number),

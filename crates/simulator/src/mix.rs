@@ -152,7 +152,7 @@ fn draw_faults(dice: &mut Dice) -> Faults {
     let share = dice.pick(&[0.0, 0.15, 0.15, 0.3, 0.3, 0.3, 0.6, 1.0]);
     Faults {
         kinds: dice.some(Kind::ALL, share),
-        calm: dice.millis(0..=2000),
+        calm: if dice.chance(0.3) { dice.millis(0..=40) } else { dice.millis(0..=2000) },
         gap_max: Duration::from_millis(dice.pick(&[400, 1500, 1500, 4000])),
         length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),
         spite: if share > 0.0 { dice.pick(&[0.0, 0.0, 0.05, 0.3]) } else { 0.0 },

@@ -22,7 +22,7 @@ pub struct Faults {
     /// The chance that a node is struck just after it has done something delicate.
     pub spite: f64,
     pub wall_skew_max: Duration,
-    /// The chance that a node starts with its wall clock an hour off.
+    /// The chance that a node starts with its wall clock far off.
     pub wall_jumps: f64,
     pub drift_ppm_max: u32,
 }
@@ -48,6 +48,8 @@ pub enum Kind {
     DiskFull,
     /// A node is wrongly told that another's connection has closed.
     FalseAlarm,
+    /// Only in the seeds that have wrong wall clocks anyway, as it blunts the check of reported lags.
+    ClockJump,
     HandOver,
 }
 
@@ -68,6 +70,7 @@ impl Kind {
         Self::SlowDisk,
         Self::DiskFull,
         Self::FalseAlarm,
+        Self::ClockJump,
         Self::HandOver,
     ];
 }
@@ -122,6 +125,8 @@ impl Simulation {
             }
             Kind::DiskFull => self.during(length, Fault::DiskFull(node, true), Fault::DiskFull(node, false)),
             Kind::FalseAlarm => self.assign(anyone, Duration::ZERO, Task::Input(Input::Disconnected(node))),
+            Kind::ClockJump if self.mix.faults.wall_jumps > 0.0 => self.inject(Fault::ClockJump(node))?,
+            Kind::ClockJump => {}
             Kind::HandOver => {
                 self.inject(Fault::HandOver(node))?;
                 let notice = self.dice.millis(0..=200);

@@ -32,7 +32,7 @@ pub struct Simulation {
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
     pub(crate) is_healed: bool,
-    /// The furthest that any wall clock has been from the truth at a start.
+    /// The furthest that any wall clock has been from the truth.
     pub(crate) wall_error_max: Duration,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     events_made: u64,
@@ -215,6 +215,7 @@ impl Simulation {
 
     fn watch(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
+            self.perform(node, Task::ReadWallClock)?;
             let (now, machine) = (self.now, self.machine_mut(node));
             if machine.disk_delay > Duration::ZERO || machine.process.as_ref().is_some_and(|it| it.backlog.is_some()) {
                 machine.was_slow_until = now + WATCH_INTERVAL;
