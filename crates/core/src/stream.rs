@@ -14,6 +14,9 @@ use tidemark_base::{Fragment, Moment, Operation, Placement, Position, SiteId, Sp
 use crate::site::FeedEnd;
 use crate::{Term, Version};
 
+/// `_version` and `seq` are bigints. A holder counts on from what it is told, and must not overflow.
+const COUNT_MAX: u64 = i64::MAX as u64;
+
 pub(crate) type Sites = SmallVec<[SiteId; 8]>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -179,7 +182,16 @@ impl Item {
 impl Update {
     /// Whether `writer` could have committed this.
     pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
-        self.position.site == writer && self.writes.iter().all(|write| is_writable(&write.key, writer, placement))
+        let is_possible = |write: &Write| write.number <= COUNT_MAX && is_writable(&write.key, writer, placement);
+        self.position.site == writer && self.writes.iter().all(is_possible)
+    }
+}
+
+impl ReseedChunk {
+    /// Whether `writer` could have sent this.
+    pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+        self.updates.iter().all(|update| update.is_from(writer, placement))
+            && self.end.iter().flat_map(|end| &end.feeds).all(|(_, end)| end.count <= COUNT_MAX)
     }
 }
 
@@ -210,4 +222,29 @@ impl Packet {
 
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
     key.len() >= Fragment::BYTES && placement.holding(writer, Fragment::of(key)).is_some_and(|held| held.is_writable())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::PlacementSpec;
+
+    use super::*;
+
+    #[test]
+    fn counts_that_would_overflow_at_the_holder_are_refused() {
+        let placement = Placement::new(PlacementSpec { sites: vec![("A".into(), 1)], ..PlacementSpec::default() });
+        let is_taken = |number, count| {
+            let key = Fragment::SCHEMA.key(b"t");
+            let writes = vec![Write { key, operation: Operation::Delete, number, value: Bytes::new() }];
+            let (position, feeds) = (Position::MIN, vec![(Fragment::SCHEMA, FeedEnd { count, ..FeedEnd::default() })]);
+            let chunk = ReseedChunk {
+                lineage: Lineage(0),
+                place: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
+                updates: vec![Update { position, writes }],
+                end: Some(ReseedEnd { position, exact_from: position, feeds }),
+            };
+            chunk.is_from(SiteId(0), &placement)
+        };
+        assert_eq!([is_taken(1, 1), is_taken(u64::MAX, 1), is_taken(1, u64::MAX)], [true, false, false]);
+    }
 }

@@ -54,8 +54,8 @@ impl Leader {
             Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..place }),
             None => inbox.reseed < Some(place),
         };
-        let is_genuine = inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage)
-            && chunk.updates.iter().all(|update| update.is_from(writer, placement));
+        let is_genuine =
+            inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
         if !follows_on || !is_genuine || place.base <= inbox.received || around.is_congested || around.is_disk_full {
             return;
         }
