@@ -100,11 +100,11 @@ impl Scenario {
         ..Self::CYCLE
     };
 
-    /// The cycle, the group, a postponement and a failover in one run, with few ticks.
+    /// The cycle, the group, a lost site and a failover in one run, with few ticks.
     pub const TOGETHER: Self = Self {
         keys: &[Key::Berth, Key::Route, Key::Slot, Key::Pool],
         last_tick: 2,
-        allowance: Allowance { writes: 2, asks: 1, postponements: 1, failovers: 1 },
+        allowance: Allowance { writes: 2, asks: 1, postponements: 0, failovers: 1 },
         failing: Some(2),
         uncommitted_max: 1,
         ..Self::CYCLE

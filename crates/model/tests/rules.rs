@@ -60,7 +60,7 @@ fn every_planted_mistake_has_a_counterexample() {
 }
 
 fn holds(scenario: Scenario) {
-    let checker = scenario.checker().spawn_bfs().join();
+    let checker = scenario.checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
