@@ -35,6 +35,8 @@ pub enum Fault {
     ClockJump(NodeId),
     /// Copies the node's disks, for a later [`Return::Old`].
     BackUp(NodeId),
+    /// An operator tells the node's site, from each member's next start on, that the node is gone for good.
+    DeclareLost(NodeId),
 }
 
 /// The disk that a node comes back with.
@@ -73,6 +75,9 @@ impl Simulation {
             Fault::DiskFull(node, is_full) => {
                 self.machine_mut(node).is_disk_full = is_full;
                 self.perform(node, Task::Input(Input::DiskFull(is_full)))?;
+            }
+            Fault::DeclareLost(node) => {
+                self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
             }
             Fault::ClockJump(node) => self.set_wall_clock(node, true),
             Fault::HandOver(node) => {
@@ -119,7 +124,7 @@ impl Simulation {
             node,
             tuning: self.mix.tuning.clone(),
             seed: self.dice.seed(),
-            lost_members: Vec::new(),
+            lost_members: self.machine(node).lost_members.clone(),
             executor: Arc::new(Interpreter),
             store,
             log: self.machine(node).disk.log.clone(),
@@ -189,6 +194,7 @@ impl Simulation {
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
+            Fault::DeclareLost(node) => format!("{} is declared lost", self.name(*node)),
             Fault::ClockJump(node) => format!("the wall clock of {} jumps", self.name(*node)),
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),

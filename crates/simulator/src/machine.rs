@@ -24,6 +24,7 @@ pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
     pub starts: u32,
+    pub lost_members: Vec<u8>,
     /// What its wall clock would have shown when the run began.
     pub wall_zero: Tick,
     /// How its disk came back, for as long as it has yet to catch up from that.

@@ -57,6 +57,11 @@ impl Mix {
         }
     }
 
+    /// Has every node start with its wall clock seconds or an hour off, each time anew.
+    pub fn start_with_wrong_clocks(&mut self) {
+        self.faults.wall_jumps = 1.0;
+    }
+
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
         let theme = dice.pick(&[Theme::Anything, Theme::Anything, Theme::Anything, Theme::Outages, Theme::Restarts]);

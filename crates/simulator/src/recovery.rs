@@ -26,6 +26,7 @@ impl Simulation {
         self.network.slow_sites.clear();
         for node in self.nodes() {
             self.machine_mut(node).disk_delay = Duration::ZERO;
+            self.machine_mut(node).lost_members.clear();
             if self.machine(node).is_disk_full {
                 self.inject(Fault::DiskFull(node, false))?;
             }

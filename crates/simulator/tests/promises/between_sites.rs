@@ -167,6 +167,22 @@ fn the_schema_cannot_change_while_any_site_is_away() -> Script {
     cluster.finish().map(drop)
 }
 
+#[test]
+fn a_site_that_restarts_with_wrong_wall_clocks_holds_nobody_up_for_long() -> Script {
+    let mut mix = mix();
+    mix.start_with_wrong_clocks();
+    let mut cluster = start_with(mix)?;
+    let (slots, berths) = (cluster.place("slots", "LOW"), cluster.place("berths", "TOP"));
+    for (site, key) in [TOP, MIDDLE, LOW].into_iter().cycle().zip(0..12) {
+        members(site).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.heal()?;
+        cluster.run_for(millis(4000))?;
+        let outcome = cluster.write(members(LOW)[0], vec![Op::Get(berths, key), Op::put(slots, key)])?;
+        assert!(matches!(outcome, Outcome::Finished(_)), "round {key}: {outcome:?}");
+    }
+    cluster.finish().map(drop)
+}
+
 /// The worst lag of TOP's berths at LOW, and of LOW's own rows, over ten seconds in which both write.
 fn worst_lag_below(cluster: &mut Simulation) -> Result<Duration, Violation> {
     let node = |site: SiteId, key: u8| members(site)[usize::from(key) % 3];

@@ -168,3 +168,48 @@ fn a_site_takes_writes_for_as_long_as_a_majority_of_its_disks_have_room() -> Scr
     assert_eq!(cluster.write(second, vec![Op::put(notes, 1)])?, Outcome::Refused(Refusal::DiskFull));
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_restarted_majority_waits_for_the_last_member_unless_it_is_declared_lost() -> Script {
+    let mut cluster = start()?;
+    let (notes, [lost, one, other]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.commit(lost, notes, 7)?;
+    for is_declared in [false, true] {
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        if is_declared {
+            cluster.inject(Fault::DeclareLost(lost))?;
+        }
+        [one, other].into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        cluster.run_for(millis(5000))?;
+        assert_eq!(cluster.is_silent(one, notes), !is_declared);
+    }
+    cluster.commit(one, notes, 8)?;
+    assert_eq!(keys(&cluster.scan(one, notes)), [7, 8]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_rolling_restart_fails_no_write_sent_to_a_node_that_stays() -> Script {
+    for (site, name, table) in [(TOP, "TOP", "berths"), (LOW, "LOW", "slots")] {
+        let mut cluster = start()?;
+        let mut sent = Vec::new();
+        for _ in 0..3 {
+            let [leaving, staying, _] = cluster.roles(site);
+            for key in 0..100 {
+                match key {
+                    20 => cluster.inject(Fault::HandOver(leaving))?,
+                    30 => cluster.inject(Fault::Kill(leaving))?,
+                    50 => cluster.inject(Fault::Start(leaving, Return::Intact))?,
+                    _ => cluster.run_for(millis(20))?,
+                }
+                sent.push(cluster.submit(staying, vec![Op::put(cluster.place(table, name), key)])?);
+            }
+        }
+        for id in sent {
+            let outcome = cluster.await_outcome(id)?;
+            assert!(matches!(outcome, Outcome::Finished(_)), "T{id} at {name}: {outcome:?}");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}

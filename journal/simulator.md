@@ -1,0 +1,65 @@
+# The simulator
+
+**The problem.** The promises must hold under faults that a real cluster meets once in months, and a failure there cannot
+be had again. `crates/simulator` runs the real core and raft-rs on made-up clocks, disks and links, in one thread, from a
+seed. A seed covers about 10 simulated seconds and 50,000 events, and takes about 0.16 s of one core.
+
+```sh
+cargo test -p tidemark-simulator                  # 1,000 seeds, the scripts, the planted mistakes
+cargo run -p tidemark-simulator --example simulate -- --seeds 100000
+cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
+```
+
+## Decisions
+
+- **The data is the ground truth.** Each writing transaction also stores all that it saw in a private receipt row. So a
+  request whose outcome was lost is replayed like any other if it committed, and the checkers never guess.
+- **Checkers read transcripts, not programs.** A new row's `_version` is only bounded from below, so running the program
+  again on a model could not predict its answer.
+- **Each seed draws its own mix,** with the core's bounds shrunk. Five bounds were constants in the core (the log's tail in
+  memory, the backlog, the size of an entry, the steps of scans and reseeds), and no short run got past them. They are now
+  in `Tuning`. The test of 1,000 seeds fails if any of 37 rare paths is never taken.
+- **A bug is kept as a script, not as a seed.** Any change to the core or the mix makes a seed another run. Each script in
+  `tests/promises/bugs.rs` was seen to fail with its fix taken out. Two first drafts did not, and were rewritten.
+
+## Bugs found
+
+| what went wrong | found by | cause and fix |
+| --- | --- | --- |
+| A lost update | replay | A long run that ended while another had the site to itself committed under it. It now waits. |
+| Lag understated, with perfect clocks | freshness | A restarted site swapped its wall clock for the first reading from afar, which is as old as its journey. A wall clock within 10 s now stands. |
+| A node panicked in raft-rs | the panic | After a snapshot Raft's applied index stayed below the log's start, and a campaign looked for those entries. |
+| A request hung | progress | The leader's one word that it had returned the request was lost, and it ignored the repeats. It now answers them. |
+| Reads stopped during an outage | availability | One reseed's gap was forgotten although another's led back into it. Gaps are now reviewed from the last to end. |
+| The same, for an eager copy | reading the code for the last | Its gap began at the writer's mark, where nothing is pinned. It now begins at the first open fence. |
+| A write waited out its timeout, with no fault | deadlock check | Its grant was in the part of the peer's stream that a reseed skipped. It is now refused when the reseed ends. |
+| The same, for a long run | deadlock check | The lift that it waited for had come while it ran. It now looks again. |
+
+Only the first is a wrong row. The last four were there through 10,000 green seeds, because waits end in timeouts and a
+timeout is a legal answer. They showed once two checks were added: a read that demands nothing must never wait, and after
+the heal a burst of transactions with 15 s of patience must all end sooner.
+
+The simulator was wrong twice itself. It took a node's spending its vote on itself, so as not to vote twice, for an
+election. And it drew windows shorter than a healthy report copy's lag, and then complained that the pin stayed. That is the
+design: a copy that trails by more than the window (5 s) is read at its pin until it is back inside.
+
+## Can it fail?
+
+The six mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When they were planted, four were
+caught by the first seed, voting with an empty disk by the 12th, and reading past a mark on a bypass by the 29th.
+
+Those are blunt, so 24 subtler ones were tried once, each taking one safeguard out of the core. 600 seeds caught 13. Nearly
+all that concern a reseed's gap survived: it takes two long outages that overlap, prompt collection, and a reader of
+several copies. A fifth of the seeds now arrange that, and another fifth storms of restarts among late messages. 700 seeds
+then caught 5 of the other 11. These six survive, so the seeds say nothing about these safeguards:
+
+- a node that joins spends its vote, and after a majority's restart takes the latest term (two mutants);
+- a stray hello from a member's earlier run is ignored;
+- the most advanced log is sought again when a member restarts;
+- a node serves only once it has *applied* the entry that admitted it, and not just synced it;
+- deletions are kept back to the lowest mark or fence (the pins seem to see to that anyway).
+
+## What it cannot see
+
+The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but
+no batch lands in the middle of a statement. Disks lose and revert, but do not rot. Work is free, so it says nothing of speed.
