@@ -161,7 +161,8 @@ fn damage_tables(folder: &Path) -> usize {
         if path.is_dir() {
             return damage_tables(path);
         }
-        if path.extension().is_none_or(|extension| extension != "sst") {
+        // A compaction that had just begun when the node stopped leaves an empty file.
+        if path.extension().is_none_or(|extension| extension != "sst") || path.metadata().unwrap().len() == 0 {
             return 0;
         }
         let mut bytes = fs::read(path).unwrap();
