@@ -40,6 +40,8 @@ SELECT date_trunc('month', at), extract(epoch FROM at), at - now(), to_timestamp
 
 SELECT '2026-02-28 23:59:59.5-03:30'::timestamptz + '1 year 2 mons 3 days'::interval / 2, random() < 2
 
+SELECT '{"a": [1e2, "\u00e9", null]}'::jsonb, '[true]'::json::text, 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid
+
 SELECT $1::integer + 1, n FROM t WHERE owner = $2 AND id = $3 LIMIT $4
 
 INSERT INTO t (owner, id, note) VALUES ('A', 4, 'x'), ('A', 5, DEFAULT) RETURNING *; SELECT * FROM t
