@@ -37,7 +37,7 @@ impl Target {
     pub const PEER: Self = Self { name: "peer", feed: peer::feed, examples: peer::examples, mutate: mutation::noise };
     pub const SQL: Self = Self { name: "sql", feed: sql::feed, examples: sql::examples, mutate: mutation::of_words };
     pub const CLIENT: Self =
-        Self { name: "client", feed: client::feed, examples: client::examples, mutate: mutation::of_bytes };
+        Self { name: "client", feed: client::feed, examples: client::examples, mutate: mutation::of_fields };
 
     pub fn named(name: &str) -> Option<Self> {
         [Self::MESSAGE, Self::PEER, Self::SQL, Self::CLIENT].into_iter().find(|target| target.name == name)

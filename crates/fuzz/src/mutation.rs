@@ -41,6 +41,26 @@ pub fn of_bytes(random: &mut ChaCha8Rng, examples: &[Vec<u8>]) -> Vec<u8> {
     bytes
 }
 
+/// Half the time, changes only a field that follows its four-byte length, and puts the length right. Otherwise hardly
+/// any damage would get past the framing of parameters and rows to the values in them.
+pub fn of_fields(random: &mut ChaCha8Rng, examples: &[Vec<u8>]) -> Vec<u8> {
+    let mut bytes = pick(random, examples).clone();
+    let field_at = |start: usize| match bytes[start - 4..start] {
+        [0, 0, 0, length @ 1..=255] => {
+            Some(start..start + usize::from(length)).filter(|field| field.end <= bytes.len())
+        }
+        _ => None,
+    };
+    let fields: Vec<_> = (4..bytes.len()).filter_map(field_at).collect();
+    if fields.is_empty() || random.random() {
+        return of_bytes(random, examples);
+    }
+    let field = pick(random, &fields).clone();
+    let value = of_bytes(random, &[bytes[field.clone()].to_vec()]);
+    bytes.splice(field.start - 4..field.end, (value.len() as u32).to_be_bytes().into_iter().chain(value));
+    bytes
+}
+
 /// Swaps words, or runs of them, for others from any example, so that much of the result still parses.
 pub fn of_words(random: &mut ChaCha8Rng, examples: &[Vec<u8>]) -> Vec<u8> {
     let mut words = words_of(pick::<Vec<u8>>(random, examples));
