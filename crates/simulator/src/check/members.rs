@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::{Log, LogIndex, LogWrite, Role, Status, Term};
+use tidemark_core::{Log, LogIndex, LogWrite, Node, Role, Status, Term};
 
 use super::{Violation, ensure};
 use crate::simulation::Simulation;
@@ -16,6 +16,8 @@ pub struct Members {
     durable: BTreeMap<NodeId, LogIndex>,
     /// How far each node's site had applied when the node last started.
     owed: BTreeMap<NodeId, LogIndex>,
+    /// How far each node reached when it stood in each term. By the time a vote is cast, it may have lost that disk.
+    candidacies: BTreeMap<(NodeId, Term), LogIndex>,
 }
 
 #[derive(Default)]
@@ -48,25 +50,22 @@ impl Members {
 
 impl Simulation {
     /// A node whose disk has forgotten entries must not help to elect one that lacks them too.
-    pub(crate) fn check_vote(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
+    pub(crate) fn check_vote(&mut self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
         let machine = self.machine(node);
         let (state, owed) = (machine.disk.log_state(), self.members.owed[&node]);
         let Some(new) = write.hard_state.filter(|new| new.vote != 0 && *new != state.hard_state) else { return Ok(()) };
         let candidate = NodeId { site: node.site, member: (new.vote - 1) as u8 };
-        // A node spends its vote on itself so as not to give it twice. That elects nobody.
+        let (reach, is_damaged) = (self.reach(node), machine.damage.is_some());
+        // A node's vote for itself elects nobody. It is either standing, or spending its vote so as not to give it twice.
         if candidate == node {
+            let stood_with = self.members.candidacies.entry((node, new.term)).or_default();
+            *stood_with = reach.max(*stood_with);
             return Ok(());
         }
-        let reach = |node| {
-            let disk = &self.machine(node).disk;
-            let unsynced = disk.unsynced.iter().flat_map(|write| &write.entries).map(|entry| entry.id.index);
-            unsynced.fold(disk.log_state().last.index.max(self.applied_on_disk(node)), LogIndex::max)
-        };
-        let is_blind = machine.damage.is_some() && reach(node) < owed;
         ensure!(
-            !is_blind || reach(candidate) >= owed,
+            !is_damaged || reach >= owed || self.members.candidacies.get(&(candidate, new.term)) >= Some(&owed),
             Membership,
-            "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which lacks it too",
+            "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which stood without it",
             self.name(node),
             owed.0,
             self.name(candidate)
@@ -112,7 +111,11 @@ impl Simulation {
         Ok(())
     }
 
-    pub(crate) fn applied_on_disk(&self, node: NodeId) -> LogIndex {
-        tidemark_core::Node::applied_in(&*self.machine(node).disk.store).expect("memory does not fail")
+    /// The last entry that a node has in its log, synced or not, or in its store.
+    fn reach(&self, node: NodeId) -> LogIndex {
+        let disk = &self.machine(node).disk;
+        let applied = Node::applied_in(&*disk.store).expect("memory does not fail");
+        let unsynced = disk.unsynced.iter().flat_map(|write| &write.entries).map(|entry| entry.id.index);
+        unsynced.fold(disk.log_state().last.index.max(applied), LogIndex::max)
     }
 }
