@@ -1,5 +1,6 @@
 //! The figures of one run, as JSON and as text. Times are in milliseconds; `None`, null and "never" are endless.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -21,7 +22,7 @@ pub struct Report {
     pub overall: Summary,
     pub kinds: BTreeMap<Kind, Summary>,
     pub ports: BTreeMap<String, Port>,
-    /// The port with the highest booking p99.
+    /// The port with the highest booking p99, or, of several where that is endless, the one where most bookings failed.
     pub worst_port: Option<String>,
     /// Absent on PostgreSQL.
     pub copy_age: Option<Quantiles>,
@@ -87,7 +88,6 @@ impl Report {
         all.kinds.values().for_each(|tally| overall.add(tally));
         let ports: BTreeMap<_, _> =
             measured.sites.iter().map(|(site, tally)| (site.clone(), Port::new(tally, schedule.seconds))).collect();
-        let p99 = |port: &Port| port.bookings.latency.p99.unwrap_or(f64::INFINITY);
         let booking = ports.iter().filter(|(_, port)| port.bookings.scheduled > 0);
         let cost = |seconds: f64| {
             (seconds > 0.0 && overall.completed > 0).then(|| (seconds * 1e6 / overall.completed as f64).round())
@@ -96,7 +96,7 @@ impl Report {
             rate: schedule.rate,
             overall: Summary::new(&overall, schedule.seconds),
             kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
-            worst_port: booking.max_by(|a, b| p99(a.1).total_cmp(&p99(b.1))).map(|(site, _)| site.clone()),
+            worst_port: booking.max_by(|a, b| a.1.bookings.compare(&b.1.bookings)).map(|(site, _)| site.clone()),
             ports,
             copy_age: Quantiles::of_samples(&all.copy_ages),
             start_lag: Quantiles::new(&all.start_lags, all.start_lags.count()),
@@ -129,6 +129,14 @@ impl Summary {
             retried: tally.retried,
             retries: tally.retries,
         }
+    }
+
+    /// The worse is the greater.
+    fn compare(&self, other: &Self) -> Ordering {
+        let p99 = |summary: &Self| summary.latency.p99.unwrap_or(f64::INFINITY);
+        let failed = |summary: &Self| summary.unfinished + summary.refused.values().sum::<u64>();
+        let by_share_failed = (failed(self) * other.scheduled).cmp(&(failed(other) * self.scheduled));
+        p99(self).total_cmp(&p99(other)).then(by_share_failed)
     }
 }
 
