@@ -4,7 +4,7 @@
 //! that nobody could detect, so answers are not judged here. What is promised is that the damage has bounds:
 //!
 //! - No message from **another site** stops a node, except the one that is meant to: a report that this site has lost
-//!   all its disks.
+//!   data from all its disks.
 //! - A message from the **same site** may stop a node only in one of Raft's own checks. Log entries are trusted, as
 //!   they are when read from the disk, and are left alone here.
 

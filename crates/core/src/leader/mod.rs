@@ -263,6 +263,7 @@ impl Leader {
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
             self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, holder));
         }
+        self.sender.settle_doubt(around.replica.state.applied.index, self.ahead.next_index())?;
         let has_more = self.sender.send(around, &self.contacts, is_beat)?;
         self.wake_at =
             self.wake_at.min(if has_more { around.now + self.context.tuning.entry_interval } else { self.beat_at });

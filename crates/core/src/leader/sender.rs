@@ -26,6 +26,8 @@ pub(super) struct Sender {
     /// The last records, each with its log entry and its size.
     recent: VecDeque<(LogIndex, Record, usize)>,
     recent_bytes: usize,
+    /// A holder that has more of the stream than this site has, and the first entry proposed since it said so.
+    doubt: Option<(SiteId, Option<LogIndex>)>,
 }
 
 struct Cursor {
@@ -50,7 +52,7 @@ struct Cursor {
 
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { context, term, cursors: BTreeMap::new(), recent: VecDeque::new(), recent_bytes: 0 }
+        Self { context, term, cursors: BTreeMap::new(), recent: VecDeque::new(), recent_bytes: 0, doubt: None }
     }
 
     pub fn is_reseeding(&self, holder: SiteId) -> bool {
@@ -74,7 +76,9 @@ impl Sender {
     }
 
     pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
-        // Only a leader that has been replaced can be told of records that it does not have.
+        if progress.confirmed > outbox.last {
+            self.doubt.get_or_insert((holder, None));
+        }
         if progress.accepted > outbox.last || progress.confirmed > progress.accepted {
             return;
         }
@@ -93,6 +97,19 @@ impl Sender {
         if is_new || is_reseeded || progress.gap > cursor.rewound_at {
             cursor.rewind(now, outbox);
         }
+    }
+
+    /// A leader that is told of records that it lacks has usually been replaced. If it can still commit, it has not:
+    /// the whole site is back on old disks, and holders would take its new records for ones that they already have.
+    pub fn settle_doubt(&mut self, applied: LogIndex, next: LogIndex) -> Result<(), DiskError> {
+        let Some((holder, since)) = &mut self.doubt else { return Ok(()) };
+        if applied < *since.get_or_insert(next) {
+            return Ok(());
+        }
+        let holder = self.context.name(*holder);
+        Err(DiskError::Failed(format!(
+            "{holder} has later data from this site than its nodes have; restore their disks"
+        )))
     }
 
     /// Returns the holders that have just been found to need records that are gone. Their reseeds will stand in for

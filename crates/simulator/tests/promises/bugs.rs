@@ -30,6 +30,32 @@ fn a_first_leader_that_was_replaced_unawares_does_not_think_its_site_has_lost_it
 }
 
 #[test]
+fn a_site_that_a_holder_is_ahead_of_stops_rather_than_reuse_the_numbers_of_its_stream() -> Script {
+    // Two runs of one cluster. The one that wrote nothing is the other as it would be with all its disks put back.
+    let (mut lived, mut restored) = (start()?, start()?);
+    let is_report = |from: NodeId, to: NodeId| (from.site, to.site) == (MIDDLE, TOP);
+    let report = Rc::new(Cell::new(None));
+    let noted = report.clone();
+    lived.tap(move |from, to, message| {
+        if is_report(from, to) && format!("{message:?}").contains("Progress") {
+            noted.set(Some(message.clone()));
+        }
+    });
+    lived.commit(members(TOP)[0], lived.place("berths", "TOP"), 0)?;
+    lived.run_for(millis(1000))?;
+    restored.run_for(millis(500))?;
+    let report = report.take().expect("holders report");
+    restored.tap(move |from, to, message| {
+        if is_report(from, to) {
+            *message = report.clone();
+        }
+    });
+    let stop = restored.run_for(millis(2000)).expect_err("it must stop");
+    assert!(stop.words.contains("restore their disks"), "{stop}");
+    Ok(())
+}
+
+#[test]
 fn large_requests_that_waited_for_an_election_do_not_travel_as_one_message() -> Script {
     let mut mix = mix();
     mix.tuning.packet_bytes = 10_000;
