@@ -26,8 +26,7 @@ const CHANGES: [(&str, Type); 5] =
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
 
 impl Compiler<'_> {
-    pub fn from(&mut self, from: Option<&tree::From>) -> Bound<(Source, Option<Relation>)> {
-        let Some(tree::From { source, alias, column_aliases }) = from else { return Ok((Source::Nothing, None)) };
+    pub fn from(&mut self, tree::From { source, alias, column_aliases }: &tree::From) -> Bound<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if is_ours(name, "copies") => {
                 let source = Source::Function { generator: Generator::Copies, arguments: vec![], ordinality: false };
@@ -66,7 +65,7 @@ impl Compiler<'_> {
             .into());
         }
         relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
-        Ok((source, Some(relation)))
+        Ok((source, relation))
     }
 
     fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {

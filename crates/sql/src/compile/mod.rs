@@ -7,6 +7,8 @@ mod aggregate;
 mod call;
 mod expr;
 mod from;
+mod join;
+mod join_order;
 mod operator;
 mod routine;
 mod scope;

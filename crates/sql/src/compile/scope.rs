@@ -14,6 +14,10 @@ use crate::syntax::tree::{self, Name};
 /// One level of query.
 pub struct Scope {
     pub relations: Vec<Relation>,
+    /// The columns that `USING` has merged into others, which only a qualified name finds.
+    pub merged: Vec<Slot>,
+    /// The columns that `*` stands for.
+    pub listed: Vec<Slot>,
     /// The clause being compiled, unless that is one in which aggregates are allowed.
     pub clause: Option<&'static str>,
     pub aggregates: Vec<AggregateCall>,
@@ -40,14 +44,28 @@ pub struct ColumnPath(usize, usize, usize);
 
 impl Scope {
     pub fn new(relations: Vec<Relation>, clause: &'static str) -> Self {
-        let clause = Some(clause);
-        Self { relations, clause, aggregates: vec![], grouped_columns: vec![], grouped_exprs: vec![], ungrouped: None }
+        let (clause, listed) = (Some(clause), relations.iter().flat_map(Relation::visible).collect());
+        Self {
+            relations,
+            merged: vec![],
+            listed,
+            clause,
+            aggregates: vec![],
+            grouped_columns: vec![],
+            grouped_exprs: vec![],
+            ungrouped: None,
+        }
     }
 }
 
 impl Relation {
     pub fn slots(&self) -> std::ops::Range<Slot> {
         self.first..self.first + self.columns.len()
+    }
+
+    /// All but the hidden column.
+    pub fn visible(&self) -> std::ops::Range<Slot> {
+        self.first..self.slots().end - usize::from(self.table.is_some())
     }
 }
 
@@ -107,7 +125,10 @@ impl Compiler<'_> {
             let mut relations = scope.relations.iter().enumerate().filter(named).peekable();
             let hides_outer = name.qualifier.is_some() && relations.peek().is_some();
             let mut paths = relations.flat_map(|(at, relation)| {
-                let matching = relation.columns.iter().enumerate().filter(|(_, column)| column.name == name.name);
+                let matching = relation.columns.iter().enumerate().filter(|&(index, column)| {
+                    column.name == name.name
+                        && (name.qualifier.is_some() || !scope.merged.contains(&(relation.first + index)))
+                });
                 matching.map(move |(index, _)| ColumnPath(level, at, index))
             });
             match (paths.next(), paths.next()) {
@@ -132,20 +153,32 @@ impl Compiler<'_> {
 
     /// The columns that `*` or `table.*` stands for.
     pub fn all_columns(&self, table: Option<&str>) -> Checked<Vec<(String, ColumnPath)>> {
-        let (level, at) = match table {
-            Some(table) => self.find_relation(table).ok_or_else(|| missing_relation(table))?,
-            None if self.scopes.last().is_some_and(|scope| !scope.relations.is_empty()) => (self.scopes.len() - 1, 0),
-            None => return Err(syntax_error("SELECT * with no tables specified is not valid")),
+        let (level, slots) = match (table, self.scopes.last()) {
+            (Some(table), _) => {
+                let (level, at) = self.find_relation(table).ok_or_else(|| missing_relation(table))?;
+                (level, self.scopes[level].relations[at].visible().collect())
+            }
+            (None, Some(scope)) if !scope.relations.is_empty() => (self.scopes.len() - 1, scope.listed.clone()),
+            (None, _) => return Err(syntax_error("SELECT * with no tables specified is not valid")),
         };
-        let relation = &self.scopes[level].relations[at];
-        let visible = relation.columns.iter().take(relation.columns.len() - usize::from(relation.table.is_some()));
-        Ok(visible.enumerate().map(|(index, column)| (column.name.clone(), ColumnPath(level, at, index))).collect())
+        let named = |slot| {
+            let (at, index, column) = locate(&self.scopes[level].relations, slot);
+            (column.name.clone(), ColumnPath(level, at, index))
+        };
+        Ok(slots.into_iter().map(named).collect())
     }
 
     pub fn find_relation(&self, name: &str) -> Option<(usize, usize)> {
         let mut scopes = self.scopes.iter().enumerate().rev();
         scopes.find_map(|(level, scope)| Some((level, scope.relations.iter().position(|one| one.name == name)?)))
     }
+}
+
+/// The column in `slot`, after the index of its relation and its own index in that.
+pub fn locate(relations: &[Relation], slot: Slot) -> (usize, usize, &Column) {
+    let at = relations.iter().position(|relation| relation.slots().contains(&slot)).expect("the slot is a column's");
+    let index = slot - relations[at].first;
+    (at, index, &relations[at].columns[index])
 }
 
 fn ambiguous(name: &Name) -> SqlError {

@@ -30,16 +30,21 @@ enum Freedom {
     Many,
 }
 
+/// How closely a condition pins down the rows of a scan. More is better.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Precision {
+    names_owner: bool,
+    /// Whether the columns that are known leave at most one row for each owner and choice of values.
+    unique: bool,
+    columns: usize,
+    bounded: bool,
+}
+
 /// `references` are the query's uses of columns.
 pub fn plan_select(select: &mut Select, references: &[Slot]) {
     let Source::Table(scan) = &mut select.source else { return };
     let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
-    let uses = |slots: &[Slot], column: usize| slots.iter().filter(|&&slot| slot == scan.row + column).count();
-    let needed = |&column: &usize| uses(references, column) > uses(&absorbed, column);
-    let (decodes_key, mut decodes) =
-        (scan.table.key.iter().any(needed), scan.table.stored.iter().map(needed).collect::<Vec<_>>());
-    decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
-    (scan.decodes_key, scan.decodes) = (decodes_key, decodes);
+    scan.decode_only(references, &absorbed);
 
     match &mut select.grouping {
         None if !select.sort.is_empty() && !select.distinct => {
@@ -75,6 +80,36 @@ pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Sc
     (scan, filter)
 }
 
+/// Narrows the scan of one input of a join.
+pub fn plan_input(scan: &mut Scan, filter: &mut Option<Expr>, references: &[Slot]) {
+    plan_keys(scan, filter);
+    // The terms of a join are copied about, so no column counts as absorbed.
+    scan.decode_only(references, &[]);
+}
+
+pub fn precision(scan: &Scan, terms: Vec<&Expr>) -> Precision {
+    let of = |terms: &Vec<&Expr>| {
+        let (Probe { owner, columns, bounds }, _) = probe(scan, terms);
+        let unique = columns.len() + 1 == scan.table.key.len();
+        Precision { names_owner: owner.is_some(), unique, columns: columns.len(), bounded: !bounds.is_empty() }
+    };
+    alternatives(scan, terms).iter().map(of).min().unwrap_or_default()
+}
+
+impl Precision {
+    /// Of a source that is no table. It cannot be sought in, so it should rather lead to the keys of others.
+    pub const COMPUTED: Self = Self { names_owner: true, unique: false, columns: usize::MAX, bounded: false };
+
+    pub fn is_one_row(self) -> bool {
+        self.names_owner && self.unique
+    }
+
+    /// Whether it reads fewer of an owner's rows than `other`.
+    pub fn narrows(self, other: Self) -> bool {
+        (self.unique, self.columns, self.bounded) > (other.unique, other.columns, other.bounded)
+    }
+}
+
 impl Scan {
     /// Every column of every row held here.
     pub fn whole(table: Arc<Table>, row: Slot) -> Self {
@@ -88,6 +123,16 @@ impl Scan {
             table,
             row,
         }
+    }
+
+    /// Leaves out the columns to which every reference was `absorbed` by the seek.
+    fn decode_only(&mut self, references: &[Slot], absorbed: &[Slot]) {
+        let uses = |slots: &[Slot], column: usize| slots.iter().filter(|&&slot| slot == self.row + column).count();
+        let needed = |&column: &usize| uses(references, column) > uses(absorbed, column);
+        let (decodes_key, mut decodes) =
+            (self.table.key.iter().any(needed), self.table.stored.iter().map(needed).collect::<Vec<_>>());
+        decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
+        (self.decodes_key, self.decodes) = (decodes_key, decodes);
     }
 
     fn holds(&self, slot: Slot) -> bool {
@@ -234,7 +279,7 @@ fn plan_order(scan: &Scan, freedom: &[Freedom], keys: &[(&Expr, bool)]) -> Optio
     whole.or_else(|| Some((follows(&[Freedom::One, Freedom::OnePerRange])?, true)))
 }
 
-fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
+pub fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
     match condition {
         Expr::And(operands) => operands.into_iter().for_each(|operand| split_terms(operand, terms)),
         Expr::Or(mut arms) if arms.len() == 1 => split_terms(arms.remove(0), terms),
@@ -249,6 +294,6 @@ fn terms_of(condition: &Expr) -> Vec<&Expr> {
     }
 }
 
-fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
+pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
     if terms.len() > 1 { Some(Expr::And(terms)) } else { terms.pop() }
 }

@@ -4,6 +4,7 @@ use tidemark_base::Direction;
 use tidemark_value::Type;
 
 use super::aggregate::require_order;
+use super::join_order::plan_join;
 use super::scope::{ColumnPath, Scope};
 use super::{Bound, Compiler, Typed};
 use crate::Column;
@@ -124,10 +125,8 @@ impl Compiler<'_> {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
         };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
-        let (source, relation) = self.from(written.from.as_ref())?;
-        let row = relation.as_ref().map_or(0..0, |relation| relation.slots());
-        *self.scope() = Scope::new(relation.into_iter().collect(), "WHERE");
-        let (first_reference, writing_calls) = (self.references.len(), self.writing_calls);
+        let (first_reference, first_node, writing_calls) = (self.references.len(), self.nodes, self.writing_calls);
+        let mut sources = self.sources(written)?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         let listed = self.expand(&written.items)?;
@@ -147,8 +146,20 @@ impl Compiler<'_> {
         if written.locks_rows && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
+        let (source, row, filter) = match sources.len() {
+            0 => (Source::Nothing, 0..0, filter),
+            1 => sources.pop().map(|only| (only.source, only.row, filter)).expect("there is one"),
+            count => {
+                // Each source may be weighed at each step.
+                self.catalog
+                    .access
+                    .spend(u32::try_from(count * count * (self.nodes - first_node) / 4).unwrap_or(u32::MAX))?;
+                (plan_join(sources, filter, &self.references[first_reference..]), 0..0, None)
+            }
+        };
         let mut select = Select {
-            buffered: self.writing_calls > writing_calls && matches!(source, Source::Table(_) | Source::Select(_)),
+            buffered: self.writing_calls > writing_calls
+                && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_)),
             grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
             width: columns.len(),
             distinct: written.distinct,

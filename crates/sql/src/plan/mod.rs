@@ -12,7 +12,9 @@ mod write;
 use std::sync::Arc;
 
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
-pub use query::{AggregateCall, Bound, Choice, Generator, Grouping, Probe, Scan, Select, SortKey, Source};
+pub use query::{
+    AggregateCall, Bound, Choice, Generator, Grouping, Hashing, Input, Probe, Scan, Select, SortKey, Source,
+};
 pub use routine::{Head, Raise, Routine, Rows, Step, Target};
 pub use write::{Change, Conflict, Insert, Write, WriteKind};
 

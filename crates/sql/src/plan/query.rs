@@ -1,7 +1,7 @@
 //! Compiled queries.
 //!
-//! A [`Source`] puts each of its rows in slots and calls back. A join would be one more source, which runs one source
-//! inside another's callback; a secondary index would be one more way for a [`Scan`] to come by its keys.
+//! A [`Source`] puts each of its rows in slots and calls back. A join runs each of its inputs inside the callback
+//! of the one before.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::catalog::Table;
 
 pub struct Select {
     pub source: Source,
-    /// Where the source puts its row.
+    /// Where the source puts its row, unless it is a join.
     pub row: Range<Slot>,
     /// What is left of `WHERE` once the source has done its part.
     pub filter: Option<Expr>,
@@ -48,6 +48,31 @@ pub enum Source {
         arguments: Vec<Expr>,
         ordinality: bool,
     },
+    Join(Vec<Input>),
+}
+
+/// One source of a join. It is matched with each combination of rows from the inputs before it.
+pub struct Input {
+    pub source: Source,
+    pub row: Range<Slot>,
+    /// Tested as the source is read.
+    pub filter: Option<Expr>,
+    /// Without it, the source is read anew for each combination.
+    pub hashing: Option<Hashing>,
+    /// Whether a combination that matches no row goes on with NULLs.
+    pub optional: bool,
+    /// Tested on all that goes on, those NULLs included.
+    pub after: Option<Expr>,
+}
+
+/// Reads a source once, and finds its rows in memory.
+pub struct Hashing {
+    /// The owner to read, if that comes from an earlier input. Each owner is read when it first comes up.
+    pub owner: Option<Expr>,
+    /// Pairs that must be equal: on this input's row, and on the earlier ones.
+    pub keys: Vec<[Expr; 2]>,
+    /// The rest of what a match must satisfy.
+    pub rest: Option<Expr>,
 }
 
 pub enum Generator {

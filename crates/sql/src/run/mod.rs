@@ -6,6 +6,7 @@
 mod expr;
 mod generator;
 mod group;
+mod join;
 mod memory;
 mod routine;
 mod scan;
@@ -32,6 +33,9 @@ type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) 
 
 /// Called with each row in its slots.
 type Visit<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>) -> Ran;
+
+/// The same, but it is told how many more rows are wanted, and returns how many this one has led to.
+type Follow<'follow, 'run> = &'follow mut dyn FnMut(&mut Machine<'run>, u64) -> Ran<u64>;
 
 /// As a number of rows wanted.
 const ALL: u64 = u64::MAX;

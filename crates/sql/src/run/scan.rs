@@ -18,8 +18,8 @@ pub struct Reading<'plan> {
     pub writing: bool,
 }
 
-/// Called with each row in its slots, and its key.
-type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Ran;
+/// Called with each row in its slots, and its key. Returns how many of the rows wanted that one accounts for.
+pub type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Ran<u64>;
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows that pass the filter.
@@ -58,7 +58,7 @@ impl<'run> Machine<'run> {
                 }
             };
             if !reading.scan.limits_each_range {
-                left -= visited;
+                left = left.saturating_sub(visited);
             }
             if left == 0 {
                 break;
@@ -85,7 +85,7 @@ impl<'run> Machine<'run> {
             read += page.len() as u64;
             for (key, row) in &page {
                 visited += self.offer(reading, key, row, visit)?;
-                if visited == wanted {
+                if visited >= wanted {
                     return Ok(visited);
                 }
             }
@@ -98,7 +98,7 @@ impl<'run> Machine<'run> {
         Ok(visited)
     }
 
-    /// Visits a row if it passes the filter, and returns 1 if it did.
+    /// Visits a row if it passes the filter.
     #[inline]
     fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Ran<u64> {
         let Scan { table, decodes_key, decodes, .. } = reading.scan;
@@ -112,7 +112,7 @@ impl<'run> Machine<'run> {
         if !self.passes(reading.filter)? {
             return Ok(0);
         }
-        visit(self, key).map(|()| 1)
+        visit(self, key)
     }
 }
 

@@ -5,15 +5,16 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tidemark_base::Direction;
 use tidemark_value::{SqlState, Value};
 
 use super::expr::Values;
 use super::scan::Reading;
-use super::{ALL, Buffer, Held, Machine, Ran, Sink, Visit};
+use super::{ALL, Buffer, Follow, Held, Machine, Ran, Sink, Visit};
 use crate::error::{fail, sqlstate};
-use crate::plan::{Expr, Select, SortKey, Source};
+use crate::plan::{Expr, Select, Slot, SortKey, Source};
 
 impl<'run> Machine<'run> {
     /// Gives `sink` the first `wanted` rows, and returns how many there were.
@@ -43,6 +44,9 @@ impl<'run> Machine<'run> {
     pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
         if !select.buffered {
             return self.source(select, direction, wanted, visit);
+        }
+        if let Source::Join(inputs) = &select.source {
+            return self.buffered_join(inputs, wanted, visit);
         }
         let mut buffer = Buffer::new(self.memory);
         self.source(select, direction, wanted, &mut |machine| {
@@ -115,32 +119,45 @@ impl<'run> Machine<'run> {
         match &select.source {
             Source::Table(scan) => {
                 self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, _| {
-                    visit(machine)
+                    visit(machine).map(|()| 1)
                 })
             }
             Source::Nothing if self.passes(filter)? => visit(self),
             Source::Nothing => Ok(()),
-            _ => self.computed_source(select, wanted, visit),
+            Source::Join(inputs) => self.join(inputs, wanted, visit),
+            Source::Select(inner) if filter.is_none() => {
+                let mut offer = |machine: &mut Self, row: &mut [Value]| {
+                    machine.set_row(select.row.start, row);
+                    visit(machine)
+                };
+                self.select(inner, wanted, &mut offer).map(drop)
+            }
+            source => self.computed(source, &select.row, filter, wanted, &mut |machine, _| visit(machine).map(|()| 1)),
         }
     }
 
     #[inline(never)]
-    fn computed_source(&mut self, select: &Select, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+    pub fn computed(
+        &mut self,
+        source: &Source,
+        slots: &Range<Slot>,
+        filter: Option<&Expr>,
+        wanted: u64,
+        follow: Follow<'_, 'run>,
+    ) -> Ran {
         let mut left = wanted;
         // Takes a row, and says whether more are wanted.
         let mut offer = |machine: &mut Self, row: &mut [Value]| {
             machine.spend(4)?;
-            machine.set_row(select.row.start, row);
-            if left > 0 && machine.passes(select.filter.as_ref())? {
-                left -= 1;
-                visit(machine)?;
+            machine.set_row(slots.start, row);
+            if left > 0 && machine.passes(filter)? {
+                left = left.saturating_sub(follow(machine, left)?);
             }
             Ok(left > 0)
         };
-        match &select.source {
+        match source {
             Source::Select(inner) => {
-                let wanted = if select.filter.is_none() { wanted } else { ALL };
-                self.select(inner, wanted, &mut |machine, row| offer(machine, row).map(drop))?;
+                self.select(inner, ALL, &mut |machine, row| offer(machine, row).map(drop))?;
             }
             Source::Values(rows) => {
                 for exprs in rows {
@@ -154,12 +171,12 @@ impl<'run> Machine<'run> {
                 self.generate(generator, arguments, &mut |machine, row| {
                     if *ordinality {
                         number += 1i64;
-                        machine.set(select.row.end - 1, number);
+                        machine.set(slots.end - 1, number);
                     }
                     offer(machine, row)
                 })?;
             }
-            Source::Nothing | Source::Table(_) => unreachable!("the caller reads these"),
+            Source::Nothing | Source::Table(_) | Source::Join(_) => unreachable!("the caller reads these"),
         }
         Ok(())
     }

@@ -118,7 +118,7 @@ impl<'run> Machine<'run> {
             let pending = machine.changed(write, change, key)?;
             held.add(size_of::<Pending>() + key.len() + pending.key.len() + pending.value.len())?;
             all.push(pending);
-            Ok(())
+            Ok(1)
         })?;
         // Rows that move all leave before any arrives, so that the outcome does not depend on their order.
         for old_key in all.iter().filter_map(|pending| pending.moved_from.clone()) {
@@ -142,7 +142,7 @@ impl<'run> Machine<'run> {
             &mut |machine, key| {
                 held.add(size_of::<Bytes>() + key.len())?;
                 keys.push(Bytes::copy_from_slice(key));
-                machine.returning(write, sink)
+                machine.returning(write, sink).map(|()| 1)
             },
         )?;
         let count = keys.len() as u64;

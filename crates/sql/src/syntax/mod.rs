@@ -8,6 +8,7 @@ mod copy;
 mod cursor;
 mod ddl;
 mod expression;
+mod join;
 mod procedure;
 pub mod procedure_tree;
 mod query;

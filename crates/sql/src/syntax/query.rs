@@ -71,11 +71,7 @@ impl Lowering {
         keys.into_iter().map(lower).collect()
     }
 
-    pub fn from(self, mut from: Vec<ast::TableWithJoins>) -> Checked<Option<From>> {
-        let Some(ast::TableWithJoins { relation, joins }) = from.pop() else { return Ok(None) };
-        if !from.is_empty() || !joins.is_empty() {
-            return Err(unsupported("a join", "Use a subquery, or a loop in a function."));
-        }
+    pub fn relation(self, relation: ast::TableFactor) -> Checked<From> {
         #[rustfmt::skip]
         let (source, alias) = match relation {
             ast::TableFactor::Table {
@@ -97,17 +93,12 @@ impl Lowering {
             ast::TableFactor::Derived { alias: None, .. } => {
                 return Err(syntax_error("subquery in FROM must have an alias"));
             }
+            ast::TableFactor::NestedJoin { .. } => {
+                return Err(unsupported("a join in parentheses here", "Put it first, or make it a subquery."));
+            }
             _ => return Err(refuse_foreign("FROM")),
         };
-        let mut from = From { source, alias: None, column_aliases: vec![] };
-        if let Some(ast::TableAlias { name, columns, at, explicit: _ }) = alias {
-            if at.is_some() || columns.iter().any(|column| column.data_type.is_some()) {
-                return Err(refuse_foreign("an alias"));
-            }
-            from.alias = Some(identifier(name)?);
-            from.column_aliases = columns.into_iter().map(|column| identifier(column.name)).collect::<Checked<_>>()?;
-        }
-        Ok(Some(from))
+        aliased(source, alias)
     }
 
     fn select(self, select: ast::Select) -> Checked<Box<Select>> {
@@ -129,10 +120,12 @@ impl Lowering {
         if matches!(distinct, Some(ast::Distinct::On(_))) {
             return Err(unsupported("DISTINCT ON", "Use GROUP BY."));
         }
+        let (from, joins) = self.from(from)?;
         Ok(Box::new(Select {
             distinct: matches!(distinct, Some(ast::Distinct::Distinct)),
             items: self.items(projection)?,
-            from: self.from(from)?,
+            from,
+            joins,
             filter: self.optional(selection)?,
             group_by: self.list(group_by)?,
             having: self.optional(having)?,
@@ -171,6 +164,18 @@ impl Lowering {
             Some(_) => Err(refuse_foreign("FETCH")),
         }
     }
+}
+
+pub fn aliased(source: Source, alias: Option<ast::TableAlias>) -> Checked<From> {
+    let mut from = From { source, alias: None, column_aliases: vec![] };
+    if let Some(ast::TableAlias { name, columns, at, explicit: _ }) = alias {
+        if at.is_some() || columns.iter().any(|column| column.data_type.is_some()) {
+            return Err(refuse_foreign("an alias"));
+        }
+        from.alias = Some(identifier(name)?);
+        from.column_aliases = columns.into_iter().map(|column| identifier(column.name)).collect::<Checked<_>>()?;
+    }
+    Ok(from)
 }
 
 fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {

@@ -80,7 +80,10 @@ impl Lowering {
         let rows = match source.map(|query| self.query(*query)).transpose()? {
             None => InsertRows::Values(vec![vec![]]),
             Some(mut select) => {
-                let plain = select.order_by.is_empty() && select.limit.is_none() && select.offset.is_none();
+                let plain = select.joins.is_empty()
+                    && select.order_by.is_empty()
+                    && select.limit.is_none()
+                    && select.offset.is_none();
                 match &mut select.from {
                     Some(From { source: Source::Values(rows), .. }) if plain => {
                         InsertRows::Values(std::mem::take(rows))
@@ -152,7 +155,9 @@ impl Lowering {
 
     fn target(self, from: Vec<ast::TableWithJoins>, returning: Option<Vec<ast::SelectItem>>) -> Checked<Target> {
         match self.from(from)? {
-            Some(From { source: Source::Table(table), alias, column_aliases }) if column_aliases.is_empty() => {
+            (Some(From { source: Source::Table(table), alias, column_aliases }), joins)
+                if column_aliases.is_empty() && joins.is_empty() =>
+            {
                 Ok(Target { table, alias, returning: self.items(returning.unwrap_or_default())? })
             }
             _ => Err(syntax_error("syntax error: only a table can be written")),

@@ -22,6 +22,8 @@ pub struct Select {
     pub distinct: bool,
     pub items: Vec<Item>,
     pub from: Option<From>,
+    /// What follows `from`, each joined to all before it.
+    pub joins: Vec<Join>,
     pub filter: Option<Expr>,
     pub group_by: Vec<Expr>,
     pub having: Option<Expr>,
@@ -46,6 +48,31 @@ pub struct From {
     pub source: Source,
     pub alias: Option<String>,
     pub column_aliases: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub from: From,
+    /// Whether `from` may use the columns before it.
+    pub lateral: bool,
+    pub matching: Matching,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    /// A cross join that the conditions of later joins cannot look back across.
+    Comma,
+    Inner,
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Matching {
+    All,
+    On(Expr),
+    Using(Vec<String>),
+    Natural,
 }
 
 #[derive(Clone, Debug, PartialEq)]

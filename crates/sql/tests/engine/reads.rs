@@ -60,6 +60,30 @@ fn only_the_owners_that_are_named_are_read() {
 }
 
 #[test]
+fn a_join_seeks_where_it_can_and_reads_nothing_twice_where_it_cannot() {
+    let mut database = three_owners();
+    let same_key = "y.port = x.port AND y.a = x.b AND y.b = x.a";
+    for (from, answer, rows_read, owners_read) in [
+        (format!("JOIN copied y ON {same_key} WHERE x.port = 'NLRTM' AND x.a = 2"), "10", 20, 1),
+        (format!("JOIN copied y ON {same_key} WHERE y.port = 'NLRTM' AND y.a = 2"), "10", 20, 1),
+        (format!("LEFT JOIN copied y ON {same_key} WHERE y.port = 'NLRTM' AND y.a = 2"), "10", 20, 1),
+        (format!("LEFT JOIN copied y ON {same_key} WHERE x.port = 'NLRTM' LIMIT 3"), "3", 6, 1),
+        ("JOIN copied y USING (port, n) WHERE x.port = 'NLRTM'".to_owned(), "100", 200, 1),
+        ("LEFT JOIN copied y USING (port, n) WHERE port IN ('NLRTM', 'BEANR')".to_owned(), "200", 400, 2),
+        ("JOIN copied y USING (port, n) WHERE y.port = 'NLRTM' AND x.a = 1 AND x.b = 1".to_owned(), "1", 101, 1),
+        ("JOIN copied y USING (n) WHERE x.port = 'NLRTM' AND y.port = 'BEANR'".to_owned(), "100", 200, 2),
+    ] {
+        let answered = database.answer(&format!("SELECT count(*) FROM (SELECT 1 FROM copied x {from}) joined"));
+        let memory = &database.memory;
+        assert_eq!(
+            (answered.as_str(), memory.rows_read, memory.owners_read.len()),
+            (answer, rows_read, owners_read),
+            "{from}"
+        );
+    }
+}
+
+#[test]
 fn other_owners_rows_are_refused() {
     let mut database = three_owners();
     for (query, code) in [

@@ -1,0 +1,208 @@
+//! Chooses the order of a join, where each term of its conditions is tested, and how each input is matched.
+//!
+//! `WHERE` and the conditions of inner joins are one pool of terms, each tested as soon as its columns are there. A left
+//! join keeps its own condition, and may come anywhere after the sources that it names. There are no statistics: the
+//! next input is the one whose keys are best known, so a condition that names an owner or a key spares all other rows.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::join::Joined;
+use super::seek::{Precision, conjunction, plan_input, precision, split_terms};
+use crate::plan::{Comparison, Expr, Hashing, Input, Slot, Source};
+
+/// A set of sources, by the order in which they were written.
+type Sources = u64;
+
+struct Term {
+    expr: Expr,
+    needs: Sources,
+}
+
+/// A source that has no place yet.
+struct Waiting {
+    joined: Joined,
+    bit: Sources,
+    /// Its own condition, if it is optional.
+    on: Vec<Term>,
+    /// The sources whose columns it reads itself.
+    lateral: Sources,
+}
+
+/// The row of each source.
+struct Rows(Vec<Range<Slot>>);
+
+/// `references` are the query's uses of columns.
+pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]) -> Source {
+    let rows = Rows(sources.iter().map(|joined| joined.row.clone()).collect());
+    let mut pool = rows.terms(filter);
+    let mut waiting = Vec::new();
+    // From the last, because the condition of a join that turns out to be inner may do the same to earlier ones.
+    for (index, mut joined) in sources.into_iter().enumerate().rev() {
+        let mut on = rows.terms(joined.on.take());
+        joined.optional &= !pool.iter().any(|term| rejects_nulls(&term.expr, &joined.row));
+        if !joined.optional {
+            pool.append(&mut on);
+        }
+        let lateral = rows.sources(|row| joined.reads.iter().any(|slot| row.contains(slot))) & ((1 << index) - 1);
+        waiting.insert(0, Waiting { joined, bit: 1 << index, on, lateral });
+    }
+    spread_constants(&mut pool, &rows);
+
+    let (mut inputs, mut placed) = (Vec::new(), 0);
+    while !waiting.is_empty() {
+        let ready = (0..waiting.len()).rev().filter(|&index| waiting[index].is_ready(placed));
+        let best = ready.max_by_key(|&index| waiting[index].rank(&pool, placed));
+        let next = waiting.remove(best.expect("the first that is left waits only for earlier ones"));
+        let before = placed;
+        placed |= next.bit;
+        let due = pool.extract_if(.., |term| term.needs & !placed == 0).collect();
+        inputs.push(next.place(due, before, &rows, references));
+    }
+    Source::Join(inputs)
+}
+
+impl Waiting {
+    fn is_ready(&self, placed: Sources) -> bool {
+        let needs = self.on.iter().fold(self.lateral, |needs, term| needs | term.needs);
+        // A volatile term counts as needing every source, but can name only earlier ones.
+        needs & (self.bit - 1) & !placed == 0 && (placed != 0 || !self.joined.optional)
+    }
+
+    /// Higher goes first. After a single row, what matters most is not to multiply rows that nothing yet relates.
+    fn rank(&self, pool: &[Term], placed: Sources) -> (bool, bool, bool, Precision) {
+        let terms = if self.joined.optional { &self.on } else { pool };
+        let usable = || terms.iter().filter(|term| term.needs & !placed == self.bit);
+        let related = self.lateral != 0 || usable().any(|term| term.needs != self.bit);
+        let precision = match &self.joined.source {
+            Source::Table(scan) => precision(scan, usable().map(|term| &term.expr).collect()),
+            _ => Precision::COMPUTED,
+        };
+        let required = !self.joined.optional;
+        (required && precision.is_one_row(), related, required, precision)
+    }
+
+    /// `due` are the terms of the pool that can be tested once this input's row is there.
+    fn place(self, due: Vec<Term>, before: Sources, rows: &Rows, references: &[Slot]) -> Input {
+        let Joined { mut source, row, optional, .. } = self.joined;
+        let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
+        let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
+        let rereads = match &source {
+            _ if before == 0 || self.lateral != 0 => true,
+            Source::Table(scan) => {
+                let with_earlier = precision(scan, terms.iter().map(|term| &term.expr).collect());
+                with_earlier.is_one_row() || with_earlier.narrows(precision(scan, own().collect()))
+            }
+            _ => false,
+        };
+        let (mut filter, hashing) = match rereads {
+            true => (all_of(terms), None),
+            false => {
+                let (filter, hashing) = hash(terms, &source, self.bit, rows);
+                (filter, Some(hashing))
+            }
+        };
+        if let Source::Table(scan) = &mut source {
+            plan_input(scan, &mut filter, references);
+        }
+        Input { source, row, filter, hashing, optional, after: all_of(after) }
+    }
+}
+
+impl Rows {
+    fn terms(&self, condition: Option<Expr>) -> Vec<Term> {
+        let mut terms = Vec::new();
+        condition.into_iter().for_each(|condition| split_terms(condition, &mut terms));
+        terms.into_iter().map(|expr| Term { needs: self.needs(&expr), expr }).collect()
+    }
+
+    fn needs(&self, expr: &Expr) -> Sources {
+        self.sources(|row| !expr.is_steady(&|slot| row.contains(&slot)))
+    }
+
+    fn sources(&self, chosen: impl Fn(&Range<Slot>) -> bool) -> Sources {
+        self.0.iter().enumerate().filter(|(_, row)| chosen(row)).fold(0, |set, (index, _)| set | 1 << index)
+    }
+}
+
+/// Divides the terms between the one reading of a source, and the search among its rows.
+fn hash(terms: Vec<Term>, source: &Source, bit: Sources, rows: &Rows) -> (Option<Expr>, Hashing) {
+    let owner_slot = if let Source::Table(scan) = source { Some(scan.row + scan.table.key[0]) } else { None };
+    let (mut own, mut owner, mut keys, mut rest) = (Vec::new(), None, Vec::new(), Vec::new());
+    for Term { expr, needs } in terms {
+        let is_key = |[here, earlier]: &[&Expr; 2]| rows.needs(here) == bit && rows.needs(earlier) & bit == 0;
+        let sides = match &expr {
+            Expr::Compare(Comparison::Equal, pair) => {
+                [[&pair[0], &pair[1]], [&pair[1], &pair[0]]].into_iter().find(is_key)
+            }
+            _ => None,
+        };
+        match sides {
+            _ if needs & !bit == 0 => own.push(expr),
+            Some([here, earlier]) if owner.is_none() && owner_slot.is_some() && here.as_slot() == owner_slot => {
+                owner = Some(earlier.clone());
+                own.push(expr);
+            }
+            Some(sides) => keys.push(sides.map(Expr::clone)),
+            None => rest.push(expr),
+        }
+    }
+    (conjunction(own), Hashing { owner, keys, rest: conjunction(rest) })
+}
+
+/// From `a.port = b.port AND b.port = 'X'`, adds `a.port = 'X'`, so that either may be read first. Likewise for `IN`.
+fn spread_constants(pool: &mut Vec<Term>, rows: &Rows) {
+    let column = |expr: &Expr| expr.as_slot().filter(|_| rows.needs(expr) != 0);
+    let (mut known, mut equals) = (BTreeMap::<Slot, Expr>::new(), BTreeMap::<Slot, Vec<Slot>>::new());
+    for term in pool.iter() {
+        match (&term.expr, term.expr.children()) {
+            (Expr::Compare(Comparison::Equal, _), [left, right]) => {
+                for (one, other) in [(left, right), (right, left)] {
+                    match (column(one), column(other)) {
+                        (Some(one), Some(other)) => equals.entry(one).or_default().push(other),
+                        (Some(slot), None) if rows.needs(other) == 0 => {
+                            known
+                                .insert(slot, Expr::Compare(Comparison::Equal, Box::new([one.clone(), other.clone()])));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            (Expr::Member { .. }, [one, array]) if let (Some(slot), 0) = (column(one), rows.needs(array)) => {
+                known.entry(slot).or_insert_with(|| term.expr.clone());
+            }
+            _ => {}
+        }
+    }
+    let mut reached: Vec<Slot> = known.keys().copied().collect();
+    while let Some(from) = reached.pop() {
+        for to in equals.remove(&from).unwrap_or_default() {
+            if known.contains_key(&to) {
+                continue;
+            }
+            let mut expr = known[&from].clone();
+            if let Expr::Compare(_, operands) | Expr::Member { operands, .. } = &mut expr {
+                operands[0] = Expr::Slot(to);
+            }
+            known.insert(to, expr.clone());
+            pool.push(Term { needs: rows.needs(&expr), expr });
+            reached.push(to);
+        }
+    }
+}
+
+/// Whether `term` cannot hold if `row` is all NULLs, which makes a left join of that row an inner one.
+fn rejects_nulls(term: &Expr, row: &Range<Slot>) -> bool {
+    let is_column = |expr: &Expr| expr.as_slot().is_some_and(|slot| row.contains(&slot));
+    match term {
+        Expr::Compare(_, operands) => operands.iter().any(is_column),
+        Expr::Member { operands, .. } => is_column(&operands[0]),
+        Expr::And(terms) => terms.iter().any(|term| rejects_nulls(term, row)),
+        Expr::Or(arms) => arms.iter().all(|arm| rejects_nulls(arm, row)),
+        _ => false,
+    }
+}
+
+fn all_of(terms: Vec<Term>) -> Option<Expr> {
+    conjunction(terms.into_iter().map(|term| term.expr).collect())
+}

@@ -1,0 +1,137 @@
+//! Runs a join: nested loops, in which an input is either sought anew for each earlier row, or read once into a hash
+//! table that counts against the statement's memory.
+
+use std::collections::HashMap;
+
+use tidemark_base::Direction;
+use tidemark_value::Value;
+
+use super::expr::Values;
+use super::scan::Reading;
+use super::{ALL, Buffer, Follow, Held, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN, Visit};
+use crate::plan::{Expr, Hashing, Input, Source};
+
+/// What has been read of one hashed input. It is only ever looked up, so the order of the hash shows nowhere.
+struct Hashed<'run> {
+    /// By [`Hashing::owner`], or NULL if there is none.
+    owners: HashMap<Value, Buckets>,
+    held: Held<'run>,
+}
+
+type Buckets = HashMap<Vec<Value>, Vec<Vec<Value>>>;
+
+impl<'run> Machine<'run> {
+    /// Visits the first `wanted` combinations of rows.
+    #[inline(never)]
+    pub fn join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+        let empty = |_| Hashed { owners: HashMap::new(), held: Held::new(self.memory) };
+        let mut hashed: Vec<_> = inputs.iter().map(empty).collect();
+        self.combine(inputs, &mut hashed, wanted, visit).map(drop)
+    }
+
+    /// The same, but it finishes reading first.
+    pub fn buffered_join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+        let slots = || inputs.iter().flat_map(|input| input.row.clone());
+        let mut buffer = Buffer::new(self.memory);
+        self.join(inputs, wanted, &mut |machine| {
+            buffer.push(&mut slots().map(|slot| machine.slot(slot).clone()).collect::<Values>())
+        })?;
+        std::mem::take(&mut buffer.rows).into_iter().try_for_each(|row| {
+            slots().zip(row).for_each(|(slot, value)| self.set(slot, value));
+            visit(self)
+        })
+    }
+
+    /// Extends the rows that are in their slots by each of `inputs`, and returns how many combinations it visited.
+    fn combine(&mut self, inputs: &[Input], hashed: &mut [Hashed], wanted: u64, visit: Visit<'_, 'run>) -> Ran<u64> {
+        let ([input, inputs @ ..], [own, hashed @ ..]) = (inputs, hashed) else { return visit(self).map(|()| 1) };
+        self.spend(8)?;
+        let (mut matched, mut visited) = (false, 0);
+        let mut go_on = |machine: &mut Self, left: u64| {
+            if !machine.passes(input.after.as_ref())? {
+                return Ok(0);
+            }
+            let count = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || {
+                machine.combine(inputs, hashed, left, visit)
+            })?;
+            visited += count;
+            Ok(count)
+        };
+        let mut follow = |machine: &mut Self, left: u64| {
+            matched = true;
+            go_on(machine, left)
+        };
+        match &input.hashing {
+            None => self.read_input(input, wanted, &mut follow)?,
+            Some(hashing) => self.look_up(input, hashing, own, wanted, &mut follow)?,
+        }
+        if input.optional && !matched {
+            input.row.clone().for_each(|slot| self.set(slot, Value::Null));
+            go_on(self, wanted)?;
+        }
+        Ok(visited)
+    }
+
+    fn read_input(&mut self, input: &Input, wanted: u64, follow: Follow<'_, 'run>) -> Ran {
+        let filter = input.filter.as_ref();
+        let Source::Table(scan) = &input.source else {
+            return self.computed(&input.source, &input.row, filter, wanted, follow);
+        };
+        let mut left = wanted;
+        self.scan(
+            &Reading { scan, filter, direction: Direction::Forward, writing: false },
+            wanted,
+            &mut |machine, _| follow(machine, left).inspect(|count| left -= count),
+        )
+    }
+
+    fn look_up(
+        &mut self,
+        input: &Input,
+        hashing: &Hashing,
+        hashed: &mut Hashed,
+        wanted: u64,
+        follow: Follow<'_, 'run>,
+    ) -> Ran {
+        let Some(key) = self.hash_key(hashing, 1)? else { return Ok(()) };
+        let owner = self.value(hashing.owner.as_ref().unwrap_or(&Expr::NULL))?;
+        if !hashed.owners.contains_key(&owner) {
+            hashed.held.add(size_of::<Buckets>() + owner.footprint())?;
+            let buckets = self.fill_buckets(input, hashing, &mut hashed.held)?;
+            hashed.owners.insert(owner.clone(), buckets);
+        }
+        let mut left = wanted;
+        for row in hashed.owners[&owner].get(&key[..]).into_iter().flatten() {
+            self.spend(2 + row.len())?;
+            self.slots[self.frame..][input.row.clone()].clone_from_slice(row);
+            if self.passes(hashing.rest.as_ref())? {
+                left -= follow(self, left)?;
+            }
+            if left == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn fill_buckets(&mut self, input: &Input, hashing: &Hashing, held: &mut Held) -> Ran<Buckets> {
+        let mut buckets = Buckets::new();
+        self.read_input(input, ALL, &mut |machine, _| {
+            if let Some(key) = machine.hash_key(hashing, 0)? {
+                let row = machine.slots[machine.frame..][input.row.clone()].to_vec();
+                held.add_row(&key)?;
+                held.add_row(&row)?;
+                buckets.entry(key.into_vec()).or_insert_with(|| Vec::with_capacity(1)).push(row);
+            }
+            Ok(1)
+        })?;
+        Ok(buckets)
+    }
+
+    /// The values of one side of the keys. None if one is NULL, which equals nothing.
+    fn hash_key(&mut self, hashing: &Hashing, side: usize) -> Ran<Option<Values>> {
+        self.spend(8 + 4 * hashing.keys.len())?;
+        let key = hashing.keys.iter().map(|pair| self.value(&pair[side])).collect::<Ran<Values>>()?;
+        Ok((!key.iter().any(Value::is_null)).then_some(key))
+    }
+}
