@@ -29,6 +29,22 @@ impl Plan {
         self.relays.get(&(writer, holder)).map_or(&[], Vec::as_slice)
     }
 
+    /// How long a write waits for a fence at `holder` when nothing else is in its way: for the request to get there,
+    /// and for both the grant and the holder's clock to come back.
+    pub fn trip(&self, writer: SiteId, holder: SiteId) -> Duration {
+        let delay = self.round_trip(writer, holder) / 2;
+        delay + delay.max(self.lag(writer).saturating_sub(self.lag(holder)))
+    }
+
+    /// The least time that there can be between two tides.
+    pub fn longest_trip(&self) -> Duration {
+        let trips = self.placement.sites().flat_map(|writer| {
+            let peers = self.placement.holdings(writer).flat_map(|(.., holding)| &holding.eager_peers);
+            peers.map(move |&holder| self.trip(writer, holder))
+        });
+        trips.max().unwrap_or_default()
+    }
+
     pub fn lag(&self, site: SiteId) -> Duration {
         self.lags[site.index()]
     }
@@ -52,7 +68,13 @@ impl Default for Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum FencePolicy {
-    /// The paper's: a fence for each row, and one writer of a row at a time.
+    /// Row fences for quiet data; for crowded fragments, standing fences that are used once a period.
     #[default]
+    Adaptive,
+    /// As `Adaptive`, with no period.
+    Turns,
+    /// Only fences that the transaction itself has asked for, so none was granted before it began.
+    Own,
+    /// The paper's: a fence for each row, and one writer of a row at a time.
     Exclusive,
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Moment, NodeId, Tick};
 
 use crate::consensus::{Addressed, Incarnation};
+use crate::leader::TimetableNews;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
 use crate::{Output, Request, Term};
 
@@ -36,6 +37,7 @@ pub(crate) struct Ping {
     pub lineage: Lineage,
     pub sent: Moment,
     pub time: Tick,
+    pub timetable: TimetableNews,
     /// Asks for pings in return, from a site that would not send any for its own sake.
     pub wants_reply: bool,
     /// Absent until the sender has heard from the receiver's leader.

@@ -69,11 +69,17 @@ pub(crate) enum Notice {
         fence: FenceId,
         spans: Arc<[Span]>,
         wanted: Tick,
+        is_standing: bool,
     },
     /// The answer, in the holder's own stream.
     Grant {
         fence: FenceId,
         start: Position,
+    },
+    /// The writer will not use the fence before this tick, so it need not start sooner.
+    Postpone {
+        fence: FenceId,
+        until: Tick,
     },
     Lift(FenceId),
     /// A new leader lifts all of its predecessors' fences.
@@ -98,6 +104,8 @@ pub(crate) struct Packet {
     pub records: Vec<Record>,
     pub through: StreamNumber,
     pub mark: Tick,
+    /// The writer's next tide. Only a hint.
+    pub tide: Tick,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -12,10 +12,14 @@ pub struct Tuning {
     pub silence: Duration,
     /// How long a transaction without a timeout of its own may wait for other nodes.
     pub wait_max: Duration,
-    /// An idle site's clock moves in steps of this.
+    /// Clocks move in steps of about this while any write is waiting for one between tides...
     pub mark_interval: Duration,
+    /// ...and otherwise of about this. Every step is a log entry at every site.
+    pub idle_mark_interval: Duration,
     /// The least time between two log entries.
     pub entry_interval: Duration,
+    /// How long a site may hold its clock at a tide for its transactions to have their turn.
+    pub hold_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -63,7 +67,9 @@ impl Default for Tuning {
             silence: Duration::from_millis(450),
             wait_max: Duration::from_secs(2),
             mark_interval: Duration::from_millis(10),
-            entry_interval: Duration::from_millis(1),
+            idle_mark_interval: Duration::from_millis(60),
+            entry_interval: Duration::from_millis(4),
+            hold_max: Duration::from_millis(600),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),

@@ -47,9 +47,9 @@ pub enum Nodes {
 #[serde(rename_all = "kebab-case")]
 pub enum Goal {
     /// The fewest backedges, and every lazy stream on one tree.
-    #[default]
     Paper,
     /// The shortest waits, and streams leave the tree where it would delay them.
+    #[default]
     ShortWaits,
 }
 

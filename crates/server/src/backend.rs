@@ -12,18 +12,19 @@ use tokio::sync::{oneshot, watch};
 use crate::clock;
 use crate::mailbox::{Event, Mailbox};
 
-/// A submission does not wake a core that will wake by itself this soon.
-const SUBMIT_PATIENCE: Duration = Duration::from_micros(500);
+/// Submissions wake the core at most this often. Under load it wakes about as often anyway, and they go along.
+const SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 
 pub struct NodeBackend {
     mailbox: Arc<Mailbox>,
     views: watch::Receiver<Option<Arc<View>>>,
     next_ticket: AtomicU64,
+    submitted_at: AtomicU64,
 }
 
 impl NodeBackend {
     pub fn new(mailbox: Arc<Mailbox>, views: watch::Receiver<Option<Arc<View>>>) -> Self {
-        Self { mailbox, views, next_ticket: AtomicU64::new(1) }
+        Self { mailbox, views, next_ticket: AtomicU64::new(1), submitted_at: AtomicU64::new(0) }
     }
 }
 
@@ -35,7 +36,8 @@ impl Backend for NodeBackend {
     fn submit(&self, request: Request) -> Submitted {
         let ticket = Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed));
         let (reply, outcome) = oneshot::channel();
-        self.mailbox.post_by(clock::now() + SUBMIT_PATIENCE, Event::Submit { ticket, request, reply });
+        let previous = Moment(self.submitted_at.swap(clock::now().0, Ordering::Relaxed));
+        self.mailbox.post_by(previous + SUBMIT_INTERVAL, Event::Submit { ticket, request, reply });
         Submitted { ticket, outcome }
     }
 

@@ -75,6 +75,11 @@ impl Ahead {
         self.events.push(event);
     }
 
+    /// Lets the entry go without waiting for more to join it.
+    pub fn hurry(&mut self) {
+        self.sealed_at = Moment(0);
+    }
+
     pub fn give_notice(&mut self, to: Sites, notice: Notice) {
         self.record(Event::Publish(Item::Notice { to, notice }));
     }
@@ -84,7 +89,7 @@ impl Ahead {
             () if self.events.is_empty() => Moment::MAX,
             () if self.is_full(tuning) => Moment(0),
             () if self.is_urgent => self.sealed_at + tuning.entry_interval,
-            () => self.sealed_at + 2 * tuning.mark_interval,
+            () => self.sealed_at + 2 * tuning.idle_mark_interval,
         }
     }
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Tick};
 
 use super::contacts::Contacts;
+use super::timetable::Timetable;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
 use crate::site::Frontier;
@@ -23,6 +24,8 @@ pub(super) struct Clock {
     upstream: BTreeMap<SiteId, Upstream>,
     /// How far behind the network's time the clock stays while it has left anyone behind.
     drag: Duration,
+    /// How far behind it stays if it has nothing upstream, after being held at a tide. It makes this up slowly.
+    slip: Duration,
     checked_at: Moment,
 }
 
@@ -43,19 +46,35 @@ impl Clock {
             (site, Upstream { mark, moved_at, close_at: now, is_left_behind })
         };
         let upstream = context.placement().upstream(context.site).into_iter().map(watch).collect();
-        Self { context, upstream, drag: Duration::ZERO, checked_at: now }
+        Self { context, upstream, drag: Duration::ZERO, slip: Duration::ZERO, checked_at: now }
     }
 
     /// The latest tick that the clock should move to now.
-    pub fn target(&mut self, now: Moment, time: NetworkTime, frontier: &Frontier, contacts: &Contacts) -> Tick {
+    pub fn target(
+        &mut self,
+        now: Moment,
+        time: NetworkTime,
+        timetable: &Timetable,
+        frontier: &Frontier,
+        contacts: &Contacts,
+    ) -> Tick {
         self.watch_upstream(now, time.at(now), frontier, contacts);
         let followed = self.upstream.values().filter(|upstream| !upstream.is_left_behind).map(|upstream| upstream.mark);
-        followed.chain(self.free_lag().map(|lag| self.step_before(time.at(now) - lag))).min().unwrap_or_default()
+        let free = self.free_lag().map(|lag| self.steps_around(time.at(now) - lag, timetable).0);
+        followed.chain(free).min().unwrap_or_default()
     }
 
-    pub fn wake_at(&self, now: Moment, time: NetworkTime) -> Moment {
-        self.free_lag().map_or(Moment::MAX, |lag| {
-            time.when(now, self.step_before(time.at(now) - lag) + self.context.tuning.mark_interval + lag)
+    pub fn wake_at(&self, now: Moment, time: NetworkTime, timetable: &Timetable) -> Moment {
+        self.free_lag()
+            .map_or(Moment::MAX, |lag| time.when(now, self.steps_around(time.at(now) - lag, timetable).1 + lag))
+    }
+
+    /// Goes on from `tick` rather than from `time`, if nothing is upstream. Returns where the clock should now be.
+    pub fn resume_from(&mut self, time: Tick, tick: Tick) -> Option<Tick> {
+        let target = self.past(tick).min(time);
+        self.upstream.is_empty().then(|| {
+            self.slip = time.since(target);
+            target
         })
     }
 
@@ -89,7 +108,12 @@ impl Clock {
             if time.since(mark) <= tuning.trail_max + plan.lag(*site) + patience {
                 upstream.close_at = now;
             }
-            let stall = if contacts.is_silent(now, writer) { tuning.stall } else { tuning.stall * 5 / 4 + patience };
+            // One that answers may only be holding its clock at a tide, or waiting for a site above it.
+            let stall = if contacts.is_silent(now, writer) {
+                tuning.stall
+            } else {
+                tuning.stall / 2 + tuning.hold_max + patience
+            };
             let has_stalled =
                 now.since(upstream.moved_at) >= stall || now.since(upstream.close_at) >= tuning.stall / 4 + patience;
             let is_left_behind =
@@ -101,6 +125,7 @@ impl Clock {
             }
         }
         let elapsed = now.since(std::mem::replace(&mut self.checked_at, now));
+        self.slip = self.slip.saturating_sub(elapsed / 16);
         let is_slowing = self.upstream.values().any(|it| it.is_left_behind && self.is_returning(now, time, it));
         let least = plan.lag(*site) + tuning.mark_interval;
         self.drag = if is_slowing { (self.drag.max(least) + elapsed / 2).min(least + tuning.trail_max) } else { least };
@@ -115,16 +140,20 @@ impl Clock {
     /// How far behind the network's time the clock runs by itself, unless it only follows marks.
     fn free_lag(&self) -> Option<Duration> {
         if self.upstream.is_empty() {
-            return Some(Duration::ZERO);
+            return Some(self.slip);
         }
         self.left_behind().next().map(|_| self.drag)
     }
 
-    /// The last step at or before `time`. A mark is one tick below its site's clock, so steps fall a tick for each
-    /// site past the round figure: the wave is still past that figure when it reaches the bottom of the order.
-    fn step_before(&self, time: Tick) -> Tick {
-        let interval = self.context.tuning.mark_interval.as_micros() as u64;
-        let headroom = self.context.placement().site_count() as u64;
-        Tick(time.0.saturating_sub(headroom) / interval * interval + headroom)
+    /// A mark is one tick below its site's clock, so steps fall a tick for each site past the round figure: the wave is
+    /// still past that figure when it reaches the bottom of the order.
+    fn past(&self, figure: Tick) -> Tick {
+        Tick(figure.0 + self.context.placement().site_count() as u64)
+    }
+
+    /// Where a free clock stands at `time`, and when it next moves.
+    fn steps_around(&self, time: Tick, timetable: &Timetable) -> (Tick, Tick) {
+        let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
+        (self.past(last), self.past(next))
     }
 }

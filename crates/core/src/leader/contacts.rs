@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, NodeId, SiteId, Tick};
 
 use super::Surroundings;
+use super::timetable::News;
 use crate::Term;
 use crate::context::Context;
 use crate::message::{Body, Ping, Progress, Reply};
@@ -35,6 +36,9 @@ struct Contact {
     gap: (Term, Moment),
     relayed: (Term, Moment),
     is_ping_due: bool,
+    pinged_at: Moment,
+    /// Until when this site has business with it beyond the stream.
+    busy_until: Moment,
 }
 
 /// A site's latest ping.
@@ -72,7 +76,7 @@ impl Contacts {
             // It has had no chance to answer yet.
             (contact.answered_at, contact.is_ping_due) = (now + round_trip, true);
         }
-        contact.needed_until = contact.needed_until.max(until);
+        (contact.needed_until, contact.busy_until) = (contact.needed_until.max(until), until);
     }
 
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
@@ -85,6 +89,10 @@ impl Contacts {
         }
     }
 
+    pub fn ping_all_soon(&mut self, now: Moment) {
+        self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
+    }
+
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {
         self.sites.get(&site).is_some_and(|contact| contact.is_active(now))
     }
@@ -94,6 +102,11 @@ impl Contacts {
         let is_silent =
             |it: &Contact| now < it.needed_until && now.since(it.answered_at) >= self.context.tuning.silence;
         self.sites.get(&site).is_some_and(is_silent)
+    }
+
+    /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered.
+    pub fn was_reachable_at(&self, moment: Moment, site: SiteId) -> bool {
+        self.sites.get(&site).is_some_and(|contact| moment.since(contact.echo) < self.context.tuning.silence)
     }
 
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
@@ -150,14 +163,18 @@ impl Contacts {
     }
 
     /// `ahead` is the frontier with all that this leader has accepted.
-    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, is_beat: bool) {
+    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &News, is_beat: bool) {
         let (now, stored) = (around.now, &around.replica.view.frontier);
         // A lineage that is not committed yet could still be replaced by another.
         let Some(lineage) = stored.lineage else { return };
         for (&site, contact) in &mut self.sites {
-            if !(std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_active(now)) {
+            // A writer with fences here needs recent proof that it is heard. For the rest, every other beat will do.
+            let is_restful = ahead.inbox(site).fences.is_empty() && now >= contact.busy_until;
+            let rests = is_restful && now.since(contact.pinged_at) < self.context.tuning.heartbeat * 3 / 2;
+            if !(std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_active(now) && !rests) {
                 continue;
             }
+            contact.pinged_at = now;
             let reply = contact.heard.as_ref().map(|heard| {
                 let inbox = stored.inbox(site);
                 let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
@@ -173,10 +190,18 @@ impl Contacts {
                 Reply { term: heard.term, echo: (heard.sent, now.since(heard.at)), progress }
             });
             let wants_reply = now < contact.needed_until;
-            let ping = Ping { term: self.term, lineage, sent: now, time: around.time.at(now), wants_reply, reply };
+            let ping = Ping {
+                term: self.term,
+                lineage,
+                sent: now,
+                time: around.time.at(now),
+                timetable: timetable.clone(),
+                wants_reply,
+                reply,
+            };
             // A site that has gone quiet may have a new leader.
             let current =
-                contact.heard.as_ref().filter(|heard| now.since(heard.at) < 3 * self.context.tuning.heartbeat);
+                contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * self.context.tuning.heartbeat);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
             around.outputs.extend(nodes.map(|node| Body::Ping(ping.clone()).to(node)));

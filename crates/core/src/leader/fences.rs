@@ -1,29 +1,35 @@
 //! The fences that this site has asked for, and **the write rule**: [`Fences::cover`] lets a transaction write only
 //! keys that every eager peer has fenced from its position or earlier.
 //!
-//! The policy is the paper's: a fence for each row, one writer of a row at a time, first come first served.
+//! A write to quiet data asks for a fence on its own rows, and lifts it when it is done. A crowded fragment has a
+//! *standing* fence instead, which covers all of it and is never lifted, only postponed from one tide to the next.
+//! Postponing needs no answer, since it only takes back part of what was granted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Position, SiteId, Span, Tick};
+use tidemark_base::{FencePolicy, Fragment, Position, SiteId, Span, Tick};
 
 use super::ahead::Ahead;
+use super::crowding::Crowding;
+use super::needs::Needs;
+use super::scheduler::Turn;
 use super::waiting::{Blocker, Waiting};
 use crate::Term;
 use crate::context::Context;
-use crate::run::WriteSet;
 use crate::stream::{FenceId, Notice, Sites};
 
-/// A transaction that writes more rows than this fences ranges instead.
-const ROW_SPANS_MAX: usize = 16;
-
 pub(super) struct Fences {
+    context: Arc<Context>,
     next: FenceId,
     asked: BTreeMap<FenceId, Asked>,
-    /// The rows that some transaction has a fence for.
+    standing: BTreeMap<Fragment, FenceId>,
+    /// The fragments whose standing fences have been needed beside a crowded one's since the last tide.
+    wanted: BTreeSet<Fragment>,
+    /// The rows that some transaction has a fence of its own for.
     taken: BTreeMap<Bytes, FenceId>,
+    crowding: Crowding,
 }
 
 struct Asked {
@@ -31,63 +37,44 @@ struct Asked {
     peers: Sites,
     /// The peers that have not granted it yet.
     missing: Sites,
-    /// The latest start among the grants.
+    /// It may be used from here on: the latest start at any peer.
     start: Position,
+    /// The earliest start at any peer.
+    earliest: Position,
 }
 
 /// One transaction's hold on fences.
 #[derive(Default)]
 pub(super) struct Claim {
-    pub fence: Option<FenceId>,
+    own: Option<FenceId>,
+    is_sharing: bool,
+    is_counted: bool,
     wrong_guesses: u8,
 }
 
-/// The part of a transaction's writes that has eager peers.
-#[derive(Default)]
-pub(super) struct Needs {
-    /// Rising.
-    keys: Vec<Bytes>,
-    pub peers: Sites,
-}
-
-impl Needs {
-    pub fn of(context: &Context, writes: &WriteSet) -> Self {
-        let mut needs = Self::default();
-        for key in writes.keys() {
-            let peers = &context.holding(Fragment::of(key)).expect("a site holds what it writes").eager_peers;
-            if !peers.is_empty() {
-                needs.keys.push(key.clone());
-            }
-            for peer in peers {
-                if !needs.peers.contains(peer) {
-                    needs.peers.push(*peer);
-                }
-            }
-        }
-        needs
+impl Claim {
+    /// Whether it has asked for all that its last run needed.
+    pub fn has_asked(&self) -> bool {
+        self.own.is_some() || self.is_sharing
     }
 
-    /// Rows if they are few, else each fragment's range, or after two wrong guesses each fragment whole. The schema is
-    /// always fenced by name, so that a change to one table never holds up another.
-    fn spans(&self, wrong_guesses: u8) -> Vec<Span> {
-        let mut spans = Vec::new();
-        for keys in self.keys.chunk_by(|one, other| Fragment::of(one) == Fragment::of(other)) {
-            let fragment = Fragment::of(&keys[0]);
-            if fragment.is_schema() || wrong_guesses < 2 && self.keys.len() <= ROW_SPANS_MAX {
-                spans.extend(keys.iter().map(|key| Span::prefix(key)));
-            } else if wrong_guesses < 2 {
-                spans.push(Span { start: keys[0].clone(), end: Span::after(&keys[keys.len() - 1]) });
-            } else {
-                spans.push(fragment.span());
-            }
-        }
-        spans
+    /// Whether it relies on a fence that may have been granted before the transaction began.
+    pub fn is_sharing(&self) -> bool {
+        self.is_sharing
     }
 }
 
 impl Fences {
-    pub fn new(term: Term) -> Self {
-        Self { next: FenceId { term, serial: 0 }, asked: BTreeMap::new(), taken: BTreeMap::new() }
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self {
+            crowding: Crowding::new(2 * context.plan.longest_trip()),
+            context,
+            next: FenceId { term, serial: 0 },
+            asked: BTreeMap::new(),
+            standing: BTreeMap::new(),
+            wanted: BTreeSet::new(),
+            taken: BTreeMap::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -98,45 +85,61 @@ impl Fences {
     /// says what to wait for.
     pub fn cover(
         &mut self,
+        turn: &mut Turn,
         claim: &mut Claim,
         needs: &Needs,
-        ahead: &mut Ahead,
         waiting: &mut Waiting,
     ) -> Option<Blocker> {
+        claim.is_sharing = false;
         if needs.keys.is_empty() {
             return None;
         }
-        let covers = |asked: &Asked| {
-            needs.peers.iter().all(|peer| asked.peers.contains(peer))
-                && needs.keys.iter().all(|key| asked.spans.iter().any(|span| span.contains(key)))
-        };
-        if claim.fence.is_some_and(|fence| !covers(&self.asked[&fence])) {
-            claim.wrong_guesses = claim.wrong_guesses.saturating_add(1);
-            self.release(claim, ahead, waiting);
+        let policy = self.context.plan.settings.fences;
+        let may_share = matches!(policy, FencePolicy::Adaptive | FencePolicy::Turns) && !needs.changes_schema();
+        if may_share && !std::mem::replace(&mut claim.is_counted, true) {
+            self.crowding.note(turn.now, &needs.keys, &needs.fragments);
         }
-        if claim.fence.is_none() {
-            let spans = needs.spans(claim.wrong_guesses);
+        if let Some(fence) = claim.own {
+            if self.asked[&fence].covers(needs) {
+                return self.blocker(fence, turn.ahead);
+            }
+            claim.wrong_guesses = claim.wrong_guesses.saturating_add(1);
+            self.release(claim, turn.ahead, waiting);
+        }
+        let is_shared =
+            |fragment: &Fragment| self.standing.contains_key(fragment) || self.crowding.is_crowded(*fragment);
+        if may_share && needs.fragments.iter().any(is_shared) {
+            claim.is_sharing = true;
+            if needs.fragments.iter().any(|&fragment| !self.crowding.is_quiet(fragment)) {
+                self.wanted.extend(&needs.fragments);
+            }
+            // All are asked for before any is waited for.
+            let blockers = needs.fragments.iter().filter_map(|&fragment| {
+                let fence = self.standing_fence(turn, fragment);
+                self.blocker(fence, turn.ahead)
+            });
+            return blockers.max();
+        }
+        let spans = needs.spans(claim.wrong_guesses);
+        let fence = self.next;
+        if policy != FencePolicy::Own {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }
-            claim.fence = Some(self.ask(spans.into(), needs.peers.clone(), ahead));
+            self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
         }
-        self.blocker(claim, ahead)
+        claim.own = Some(self.ask(spans.into(), needs.peers.clone(), None, turn.ahead));
+        self.blocker(fence, turn.ahead)
     }
 
-    /// What keeps the claim's fence, if it has one, from being used now.
-    pub fn blocker(&self, claim: &Claim, ahead: &Ahead) -> Option<Blocker> {
-        let fence = claim.fence?;
-        let asked = &self.asked[&fence];
-        if !asked.missing.is_empty() {
-            return Some(Blocker::Grants(fence));
-        }
-        (asked.start > ahead.frontier.next_position()).then_some(Blocker::Clock(asked.start.tick))
+    /// What keeps the claim's own fence, if it has one, from being used now.
+    pub fn own_blocker(&self, claim: &Claim, ahead: &Ahead) -> Option<Blocker> {
+        self.blocker(claim.own?, ahead)
     }
 
-    /// Whether the claim has a fence at `peer`.
+    /// Whether the claim has a fence of its own at `peer`.
     pub fn is_at(&self, claim: &Claim, peer: SiteId) -> bool {
-        claim.fence.is_some_and(|fence| self.asked[&fence].peers.contains(&peer))
+        claim.own.is_some_and(|fence| self.asked[&fence].peers.contains(&peer))
     }
 
     pub fn is_taken(&self, row: &[u8]) -> bool {
@@ -148,31 +151,127 @@ impl Fences {
         self.asked.get(&fence)?.missing.first().copied()
     }
 
-    pub fn note_grant(&mut self, holder: SiteId, fence: FenceId, start: Position, waiting: &mut Waiting) {
+    pub fn note_grant(
+        &mut self,
+        holder: SiteId,
+        fence: FenceId,
+        start: Position,
+        ahead: &mut Ahead,
+        waiting: &mut Waiting,
+    ) {
         let Some(asked) = self.asked.get_mut(&fence) else { return };
         asked.missing.retain(|peer| *peer != holder);
-        asked.start = asked.start.max(start);
+        (asked.start, asked.earliest) = (asked.start.max(start), asked.earliest.min(start));
         if asked.missing.is_empty() {
+            waiting.wake(Blocker::Grants(fence));
+            // A peer that is behind the others would keep its readers waiting, or even hold its clock for them, for a
+            // write that cannot happen until that clock has moved.
+            if asked.earliest < asked.start && asked.start > ahead.frontier.next_position() {
+                asked.postpone(fence, asked.start.tick, ahead);
+            }
+        }
+    }
+
+    /// The claim's transaction is waiting for something at `obstacle`. Were its own fence to start before that, a peer
+    /// could hold its clock for the fence and so keep the obstacle from ever clearing.
+    pub fn stand_back(&mut self, claim: &Claim, obstacle: Position, ahead: &mut Ahead) {
+        let Some(fence) = claim.own else { return };
+        let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
+        if asked.earliest.tick < obstacle.tick {
+            asked.postpone(fence, ahead.frontier.clock(), ahead);
+        }
+    }
+
+    /// Lifts the claim's own fence. Whatever was written under it must already be recorded, so that it arrives first.
+    pub fn release(&mut self, claim: &mut Claim, ahead: &mut Ahead, waiting: &mut Waiting) {
+        let Some(asked) = claim.own.take().and_then(|fence| self.lift(fence, ahead)) else { return };
+        for span in asked.spans.iter().filter(|span| self.taken.remove(&span.start).is_some()) {
+            waiting.wake_first(Blocker::Row(span.start.clone()));
+        }
+    }
+
+    /// The tide has turned: postpones the standing fences to the next, and lifts those that are no longer worth it.
+    pub fn turn_tide(&mut self, turn: &mut Turn, waiting: &mut Waiting) {
+        self.crowding.fade(turn.now);
+        let is_useless = |this: &Self, fragment, asked: &Asked| {
+            asked.peers.iter().any(|&peer| turn.contacts.is_silent(turn.now, peer))
+                || asked.missing.is_empty() && this.crowding.is_quiet(fragment) && !this.wanted.contains(&fragment)
+        };
+        let useless: Vec<_> = self.standing_where(is_useless);
+        self.lift_standing(useless, turn.ahead, waiting);
+        self.wanted.clear();
+        for fence in self.standing.values() {
+            self.asked.get_mut(fence).expect("a standing fence is asked for").postpone(*fence, turn.tide, turn.ahead);
+        }
+    }
+
+    pub fn lift_standing_at(&mut self, peer: SiteId, ahead: &mut Ahead, waiting: &mut Waiting) {
+        let there = self.standing_where(|_, _, asked| asked.peers.contains(&peer));
+        self.lift_standing(there, ahead, waiting);
+    }
+
+    fn standing_where(&self, is_wanted: impl Fn(&Self, Fragment, &Asked) -> bool) -> Vec<Fragment> {
+        let standing = self.standing.iter().filter(|(fragment, fence)| is_wanted(self, **fragment, &self.asked[fence]));
+        standing.map(|(fragment, _)| *fragment).collect()
+    }
+
+    fn lift_standing(&mut self, fragments: Vec<Fragment>, ahead: &mut Ahead, waiting: &mut Waiting) {
+        for fragment in fragments {
+            let fence = self.standing.remove(&fragment).expect("it was just listed");
+            self.lift(fence, ahead);
             waiting.wake(Blocker::Grants(fence));
         }
     }
 
-    /// Lifts the claim's fence. Whatever was written under it must already be recorded, so that it arrives first.
-    pub fn release(&mut self, claim: &mut Claim, ahead: &mut Ahead, waiting: &mut Waiting) {
-        let Some((fence, asked)) = claim.fence.take().and_then(|fence| self.asked.remove_entry(&fence)) else { return };
-        for span in asked.spans.iter() {
-            self.taken.remove(&span.start);
-            waiting.wake_first(Blocker::Row(span.start.clone()));
+    fn standing_fence(&mut self, turn: &mut Turn, fragment: Fragment) -> FenceId {
+        if let Some(&fence) = self.standing.get(&fragment) {
+            return fence;
         }
-        ahead.give_notice(asked.peers, Notice::Lift(fence));
+        let peers = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
+        let fence = self.ask([fragment.span()].into(), peers, Some(turn.tide), turn.ahead);
+        self.standing.insert(fragment, fence);
+        fence
     }
 
-    fn ask(&mut self, spans: Arc<[Span]>, peers: Sites, ahead: &mut Ahead) -> FenceId {
+    /// The write rule, for one fence.
+    fn blocker(&self, fence: FenceId, ahead: &Ahead) -> Option<Blocker> {
+        let asked = &self.asked[&fence];
+        if !asked.missing.is_empty() {
+            return Some(Blocker::Grants(fence));
+        }
+        (asked.start > ahead.frontier.next_position()).then_some(Blocker::Clock(asked.start.tick))
+    }
+
+    /// With a tide, it asks for a standing fence.
+    fn ask(&mut self, spans: Arc<[Span]>, peers: Sites, tide: Option<Tick>, ahead: &mut Ahead) -> FenceId {
         let fence = self.next;
         self.next.serial += 1;
-        self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
-        ahead.give_notice(peers.clone(), Notice::Ask { fence, spans: spans.clone(), wanted: Tick(0) });
-        self.asked.insert(fence, Asked { spans, missing: peers.clone(), peers, start: Position::MIN });
+        let ask =
+            Notice::Ask { fence, spans: spans.clone(), wanted: tide.unwrap_or_default(), is_standing: tide.is_some() };
+        ahead.give_notice(peers.clone(), ask);
+        self.asked.insert(
+            fence,
+            Asked { spans, missing: peers.clone(), peers, start: Position::MIN, earliest: Position::MAX },
+        );
         fence
+    }
+
+    fn lift(&mut self, fence: FenceId, ahead: &mut Ahead) -> Option<Asked> {
+        let asked = self.asked.remove(&fence)?;
+        ahead.give_notice(asked.peers.clone(), Notice::Lift(fence));
+        Some(asked)
+    }
+}
+
+impl Asked {
+    fn covers(&self, needs: &Needs) -> bool {
+        needs.peers.iter().all(|peer| self.peers.contains(peer))
+            && needs.keys.iter().all(|key| self.spans.iter().any(|span| span.contains(key)))
+    }
+
+    fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
+        let start = Position::start_of(until, ahead.frontier.position.site);
+        (self.start, self.earliest) = (self.start.max(start), self.earliest.max(start));
+        ahead.give_notice(self.peers.clone(), Notice::Postpone { fence, until });
     }
 }

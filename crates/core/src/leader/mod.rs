@@ -7,13 +7,17 @@
 mod ahead;
 mod clock;
 mod contacts;
+mod crowding;
 mod fences;
 mod long;
+mod needs;
 mod receive;
 mod reseed;
 mod route;
 mod scheduler;
 mod sender;
+mod tides;
+mod timetable;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -26,6 +30,8 @@ use self::clock::Clock;
 use self::contacts::Contacts;
 use self::scheduler::{Scheduler, Turn};
 use self::sender::Sender;
+use self::tides::Tides;
+pub(crate) use self::timetable::News as TimetableNews;
 use crate::consensus::Incarnation;
 use crate::context::Context;
 use crate::message::{Errand, Origin, Ping};
@@ -40,6 +46,7 @@ pub(crate) struct Leader {
     term: Term,
     ahead: Ahead,
     clock: Clock,
+    tides: Tides,
     contacts: Contacts,
     sender: Sender,
     scheduler: Scheduler,
@@ -94,6 +101,7 @@ impl Leader {
         Self {
             term,
             clock: Clock::new(context.clone(), now, &ahead.frontier),
+            tides: Tides::new(&context, ahead.frontier.clock()),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
             sender: Sender::new(context.clone(), term),
@@ -198,6 +206,9 @@ impl Leader {
                 self.context.name(from.site)
             )));
         }
+        if self.tides.timetable.hear(around.time.at(around.now), &ping.timetable) {
+            self.contacts.ping_all_soon(around.now);
+        }
         if self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage)
             && let Some(progress) = self.contacts.hear(around.now, from, ping)
         {
@@ -222,20 +233,18 @@ impl Leader {
             return Ok(None);
         }
         self.with_scheduler(around, Scheduler::begin_poll);
-        self.with_scheduler(around, Scheduler::run_woken)?;
-        let target = self.clock.target(now, around.time, &self.ahead.frontier, &self.contacts);
-        if target > self.ahead.frontier.clock() && self.scheduler.lets_clock_move() {
-            self.ahead.record(Event::Advance(target));
-            self.scheduler.note_clock(target);
-        }
-        self.with_scheduler(around, Scheduler::run_all)?;
+        self.run_and_advance(around)?;
         self.follow_schema_changes(now);
         self.tidy(now);
 
         let entry = self.ahead.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at() };
-        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(now, around.time));
+        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(
+            now,
+            around.time,
+            &self.tides.timetable,
+        ));
         Ok(entry)
     }
 
@@ -259,12 +268,12 @@ impl Leader {
             self.beat_at = around.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(around.now, &around.replica.state);
         }
-        self.contacts.ping(around, &self.ahead.frontier, is_beat);
+        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), is_beat);
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
             self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, holder));
         }
         self.sender.settle_doubt(around.replica.state.applied.index, self.ahead.next_index())?;
-        let has_more = self.sender.send(around, &self.contacts, is_beat)?;
+        let has_more = self.sender.send(around, &self.contacts, &self.tides, is_beat)?;
         self.wake_at =
             self.wake_at.min(if has_more { around.now + self.context.tuning.entry_interval } else { self.beat_at });
         Ok(())
@@ -274,6 +283,42 @@ impl Leader {
         status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
         status.left_behind = self.clock.left_behind().map(|site| self.context.name(site).to_owned()).collect();
         (status.transactions_waiting, status.fences_asked) = self.scheduler.counts();
+    }
+
+    /// Moves the clock as far as it may go, stopping at each tide, and runs what can run at each stop.
+    fn run_and_advance(&mut self, around: &mut Surroundings) -> Result<(), DiskError> {
+        let mut target =
+            self.clock.target(around.now, around.time, &self.tides.timetable, &self.ahead.frontier, &self.contacts);
+        loop {
+            self.with_scheduler(around, Scheduler::run)?;
+            if self.scheduler.take_pressure() {
+                self.tides.note_pressure(around.now);
+            }
+            if !self.scheduler.lets_clock_move() {
+                return Ok(());
+            }
+            if self.ahead.frontier.clock() == self.tides.next {
+                if self.scheduler.holds_tide(self.tides.is_pressed(around.now)) && self.tides.may_hold(around.now) {
+                    return Ok(());
+                }
+                let time = around.time.at(around.now);
+                let skipped = self.tides.skip_after_hold(around.now, time, &self.ahead.frontier);
+                target = skipped.and_then(|tick| self.clock.resume_from(time, tick)).unwrap_or(target);
+                self.tides.turn(around.now, time, target);
+                self.with_scheduler(around, Scheduler::turn_tide);
+                self.ahead.hurry();
+            }
+            let step = target.min(self.tides.next);
+            if step <= self.ahead.frontier.clock() {
+                return Ok(());
+            }
+            self.ahead.record(Event::Advance(step));
+            self.scheduler.note_clock(step);
+            // The sites below are waiting for the mark, and at a tide, those above for the postponements.
+            if step < self.tides.next {
+                self.ahead.hurry();
+            }
+        }
     }
 
     /// A client that has changed the schema expects to find the change at every site next.
@@ -309,6 +354,7 @@ impl Leader {
         let mut turn = Turn {
             now: around.now,
             time: around.time.at(around.now),
+            tide: self.tides.next,
             view: &around.replica.view,
             is_congested: around.is_congested,
             is_disk_full: around.is_disk_full,

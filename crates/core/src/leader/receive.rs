@@ -10,7 +10,7 @@ use tidemark_base::{Position, SiteId};
 use super::{Leader, Surroundings};
 use crate::message::Body;
 use crate::site::Event;
-use crate::stream::{Destination, Item, Packet, ReseedChunk, ReseedProgress, Sites};
+use crate::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites};
 
 impl Leader {
     pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
@@ -38,12 +38,15 @@ impl Leader {
         let items: Vec<_> = new.filter_map(|item| item.part_for(&[own], self.context.placement())).collect();
         #[cfg(debug_assertions)]
         let (packet, items) = crate::mistake::misread(&self.context, inbox, from == writer, (packet, items));
-        for item in &items {
+        let mut items = items;
+        for item in &mut items {
             if let Item::Notice { notice, .. } = item {
-                self.scheduler.note_notice(writer, notice);
+                self.fit_to_tides(around, writer, notice);
+                self.scheduler.note_notice(&mut self.ahead, writer, notice);
             }
         }
-        let Packet { lineage, through, mark, .. } = packet;
+        let Packet { lineage, through, mark, tide, .. } = packet;
+        self.tides.note_announcement(writer, mark, tide);
         self.ahead.record(Event::Receive { writer, lineage, items, through, mark });
         self.scheduler.note_mark(writer);
     }
@@ -69,6 +72,26 @@ impl Leader {
         if is_last {
             // Any grant in the part of its stream that the reseed stands in for will never come.
             self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, writer));
+        }
+    }
+
+    /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.
+    fn fit_to_tides(&mut self, around: &Surroundings, writer: SiteId, notice: &mut Notice) {
+        let (now, time) = (around.now, around.time.at(around.now));
+        match notice {
+            _ if writer < self.context.site => {}
+            Notice::Ask { wanted, .. } if self.tides.is_pressed(now) => *wanted = self.tides.next.max(*wanted),
+            Notice::Ask { is_standing: false, spans, .. } if !spans.iter().any(|span| span.fragment().is_schema()) => {
+                if self.tides.timetable.be_brisk(time, time + self.context.tuning.window) {
+                    self.contacts.ping_all_soon(now);
+                }
+            }
+            Notice::Postpone { fence: id, .. } | Notice::Lift(id) => {
+                if let Some(fence) = self.ahead.frontier.inbox(writer).fences.iter().find(|fence| fence.id == *id) {
+                    self.tides.note_turn_taken(now, fence.start.tick);
+                }
+            }
+            _ => {}
         }
     }
 

@@ -29,7 +29,7 @@ impl Route {
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
         Self {
             relay: relays.first().copied(),
-            allowance: travel + 4 * context.tuning.heartbeat,
+            allowance: travel + 6 * context.tuning.heartbeat,
             probation: 2 * context.tuning.stall,
             relayed: now,
             late_at: None,

@@ -13,8 +13,9 @@ use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
 use super::ahead::Ahead;
 use super::clock::Clock;
 use super::contacts::Contacts;
-use super::fences::{Claim, Fences, Needs};
+use super::fences::{Claim, Fences};
 use super::long::{LongRuns, Next};
+use super::needs::Needs;
 use super::sender::Sender;
 use super::waiting::{Blocker, TransactionId, Waiting};
 use crate::context::Context;
@@ -23,6 +24,9 @@ use crate::run::{Discipline, Ran, Reads, Run};
 use crate::site::{Event, Limit};
 use crate::stream::{Item, Notice, Sites, Update};
 use crate::{AsideResult, Budget, DiskError, Finished, Outcome, Output, Refusal, Term, View};
+
+/// This many transactions meeting fences in one period is more than chance.
+const PRESSING_COUNT: usize = 8;
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -36,6 +40,11 @@ pub(super) struct Scheduler {
     /// The work done in this poll. The log must be served between bursts.
     spent: u64,
     sweep_at: Moment,
+    /// While the clock is at a tide: the first transaction that came after it got there.
+    tide_latecomers: Option<TransactionId>,
+    /// How often a transaction has met a fence since the last tide.
+    fenced_count: usize,
+    is_pressed: bool,
     schema_changes: Vec<Position>,
 }
 
@@ -43,6 +52,8 @@ pub(super) struct Scheduler {
 pub(super) struct Turn<'a> {
     pub now: Moment,
     pub time: Tick,
+    /// The next tide.
+    pub tide: Tick,
     pub view: &'a Arc<View>,
     pub is_congested: bool,
     pub is_disk_full: bool,
@@ -59,6 +70,7 @@ pub(super) struct Transaction {
     /// It must run after this.
     floor: Position,
     began: Tick,
+    arrived: Moment,
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
@@ -82,14 +94,18 @@ impl Scheduler {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         Self {
             long: LongRuns::new(context.clone(), term),
+            fences: Fences::new(context.clone(), term),
             context,
             next_id: 0,
             transactions: BTreeMap::new(),
             fresh: VecDeque::new(),
             waiting: Waiting::default(),
-            fences: Fences::new(term),
+
             spent: 0,
             sweep_at: Moment(0),
+            tide_latecomers: None,
+            fenced_count: 0,
+            is_pressed: false,
             schema_changes: Vec::new(),
         }
     }
@@ -111,6 +127,25 @@ impl Scheduler {
         !self.long.has_site()
     }
 
+    /// Whether the tide, which the clock has reached, should not turn yet. It waits for those that could run now,
+    /// and if the site `is_pressed`, for those that wait on fences from below.
+    pub fn holds_tide(&mut self, is_pressed: bool) -> bool {
+        // Those that came later than the tide are not waited for, or a busy site would never move on.
+        let latecomers = *self.tide_latecomers.get_or_insert(TransactionId(self.next_id));
+        let has_runnable = self.waiting.has_woken() || self.fresh.front().is_some_and(|&first| first < latecomers);
+        has_runnable || is_pressed && self.waiting.is_fenced_from_below(self.context.site)
+    }
+
+    /// Whether, since the last call, fences have got in transactions' way so much that some might starve.
+    pub fn take_pressure(&mut self) -> bool {
+        std::mem::take(&mut self.is_pressed)
+    }
+
+    pub fn turn_tide(&mut self, turn: &mut Turn) {
+        (self.tide_latecomers, self.fenced_count) = (None, 0);
+        self.fences.turn_tide(turn, &mut self.waiting);
+    }
+
     pub fn take_schema_changes(&mut self) -> Vec<Position> {
         std::mem::take(&mut self.schema_changes)
     }
@@ -127,6 +162,7 @@ impl Scheduler {
             program: request.program,
             floor: request.freshness.floor(began),
             began,
+            arrived: turn.now,
             deadline: turn.now + patience,
             has_timeout: request.timeout.is_some(),
             claim: Claim::default(),
@@ -146,6 +182,7 @@ impl Scheduler {
 
     /// Refuses every transaction that needs `peer`, and so gives up every fence there.
     pub fn give_up_on(&mut self, turn: &mut Turn, peer: SiteId) {
+        self.fences.lift_standing_at(peer, turn.ahead, &mut self.waiting);
         self.refuse_where(turn, |this, _, transaction| {
             let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
             needs_peer.then_some(Refusal::Unreachable(peer))
@@ -171,11 +208,11 @@ impl Scheduler {
         self.waiting.wake_lifts(writer);
     }
 
-    pub fn note_notice(&mut self, from: SiteId, notice: &Notice) {
+    pub fn note_notice(&mut self, ahead: &mut Ahead, from: SiteId, notice: &Notice) {
         match *notice {
             Notice::Ask { .. } => {}
-            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, &mut self.waiting),
-            Notice::Lift(fence) => self.waiting.wake(Blocker::Lift(from, fence)),
+            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, ahead, &mut self.waiting),
+            Notice::Lift(fence) | Notice::Postpone { fence, .. } => self.waiting.wake(Blocker::Lift(from, fence)),
             Notice::LiftAll => self.note_lift_all(from),
         }
     }
@@ -219,21 +256,13 @@ impl Scheduler {
         });
     }
 
-    pub fn run_woken(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
-        self.run(turn, |this| this.waiting.next_woken())
-    }
-
-    pub fn run_all(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
-        self.run(turn, |this| this.waiting.next_woken().or_else(|| this.fresh.pop_front()))
-    }
-
-    fn run(&mut self, turn: &mut Turn, next: impl Fn(&mut Self) -> Option<TransactionId>) -> Result<(), DiskError> {
+    pub fn run(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
         while self.spent < self.context.tuning.serial_units_max
             && !turn.is_congested
             && !turn.ahead.is_full(&self.context.tuning)
             && !self.long.has_site()
         {
-            let Some(id) = next(self) else { break };
+            let Some(id) = self.waiting.next_woken().or_else(|| self.fresh.pop_front()) else { break };
             let Some(mut transaction) = self.transactions.remove(&id) else { continue };
             let decision = self.attempt(turn, id, &mut transaction)?;
             self.carry_out(turn, id, transaction, decision);
@@ -254,10 +283,10 @@ impl Scheduler {
             return Ok(Decision::Wait(Blocker::Clock(transaction.floor.tick.next())));
         }
         // Looking at what the last run needed is much cheaper than another run.
-        if let Some(blocker) = self.fences.blocker(&transaction.claim, turn.ahead) {
+        if let Some(blocker) = self.fences.own_blocker(&transaction.claim, turn.ahead) {
             return Ok(Decision::Wait(blocker));
         }
-        if (transaction.claim.fence.is_some() || transaction.peers.is_empty())
+        if (transaction.claim.has_asked() || transaction.peers.is_empty())
             && let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
         {
             return Ok(self.wait_for_copy(turn, transaction, limit));
@@ -293,11 +322,14 @@ impl Scheduler {
         }
         let unfenced = match ran.limit {
             Some(limit) if self.must_give_way(limit) => None,
-            _ => self.fences.cover(&mut transaction.claim, &needs, turn.ahead, &mut self.waiting),
+            _ => self.fences.cover(turn, &mut transaction.claim, &needs, &mut self.waiting),
         };
         let decision = match (unfenced, ran.limit) {
             (Some(blocker), _) => Decision::Wait(blocker),
             (None, Some(limit)) => self.wait_for_copy(turn, transaction, limit),
+            (None, None) if transaction.claim.is_sharing() && !Self::has_heard_from_peers(turn, transaction) => {
+                Decision::Wait(Blocker::Clock(turn.ahead.frontier.clock().next()))
+            }
             (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
         };
         transaction.reads = self.long.keep(id, ran);
@@ -331,11 +363,23 @@ impl Scheduler {
         if self.must_give_way(limit) {
             self.fences.release(&mut transaction.claim, turn.ahead, &mut self.waiting);
         }
+        self.fences.stand_back(&transaction.claim, limit.through, turn.ahead);
+        if let Some(fence) = limit.fence {
+            self.fenced_count += 1;
+            self.is_pressed |= self.fenced_count >= PRESSING_COUNT
+                || turn.now.since(transaction.arrived) > self.context.tuning.stall / 2
+                || turn.ahead.frontier.inbox(limit.writer).is_standing(fence);
+        }
         transaction.limit = Some(limit);
         if !transaction.waited_for.contains(&limit.writer) {
             transaction.waited_for.push(limit.writer);
         }
         Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
+    }
+
+    /// A standing fence proves nothing about its peers now, yet a write that begins well after a cut must be refused.
+    fn has_heard_from_peers(turn: &Turn, transaction: &Transaction) -> bool {
+        transaction.peers.iter().all(|&peer| turn.contacts.was_reachable_at(transaction.arrived, peer))
     }
 
     /// Only a change to the schema puts a fence at a site below. Whoever meets one must hold no fence while it waits.

@@ -12,6 +12,7 @@ use super::Surroundings;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
 use super::route::Route;
+use super::tides::Tides;
 use crate::context::Context;
 use crate::message::{Body, Progress};
 use crate::site::Outbox;
@@ -28,6 +29,8 @@ pub(super) struct Sender {
     recent_bytes: usize,
     /// A holder that has more of the stream than this site has, and the first entry proposed since it said so.
     doubt: Option<(SiteId, Option<LogIndex>)>,
+    /// The next tide, to announce.
+    tide: Tick,
 }
 
 struct Cursor {
@@ -42,7 +45,7 @@ struct Cursor {
     needs_marks: bool,
     /// The last record that should not wait for the next mark.
     urgent: StreamNumber,
-    has_sent_this_beat: bool,
+    sent_at: Moment,
     rewound_at: Moment,
     in_flight: VecDeque<(StreamNumber, usize)>,
     in_flight_bytes: usize,
@@ -52,7 +55,15 @@ struct Cursor {
 
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { context, term, cursors: BTreeMap::new(), recent: VecDeque::new(), recent_bytes: 0, doubt: None }
+        Self {
+            context,
+            term,
+            cursors: BTreeMap::new(),
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            doubt: None,
+            tide: Tick(0),
+        }
     }
 
     pub fn is_reseeding(&self, holder: SiteId) -> bool {
@@ -132,7 +143,14 @@ impl Sender {
     }
 
     /// Sends what is due, and says whether there is more that could go at once.
-    pub fn send(&mut self, around: &mut Surroundings, contacts: &Contacts, is_beat: bool) -> Result<bool, DiskError> {
+    pub fn send(
+        &mut self,
+        around: &mut Surroundings,
+        contacts: &Contacts,
+        tides: &Tides,
+        is_beat: bool,
+    ) -> Result<bool, DiskError> {
+        self.tide = tides.next;
         let (now, state, tuning) = (around.now, &around.replica.state, &self.context.tuning);
         let mut has_more = false;
         // By where they stand, the next hop, and whether there is room for records.
@@ -155,17 +173,19 @@ impl Sender {
             let has_records = addressed > cursor.sent;
             cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
             let has_room = cursor.in_flight_bytes < tuning.in_flight_bytes_max;
-            let has_new_mark = state.frontier.mark().since(cursor.mark) >= tuning.mark_interval / 2;
+            let mark = state.frontier.mark();
+            let has_new_mark =
+                mark.since(cursor.mark) >= tuning.mark_interval / 2 || cursor.mark < tides.last && tides.last <= mark;
             let is_due =
                 has_room && (cursor.urgent > cursor.sent || has_new_mark && (cursor.needs_marks || has_records));
-            let is_quiet = is_beat && !std::mem::take(&mut cursor.has_sent_this_beat);
+            let is_quiet = is_beat && now.since(cursor.sent_at) >= tuning.heartbeat * 3 / 2;
             if is_due || is_quiet {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
             }
         }
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
-            let Some(packet) = self.fill(around, sent, &holders, has_room, is_beat)? else { continue };
+            let Some(packet) = self.fill(around, sent, &holders, has_room)? else { continue };
             has_more |= has_room && packet.through < state.outbox.last;
             around.outputs.push(Body::Packet(packet).to(leader));
         }
@@ -212,7 +232,6 @@ impl Sender {
         sent: StreamNumber,
         holders: &[SiteId],
         has_room: bool,
-        is_beat: bool,
     ) -> Result<Option<Packet>, DiskError> {
         let (state, bytes_max) = (&around.replica.state, self.context.tuning.packet_bytes);
         let Some(mut packet) = self.empty_packet(around, sent) else { return Ok(None) };
@@ -247,7 +266,7 @@ impl Sender {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
             packet.destinations.push(Destination { site: *site, after: Some(cursor.after) });
             (cursor.sent, cursor.mark) = (packet.through, packet.mark);
-            cursor.has_sent_this_beat |= !is_beat;
+            cursor.sent_at = around.now;
             if !is_complete {
                 cursor.urgent = state.outbox.last;
             }
@@ -269,6 +288,7 @@ impl Sender {
             records: Vec::new(),
             through,
             mark: Tick(0),
+            tide: self.tide,
         })
     }
 }
@@ -285,7 +305,7 @@ impl Cursor {
             mark: Tick(0),
             needs_marks,
             urgent: StreamNumber(0),
-            has_sent_this_beat: false,
+            sent_at: Moment(0),
             rewound_at: now,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,

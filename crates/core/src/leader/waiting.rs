@@ -19,7 +19,7 @@ pub(super) enum Blocker {
     Clock(Tick),
     /// Anything more from a writer whose copy is behind.
     Mark(SiteId),
-    /// The lift of a fence that a writer has here.
+    /// The lift or postponement of a fence that a writer has here.
     Lift(SiteId, FenceId),
     /// The last grant of a fence that this site has asked for.
     Grants(FenceId),
@@ -64,6 +64,12 @@ impl Waiting {
         let fence = |serial| FenceId { term: crate::Term(serial), serial };
         let (first, last) = (Blocker::Lift(writer, fence(0)), Blocker::Lift(writer, fence(u64::MAX)));
         self.wake_range((first, TransactionId(0))..=(last, TransactionId(u64::MAX)), usize::MAX);
+    }
+
+    /// Whether any transaction is waiting on a fence of a site below `site`.
+    pub fn is_fenced_from_below(&self, site: SiteId) -> bool {
+        let first = Blocker::Lift(SiteId(site.0 + 1), FenceId { term: crate::Term(0), serial: 0 });
+        matches!(self.blocked.range((first, TransactionId(0))..).next(), Some((Blocker::Lift(..), _)))
     }
 
     pub fn has_woken(&self) -> bool {

@@ -54,6 +54,8 @@ pub(crate) struct Fence {
     pub id: FenceId,
     pub start: Position,
     pub spans: Arc<[Span]>,
+    /// Whether the writer means to postpone it again and again.
+    pub is_standing: bool,
 }
 
 /// Why a copy is not complete at some position.
@@ -195,17 +197,23 @@ impl Frontier {
     fn receive(&mut self, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
         match item {
             Item::Update(update) => self.inboxes[writer.index()].last_update = update.position,
-            Item::Notice { notice: Notice::Ask { fence, spans, wanted }, .. } => {
+            Item::Notice { notice: Notice::Ask { fence, spans, wanted, is_standing }, .. } => {
                 // The start is above every position that this site has used, or can still use in this tick.
                 let soonest = if writer > self.position.site { self.clock() } else { self.clock().next() };
                 let start = Position::start_of(soonest.max(*wanted), writer);
-                let fence = Fence { id: *fence, start, spans: spans.clone() };
+                let fence = Fence { id: *fence, start, spans: spans.clone(), is_standing: *is_standing };
                 self.schema_fences += usize::from(fence.covers_schema());
                 grants.push(Item::Notice {
                     to: [writer].into_iter().collect(),
                     notice: Notice::Grant { fence: fence.id, start },
                 });
                 Arc::make_mut(&mut self.inboxes[writer.index()].fences).push(fence);
+            }
+            Item::Notice { notice: Notice::Postpone { fence: id, until }, .. } => {
+                let fences = Arc::make_mut(&mut self.inboxes[writer.index()].fences);
+                if let Some(fence) = fences.iter_mut().find(|fence| fence.id == *id) {
+                    fence.start = fence.start.max(Position::start_of(*until, writer));
+                }
             }
             Item::Notice { notice: Notice::Lift(id), .. } => self.lift(writer, |fence| fence.id == *id),
             Item::Notice { notice: Notice::LiftAll, .. } => self.lift(writer, |_| true),
@@ -250,6 +258,9 @@ impl Frontier {
 }
 
 impl Inbox {
+    pub fn is_standing(&self, id: FenceId) -> bool {
+        self.fences.iter().any(|fence| fence.id == id && fence.is_standing)
+    }
     /// If `at` is in a gap that a reseed left, the last position before the gap.
     fn exact_before(&self, at: Position) -> Option<Position> {
         if at < self.floor {

@@ -1,0 +1,141 @@
+//! The ticks at which a site's clock stops, so that readers and writers of hot rows take turns.
+//!
+//! A *tide* comes once a period, at the same tick at every site. Writes under standing fences all run at a tide, and
+//! then the fences are postponed to the next. So a holder has everything up to the tide once the postponement for the
+//! last has come; and its own transactions, being higher in the order, run just before the writer's.
+//!
+//! If a postponement is late, a site whose transactions are waiting for it holds its clock at the tide until they have
+//! run. A period that is too short therefore costs a little time and never starves anyone, and the [`Timetable`] soon
+//! lengthens it. A site holds only while its transactions are *pressed* by fences, and meanwhile every fence that it
+//! grants starts at a tide: one that started just before would cost a round trip of holding, at each site in turn.
+//!
+//! Holding cannot deadlock. It waits only on fences that start before the tide, at sites further down; their clocks can
+//! reach any tick before it; and a writer that cannot use a fence until later postpones it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidemark_base::{Moment, SiteId, Tick};
+
+use super::timetable::Timetable;
+use crate::context::Context;
+use crate::site::Frontier;
+
+/// How many of an upstream site's tides are remembered while this site is behind it.
+const ANNOUNCED_MAX: usize = 256;
+/// The median of this many rounds counts, so that one hiccup does not lengthen the period.
+const ROUNDS_MEASURED: usize = 5;
+
+pub(super) struct Tides {
+    pub timetable: Timetable,
+    hold_max: Duration,
+    /// The clock may not pass this until it has been turned.
+    pub next: Tick,
+    /// The last that was turned.
+    pub last: Tick,
+    reached_at: Option<Moment>,
+    pressed_until: Moment,
+    /// By upstream site: each next tide that it has announced, with the latest mark that came with it.
+    announced: BTreeMap<SiteId, VecDeque<(Tick, Tick)>>,
+    rounds: VecDeque<Round>,
+}
+
+/// From a tide's coming here until the last writer below has had its turn and said so.
+struct Round {
+    tide: Tick,
+    began: Moment,
+    took: Duration,
+}
+
+impl Tides {
+    pub fn new(context: &Context, clock: Tick) -> Self {
+        let timetable = Timetable::new(context);
+        let upstream = context.placement().upstream(context.site);
+        Self {
+            next: timetable.tide_after(clock),
+            timetable,
+            hold_max: context.tuning.hold_max,
+            last: Tick(0),
+            reached_at: None,
+            pressed_until: Moment(0),
+            announced: upstream.into_iter().map(|site| (site, VecDeque::new())).collect(),
+            rounds: VecDeque::new(),
+        }
+    }
+
+    pub fn note_announcement(&mut self, writer: SiteId, mark: Tick, tide: Tick) {
+        let Some(announced) = self.announced.get_mut(&writer).filter(|_| mark >= self.next) else { return };
+        let has_room = announced.len() < ANNOUNCED_MAX;
+        match announced.back_mut() {
+            Some((latest, known)) if *known == tide => *latest = mark.max(*latest),
+            _ if has_room => announced.push_back((mark, tide)),
+            _ => {}
+        }
+    }
+
+    /// A writer has finished with a fence that started at `start`.
+    pub fn note_turn_taken(&mut self, now: Moment, start: Tick) {
+        if let Some(round) = self.rounds.iter_mut().find(|round| round.tide == start) {
+            round.took = now.since(round.began);
+        }
+    }
+
+    pub fn note_pressure(&mut self, now: Moment) {
+        self.pressed_until = now + 4 * self.hold_max;
+    }
+
+    pub fn is_pressed(&self, now: Moment) -> bool {
+        now < self.pressed_until
+    }
+
+    /// Whether the clock, which is at the tide, may stay there.
+    pub fn may_hold(&mut self, now: Moment) -> bool {
+        now.since(*self.reached_at.get_or_insert(now)) < self.hold_max
+    }
+
+    /// How far a free clock at the tide may jump, having been held until `time`: by whole periods, so that the next
+    /// tide is a full period away. Rushing to make up the rest would only make the round after next a long one.
+    /// `None` if it was not held.
+    pub fn skip_after_hold(&self, now: Moment, time: Tick, frontier: &Frontier) -> Option<Tick> {
+        self.reached_at.filter(|&reached_at| now.since(reached_at) > self.work_allowance())?;
+        // Writers may have skipped a tide for the sake of another free clock, which is then a little ahead of this one.
+        let fences = frontier.inboxes.iter().flat_map(|inbox| inbox.fences.iter()).filter(|fence| fence.is_standing);
+        let awaited = fences.map(|fence| fence.start.tick).min().unwrap_or_default();
+        Some(self.timetable.tide_at_or_before(time).max(awaited.min(time)).max(self.next))
+    }
+
+    /// Lets the clock go on toward `target`, and chooses the next tide.
+    ///
+    /// It skips at least the tides that any upstream site skipped on leaving this one. Otherwise that site would be
+    /// waiting at its next tide for two of this site's rounds.
+    pub fn turn(&mut self, now: Moment, time: Tick, target: Tick) {
+        self.measure(now, time);
+        let own = self.timetable.tide_after(target.max(self.next));
+        let furthest = own + self.timetable.period(own).max(self.hold_max / 4);
+        let upstream = self.announced.values().filter_map(|announced| Some(announced.front()?.1));
+        let next = upstream.filter(|&tide| tide <= furthest).fold(own, Tick::max);
+        for announced in self.announced.values_mut() {
+            announced.retain(|&(mark, _)| mark >= next);
+        }
+        tracing::trace!(tide = self.next.0, next = next.0, held = ?self.reached_at.map(|at| now.since(at)), "turning");
+        (self.last, self.next, self.reached_at) = (self.next, next, None);
+    }
+
+    /// Begins a round, and reports how long the last few took.
+    fn measure(&mut self, now: Moment, time: Tick) {
+        if self.is_pressed(now) && self.rounds.len() == ROUNDS_MEASURED {
+            let mut took: Vec<_> = self.rounds.iter().map(|round| round.took).collect();
+            took.sort();
+            self.timetable.note_round(time, took[ROUNDS_MEASURED / 2]);
+        }
+        self.rounds.drain(..self.rounds.len().saturating_sub(ROUNDS_MEASURED - 1));
+        // Running this site's own transactions is part of the round. Waiting for the last round is not.
+        let began = self.reached_at.unwrap_or(now).max(now - self.work_allowance());
+        self.rounds.push_back(Round { tide: self.next, began, took: Duration::ZERO });
+    }
+
+    /// Any longer at a tide is taken to be holding.
+    fn work_allowance(&self) -> Duration {
+        self.timetable.period(self.next) / 16
+    }
+}

@@ -1,0 +1,120 @@
+//! When the tides fall, and the steps in which free clocks move between them. Every site works out the same.
+//!
+//! Time is cut into epochs, and each epoch into a whole number of periods, so that the period can change without
+//! moving a tide out of step. Sites measure how long their rounds take, and pass around the longest for each epoch to
+//! come. The period is the shortest that allows it. A site that has missed the news only makes others wait.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{FencePolicy, Tick};
+
+use crate::context::Context;
+
+/// The most periods in an epoch. More would adapt in finer steps, but later.
+const PERIODS_MAX: u64 = 20;
+
+pub(super) struct Timetable {
+    /// All in microseconds.
+    epoch: u64,
+    period_max: u64,
+    step: u64,
+    brisk_step: u64,
+    /// How long news needs to reach every site.
+    notice: Duration,
+    news: News,
+}
+
+/// What sites tell each other of the timetable. Merging takes the greater of everything.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// By epoch: the longest round that any site expects.
+    rounds: BTreeMap<u64, Duration>,
+    /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
+    brisk_until: Tick,
+}
+
+impl Timetable {
+    pub fn new(context: &Context) -> Self {
+        let (tuning, micros) = (&context.tuning, |span: Duration| span.as_micros() as u64);
+        let is_turns = context.plan.settings.fences == FencePolicy::Turns;
+        let period =
+            if is_turns { tuning.mark_interval } else { context.plan.longest_trip().max(tuning.idle_mark_interval) };
+        Self {
+            epoch: PERIODS_MAX * micros(period),
+            period_max: micros(if is_turns { period } else { tuning.hold_max.max(2 * period) }),
+            step: micros(tuning.idle_mark_interval),
+            brisk_step: micros(tuning.mark_interval),
+            notice: tuning.stall,
+            news: News::default(),
+        }
+    }
+
+    pub fn news(&self) -> &News {
+        &self.news
+    }
+
+    /// Returns whether clocks have just become brisk, which should be passed on at once.
+    pub fn hear(&mut self, time: Tick, news: &News) -> bool {
+        let current = time.0 / self.epoch;
+        for (&epoch, &round) in news.rounds.range(current.saturating_sub(1)..current + 8) {
+            self.expect(epoch, round);
+        }
+        self.be_brisk(time, news.brisk_until)
+    }
+
+    /// Returns whether clocks were not brisk before.
+    pub fn be_brisk(&mut self, time: Tick, until: Tick) -> bool {
+        let was_brisk = self.news.brisk_until > time;
+        self.news.brisk_until = self.news.brisk_until.max(until);
+        !was_brisk && until > time
+    }
+
+    /// This site's rounds take `round`. It goes into the first epoch that all sites can still hear of.
+    pub fn note_round(&mut self, time: Tick, round: Duration) {
+        self.expect((time + self.notice).0 / self.epoch + 1, round);
+    }
+
+    pub fn period(&self, at: Tick) -> Duration {
+        Duration::from_micros(self.epoch / self.periods(at))
+    }
+
+    pub fn tide_after(&self, tick: Tick) -> Tick {
+        self.around(tick, self.periods(tick)).1
+    }
+
+    pub fn tide_at_or_before(&self, tick: Tick) -> Tick {
+        self.around(tick, self.periods(tick)).0
+    }
+
+    /// The last step at or before `tick`, and the one after. Every tide is a step.
+    pub fn steps_around(&self, tick: Tick) -> (Tick, Tick) {
+        let periods = self.periods(tick);
+        let step = if tick < self.news.brisk_until { self.brisk_step } else { self.step };
+        self.around(tick, periods * ((self.epoch / periods + step / 2) / step).max(1))
+    }
+
+    fn expect(&mut self, epoch: u64, round: Duration) {
+        let longest = self.news.rounds.entry(epoch).or_default();
+        *longest = round.max(*longest);
+        while self.news.rounds.len() > 4 {
+            self.news.rounds.pop_first();
+        }
+    }
+
+    fn periods(&self, at: Tick) -> u64 {
+        let round = self.news.rounds.get(&(at.0 / self.epoch)).map_or(0, |round| round.as_micros());
+        // With no news there is one period less than the plan allows, for the time that transactions take.
+        let period = u64::try_from(round).unwrap_or(u64::MAX).max(self.epoch / (PERIODS_MAX - 1)).min(self.period_max);
+        (self.epoch / period).clamp(1, PERIODS_MAX)
+    }
+
+    /// The ends of the part that `tick` is in, if its epoch is cut into `parts`.
+    fn around(&self, tick: Tick, parts: u64) -> (Tick, Tick) {
+        let (start, offset) = (tick.0 - tick.0 % self.epoch, tick.0 % self.epoch);
+        let part = offset * parts / self.epoch;
+        let end = |part: u64| Tick(start.saturating_add((part * self.epoch).div_ceil(parts)));
+        (end(part), end(part + 1))
+    }
+}
