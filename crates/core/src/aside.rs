@@ -1,4 +1,4 @@
-//! Runs that are too long for the node's own thread. [`crate::leader`] decides when their results may count.
+//! Runs that would hold up the node's own thread. [`crate::leader`] decides when their results may count.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,27 +11,68 @@ use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
 use crate::site::Frontier;
 use crate::{Budget, DiskError, Term, View};
 
-/// A run that is too long for the node's own thread.
+/// Work for another thread.
 pub struct AsideJob {
-    pub(crate) name: (Term, u64),
-    pub(crate) program: Bytes,
-    pub(crate) view: Arc<View>,
-    pub(crate) frontier: Frontier,
-    /// With the overlay, it has the site to itself and runs at the next position. Without, it runs optimistically.
-    pub(crate) overlay: Option<Overlay>,
-    pub(crate) deadline: Moment,
-    pub(crate) is_cancelled: Arc<AtomicBool>,
+    pub(crate) term: Term,
+    pub(crate) job: Job,
 }
 
 pub struct AsideResult {
-    pub(crate) name: (Term, u64),
-    pub(crate) ran: Result<Box<(Ran, ReadIndex)>, DiskError>,
-    pub(crate) took: Duration,
+    pub(crate) term: Term,
+    pub(crate) done: Result<Done, DiskError>,
+}
+
+pub(crate) enum Job {
+    Long(Box<LongJob>),
+    Warming(WarmingJob),
+}
+
+pub(crate) enum Done {
+    Long(Box<LongResult>),
+    Warmed(Vec<u64>),
+}
+
+pub(crate) struct LongJob {
+    pub id: u64,
+    pub program: Bytes,
+    pub view: Arc<View>,
+    pub frontier: Frontier,
+    /// With the overlay, it has the site to itself and runs at the next position. Without, it runs optimistically.
+    pub overlay: Option<Overlay>,
+    pub deadline: Moment,
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+pub(crate) struct LongResult {
+    pub id: u64,
+    pub ran: Ran,
+    pub reads: ReadIndex,
+    pub took: Duration,
+}
+
+pub(crate) struct WarmingJob {
+    pub programs: Vec<(u64, Bytes)>,
+    pub view: Arc<View>,
 }
 
 impl AsideJob {
+    /// Whether it computes little and only waits for the disk. Such jobs should not queue behind the others.
+    pub fn is_brief(&self) -> bool {
+        matches!(self.job, Job::Warming(_))
+    }
+
     /// Runs it to its end or its deadline. `clock` gives the time on the clock that drives the node.
     pub fn run(self, clock: &dyn Fn() -> Moment) -> AsideResult {
+        let done = match self.job {
+            Job::Long(job) => job.run(clock).map(|result| Done::Long(Box::new(result))),
+            Job::Warming(job) => job.run(clock()).map(Done::Warmed),
+        };
+        AsideResult { term: self.term, done }
+    }
+}
+
+impl LongJob {
+    fn run(self, clock: &dyn Fn() -> Moment) -> Result<LongResult, DiskError> {
         let began = clock();
         let interrupted = || self.is_cancelled.load(Ordering::Relaxed) || clock() >= self.deadline;
         // No run is ten times quicker than its units say, so this only matters where the clock stands still.
@@ -39,10 +80,18 @@ impl AsideJob {
         let discipline = if self.overlay.is_some() { Discipline::Serial } else { Discipline::Optimistic };
         let budget = Budget { units, interrupted: &interrupted };
         let run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
-        let ran = run.execute(&self.program).map(|ran| {
-            let index = ReadIndex::new(&ran.reads);
-            Box::new((ran, index))
-        });
-        AsideResult { name: self.name, ran, took: clock().since(began) }
+        let ran = run.execute(&self.program)?;
+        Ok(LongResult { id: self.id, reads: ReadIndex::new(&ran.reads), ran, took: clock().since(began) })
+    }
+}
+
+impl WarmingJob {
+    fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
+        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
+        let warm = |(id, program): &(u64, Bytes)| {
+            Run::new(&self.view, &self.view.frontier, None, Discipline::Optimistic, now, budget).execute(program)?;
+            Ok(*id)
+        };
+        self.programs.iter().map(warm).collect()
     }
 }

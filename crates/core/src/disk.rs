@@ -47,6 +47,11 @@ pub trait Store: Send + Sync {
     /// this span may cross fragments.
     fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError>;
 
+    /// Whether many reads have lately had to wait for the disk.
+    fn is_waiting_for_disk(&self) -> bool {
+        false
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     /// Visits the records from `start` up to but not including `end`.

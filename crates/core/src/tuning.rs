@@ -28,6 +28,8 @@ pub struct Tuning {
     pub window: Duration,
     /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
     pub serial_units_max: u64,
+    /// Whether to warm the cache for every transaction, even though the store is not waiting for its disk.
+    pub always_warms: bool,
     /// How long a long transaction without a timeout of its own may compute.
     pub aside_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
@@ -74,6 +76,7 @@ impl Default for Tuning {
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),
             serial_units_max: 30_000,
+            always_warms: false,
             aside_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
             transaction_rows_max: 1_000_000,

@@ -17,6 +17,7 @@ mod protocol;
 mod registry;
 mod session;
 mod settings;
+mod shedding;
 
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Limits};

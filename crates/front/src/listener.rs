@@ -16,6 +16,7 @@ use crate::protocol::{Hangup, Socket};
 use crate::registry::{Registration, Registry};
 use crate::session::{Login, Session};
 use crate::settings::Settings;
+use crate::shedding::Shedding;
 use crate::{Backend, FrontConfig, Limits, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
@@ -32,6 +33,7 @@ pub struct Front {
     pub limits: Limits,
     pub memory: Arc<Memory>,
     pub long_runs: Arc<Semaphore>,
+    pub shedding: Arc<Shedding>,
     registry: Arc<Registry>,
     gate: Gate,
 }
@@ -52,6 +54,7 @@ pub async fn serve(
         long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
         registry: config.connections.0.clone(),
         gate: Gate::new(&config),
+        shedding: Arc::default(),
         limits: config.limits,
     });
     let mut connections = JoinSet::new();

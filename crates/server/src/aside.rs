@@ -1,4 +1,4 @@
-//! A few threads for transactions that are too long for the core's own.
+//! A few threads for the runs that would hold up the core's own.
 
 use std::sync::Arc;
 
@@ -8,27 +8,35 @@ use crate::mailbox::{Event, Mailbox};
 use crate::queue::Queue;
 use crate::{clock, process};
 
+/// How many reads may wait for the disk at once.
+const WARMING_THREADS: usize = 8;
+
 /// Each job stands for an open request, and the core bounds those.
 pub struct AsidePool {
-    jobs: Arc<Queue<AsideJob>>,
+    long: Arc<Queue<AsideJob>>,
+    brief: Arc<Queue<AsideJob>>,
 }
 
 impl AsidePool {
     pub fn start(threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Self> {
-        let pool = Self { jobs: Arc::default() };
-        for _ in 0..threads {
-            let (jobs, mailbox) = (pool.jobs.clone(), mailbox.clone());
-            process::spawn("aside", move || {
-                loop {
-                    let job = jobs.take_one();
-                    mailbox.post(Event::Input(Input::AsideFinished(job.run(&clock::now))));
-                }
-            })?;
-        }
-        Ok(pool)
+        Ok(Self { long: spawn("aside", threads, mailbox)?, brief: spawn("warming", WARMING_THREADS, mailbox)? })
     }
 
     pub fn run(&self, job: AsideJob) {
-        self.jobs.push(job);
+        if job.is_brief() { &self.brief } else { &self.long }.push(job);
     }
+}
+
+fn spawn(name: &'static str, threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Arc<Queue<AsideJob>>> {
+    let jobs = Arc::<Queue<AsideJob>>::default();
+    for _ in 0..threads {
+        let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
+        process::spawn(name, move || {
+            loop {
+                let job = jobs.take_one();
+                mailbox.post(Event::Input(Input::AsideFinished(job.run(&clock::now))));
+            }
+        })?;
+    }
+    Ok(jobs)
 }

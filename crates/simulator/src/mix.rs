@@ -135,6 +135,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         // A copy that trails by more than the window counts as stalled, however well it is.
         window: dice.pick(&[usual.window, millis(1500), millis(600)]).max(topology::healthy_lag_max(plan)),
         serial_units_max: dice.pick(&[usual.serial_units_max, usual.serial_units_max, 2000, 200]),
+        always_warms: dice.chance(0.15),
         exclusive_time_max: dice.pick(&[usual.exclusive_time_max, millis(100)]),
         transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
         requests_max: dice.pick(&[usual.requests_max, usual.requests_max, 8]),

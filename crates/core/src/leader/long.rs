@@ -14,9 +14,10 @@ use tidemark_base::{Moment, Stop};
 use super::ahead::Ahead;
 use super::scheduler::{Transaction, Turn};
 use super::waiting::{Blocker, TransactionId};
+use crate::aside::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex, Reads};
-use crate::{AsideJob, AsideResult, DiskError, Output, Refusal, Term};
+use crate::{AsideJob, Output, Refusal, Term};
 
 const RUNNING_MAX: usize = 4;
 /// A run during which more keys than this are written is taken to conflict.
@@ -131,8 +132,8 @@ impl LongRuns {
             client_deadline.unwrap_or(turn.now + tuning.aside_time_max)
         };
         self.running += 1;
-        turn.outputs.push(Output::RunAside(AsideJob {
-            name: (self.term, id.0),
+        let job = Job::Long(Box::new(LongJob {
+            id: id.0,
             program: transaction.program.clone(),
             view: turn.view.clone(),
             frontier: turn.ahead.frontier.clone(),
@@ -140,6 +141,7 @@ impl LongRuns {
             deadline,
             is_cancelled: long.is_cancelled.clone(),
         }));
+        turn.outputs.push(Output::RunAside(AsideJob { term: self.term, job }));
         Next::Wait(Blocker::Aside)
     }
 
@@ -148,27 +150,27 @@ impl LongRuns {
     pub fn finish(
         &mut self,
         turn: &mut Turn,
-        result: AsideResult,
+        result: LongResult,
         transaction: Option<&mut Transaction>,
-    ) -> Result<Option<Ran>, DiskError> {
-        let (id, (ran, reads)) = (TransactionId(result.name.1), *result.ran?);
+    ) -> Option<Ran> {
+        let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
         self.running -= 1;
         self.follow_writes(turn.ahead);
-        let Some((transaction, long)) = transaction.zip(self.transactions.get_mut(&id)) else { return Ok(None) };
+        let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         if !transaction.has_timeout {
-            transaction.deadline = transaction.deadline + result.took;
+            transaction.deadline = transaction.deadline + took;
         }
         if self.alone.take_if(|alone| *alone == id).is_some() {
-            self.alone_from = turn.now + 4 * result.took;
-            return Ok(Some(ran));
+            self.alone_from = turn.now + 4 * took;
+            return Some(ran);
         }
         if ran.result == Err(Stop::OutOfTime) {
-            return Ok(Some(ran));
+            return Some(ran);
         }
         let holds =
             matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.iter().any(|key| reads.contains(key)));
         long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };
-        Ok(None)
+        None
     }
 
     /// Keeps a prepared run that must wait. For any other, returns its reads as a guess at the next run's.

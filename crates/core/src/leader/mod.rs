@@ -4,6 +4,7 @@
 //! Nothing here is durable, and nothing leaves the site until the log has committed it. A leader that is deposed is
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
+mod admission;
 mod ahead;
 mod clock;
 mod contacts;
@@ -19,6 +20,7 @@ mod sender;
 mod tides;
 mod timetable;
 mod waiting;
+mod warming;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +34,7 @@ use self::scheduler::{Scheduler, Turn};
 use self::sender::Sender;
 use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
+use crate::aside::Done;
 use crate::consensus::Incarnation;
 use crate::context::Context;
 use crate::message::{Errand, Origin, Ping};
@@ -218,10 +221,16 @@ impl Leader {
     }
 
     pub fn handle_aside(&mut self, around: &mut Surroundings, result: AsideResult) -> Result<(), DiskError> {
-        if result.name.0 != self.term {
+        if result.term != self.term {
             return Ok(());
         }
-        self.with_scheduler(around, |scheduler, turn| scheduler.finish_aside(turn, result))
+        match result.done? {
+            Done::Long(result) => self.with_scheduler(around, |scheduler, turn| scheduler.finish_aside(turn, *result)),
+            Done::Warmed(ids) => {
+                self.scheduler.note_warmed(ids);
+                Ok(())
+            }
+        }
     }
 
     /// Runs what can run, and returns the next entry if one is due.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
 
+use super::admission::Admission;
 use super::ahead::Ahead;
 use super::clock::Clock;
 use super::contacts::Contacts;
@@ -18,12 +19,14 @@ use super::long::{LongRuns, Next};
 use super::needs::Needs;
 use super::sender::Sender;
 use super::waiting::{Blocker, TransactionId, Waiting};
+use super::warming::Warming;
+use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
 use crate::run::{Discipline, Ran, Reads, Run};
 use crate::site::{Event, Limit};
 use crate::stream::{Item, Notice, Sites, Update};
-use crate::{AsideResult, Budget, DiskError, Finished, Outcome, Output, Refusal, Term, View};
+use crate::{Budget, DiskError, Finished, Outcome, Output, Refusal, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
@@ -37,8 +40,11 @@ pub(super) struct Scheduler {
     waiting: Waiting,
     fences: Fences,
     long: LongRuns,
+    warming: Warming,
+    admission: Admission,
     /// The work done in this poll. The log must be served between bursts.
     spent: u64,
+    runs: u32,
     sweep_at: Moment,
     /// While the clock is at a tide: the first transaction that came after it got there.
     tide_latecomers: Option<TransactionId>,
@@ -100,6 +106,9 @@ impl Scheduler {
             transactions: BTreeMap::new(),
             fresh: VecDeque::new(),
             waiting: Waiting::default(),
+            warming: Warming::new(term),
+            admission: Admission::default(),
+            runs: 0,
 
             spent: 0,
             sweep_at: Moment(0),
@@ -151,7 +160,9 @@ impl Scheduler {
     }
 
     pub fn submit(&mut self, turn: &mut Turn, origin: Origin, Forwarded { request, began, patience, .. }: Forwarded) {
-        if turn.is_disk_full || self.transactions.len() >= self.context.tuning.requests_max {
+        let waiting = self.transactions.len();
+        if turn.is_disk_full || waiting >= self.context.tuning.requests_max || !self.admission.admits(turn.now, waiting)
+        {
             let outcome = Outcome::Refused(if turn.is_disk_full { Refusal::DiskFull } else { Refusal::Overloaded });
             return turn.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
         }
@@ -172,8 +183,17 @@ impl Scheduler {
             limit: None,
             waited_for: Vec::new(),
         };
+        if turn.view.store.is_waiting_for_disk() || self.context.tuning.always_warms {
+            self.warming.push(id, transaction.program.clone());
+        } else {
+            self.fresh.push_back(id);
+        }
         self.transactions.insert(id, transaction);
-        self.fresh.push_back(id);
+    }
+
+    pub fn note_warmed(&mut self, ids: Vec<u64>) {
+        self.warming.note_finished();
+        self.fresh.extend(ids.into_iter().map(TransactionId));
     }
 
     pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
@@ -192,6 +212,7 @@ impl Scheduler {
     /// Drops every transaction, and returns whose they were.
     pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
         self.fresh.clear();
+        self.warming.clear();
         let all = std::mem::take(&mut self.transactions).into_iter();
         all.map(|(id, transaction)| self.forget(ahead, id, transaction)).collect()
     }
@@ -217,16 +238,16 @@ impl Scheduler {
         }
     }
 
-    pub fn finish_aside(&mut self, turn: &mut Turn, result: AsideResult) -> Result<(), DiskError> {
-        let id = TransactionId(result.name.1);
+    pub fn finish_aside(&mut self, turn: &mut Turn, result: LongResult) -> Result<(), DiskError> {
+        let id = TransactionId(result.id);
         self.waiting.wake(Blocker::Room);
         let Some(mut transaction) = self.transactions.remove(&id) else {
-            self.long.finish(turn, result, None)?;
+            self.long.finish(turn, result, None);
             return Ok(());
         };
         self.waiting.remove(id, Blocker::Aside);
         // A run that had the site to itself must be settled before anything else moves.
-        let decision = match self.long.finish(turn, result, Some(&mut transaction))? {
+        let decision = match self.long.finish(turn, result, Some(&mut transaction)) {
             Some(ran) => self.judge(turn, id, &mut transaction, ran),
             None if self.long.has_site() => Decision::Wait(Blocker::Room),
             None => self.attempt(turn, id, &mut transaction)?,
@@ -243,7 +264,9 @@ impl Scheduler {
 
     /// Refuses those whose time is up, or whose wait is known to be hopeless.
     pub fn begin_poll(&mut self, turn: &mut Turn) {
-        self.spent = 0;
+        (self.spent, self.runs) = (0, 0);
+        self.admission.note_poll(turn.now);
+        self.warming.start_jobs(turn);
         self.long.follow_writes(turn.ahead);
         if turn.now < self.sweep_at {
             return;
@@ -266,6 +289,9 @@ impl Scheduler {
             let Some(mut transaction) = self.transactions.remove(&id) else { continue };
             let decision = self.attempt(turn, id, &mut transaction)?;
             self.carry_out(turn, id, transaction, decision);
+        }
+        if self.spent >= self.context.tuning.serial_units_max && self.has_work() {
+            self.admission.note_cut_short(turn.now, self.runs);
         }
         Ok(())
     }
@@ -301,6 +327,7 @@ impl Scheduler {
                 let run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
                 let ran = run.execute(&transaction.program)?;
                 self.spent += ran.spent;
+                self.runs += 1;
                 if ran.result == Err(Stop::OutOfTime) {
                     self.long.adopt(id);
                     return self.attempt(turn, id, transaction);

@@ -53,6 +53,10 @@ impl Session {
     }
 
     async fn run_work(&mut self, mut work: Box<Work>, ending: Ending, patience: Patience) -> Result<(Box<Work>, Ran)> {
+        // A transaction that has begun is seen through.
+        if work.open.is_none() && !self.front.shedding.admits(patience.began) {
+            return Err(self.explain(&Refusal::Overloaded));
+        }
         work.program.commit = ending == Ending::Commit;
         work.program.repeatable = work.open.is_none() && self.block != Block::Explicit;
         if ending == Ending::Open || (ending == Ending::Rollback && work.open.is_some()) {

@@ -30,6 +30,10 @@ impl Store for WatchedStore {
         self.store.versions(span, visit).inspect_err(|error| self.disk.fail(error))
     }
 
+    fn is_waiting_for_disk(&self) -> bool {
+        self.store.is_waiting_for_disk()
+    }
+
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.store.record(key).inspect_err(|error| self.disk.fail(error))
     }

@@ -12,12 +12,14 @@ use super::encoding::{self, PROGRESS_KEY, Progress};
 use super::manifest;
 use super::options::{self, RECORDS, ROWS};
 use super::recent::Recent;
+use super::waits::Waits;
 use crate::budget::Budget;
 use crate::error::{corrupt, from_rocks};
 
 pub struct Database {
     pub rocks: DB,
     pub recent: Recent,
+    pub waits: Waits,
     pub collector: Arc<Collector>,
     /// Held for the whole of a write.
     pub written: Mutex<Written>,
@@ -58,6 +60,7 @@ impl Database {
         let database = Self {
             rocks,
             recent,
+            waits: Waits::default(),
             collector,
             written: Mutex::default(),
             flushing: Mutex::default(),

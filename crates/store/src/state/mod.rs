@@ -12,6 +12,7 @@ mod read;
 mod recent;
 mod sweep;
 mod upkeep;
+mod waits;
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};

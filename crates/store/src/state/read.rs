@@ -30,7 +30,7 @@ impl Store for DiskStore {
         };
         let (row, mut iterator) = (encoding::row(key), self.database.row_iterator());
         let mut newest_through = |position| {
-            iterator.seek(encoding::version_key(row.clone(), position));
+            self.database.waits.time(|| iterator.seek(encoding::version_key(row.clone(), position)));
             current(&iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
         };
         if let Some(miss) = miss {
@@ -67,6 +67,10 @@ impl Store for DiskStore {
             iterator.next();
         }
         Ok(())
+    }
+
+    fn is_waiting_for_disk(&self) -> bool {
+        self.database.waits.is_waiting()
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {

@@ -1,0 +1,67 @@
+//! Decides when the leader has more work than it can do, so that the excess is refused at once instead of making
+//! everyone wait until they time out.
+//!
+//! The measure is time, not a count: how long it would take to run all the transactions that are waiting, at the pace
+//! that the leader has lately managed. A burst may exceed the limit for a while, as after a failover.
+
+use std::time::Duration;
+
+use tidemark_base::Moment;
+
+/// Those that wait for a tide all run at it, so this is also the most that one site adds to a period.
+const BACKLOG_MAX: Duration = Duration::from_millis(60);
+const BURST: Duration = Duration::from_millis(600);
+/// Fewer than this are never too many, however slow they were.
+const WAITING_MIN: usize = 500;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    /// The time that a run takes, with its share of all else that the thread does.
+    pace: Duration,
+    /// When the last poll began, and how many it ran, if it had to leave others for the next.
+    cut_short: Option<(Moment, u32)>,
+    /// When the backlog first and last was too long, in the present spell.
+    spell: Option<(Moment, Moment)>,
+}
+
+impl Admission {
+    /// The core has no clock of its own, but a poll that was cut short is followed at once by another.
+    pub fn note_poll(&mut self, now: Moment) {
+        if let Some((began, runs)) = self.cut_short.take().filter(|&(_, runs)| runs > 0) {
+            // One stall of the process says little about its pace.
+            let sample = (now.since(began) / runs).min(4 * self.pace.max(Duration::from_micros(10)));
+            self.pace = (self.pace * 7 + sample) / 8;
+        }
+    }
+
+    pub fn note_cut_short(&mut self, now: Moment, runs: u32) {
+        self.cut_short = Some((now, runs));
+    }
+
+    pub fn admits(&mut self, now: Moment, waiting: usize) -> bool {
+        if waiting < WAITING_MIN || self.pace * waiting as u32 <= BACKLOG_MAX {
+            return true;
+        }
+        let first = self.spell.filter(|&(_, last)| now.since(last) < BURST).map_or(now, |(first, _)| first);
+        self.spell = Some((first, now));
+        now.since(first) < BURST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_admitted_but_a_lasting_excess_is_not() {
+        let (mut admission, at) = (Admission::default(), |millis: u64| Moment(millis * 1000));
+        for poll in 0..50 {
+            admission.note_poll(at(poll * 5));
+            admission.note_cut_short(at(poll * 5), 100);
+        }
+        assert!(admission.admits(at(300), 5000) && admission.admits(at(800), 5000));
+        assert!(!admission.admits(at(1000), 5000));
+        assert!(admission.admits(at(1001), 1000), "what it can do in time is still taken");
+        assert!(admission.admits(at(3000), 5000), "the spell is over");
+    }
+}
