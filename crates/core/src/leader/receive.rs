@@ -82,7 +82,8 @@ impl Leader {
             _ if writer < self.context.site => {}
             Notice::Ask { wanted, .. } if self.tides.is_pressed(now) => *wanted = self.tides.next.max(*wanted),
             Notice::Ask { is_standing: false, spans, .. } if !spans.iter().any(|span| span.fragment().is_schema()) => {
-                if self.tides.timetable.be_brisk(time, time + self.context.tuning.window) {
+                let is_news = self.tides.timetable.be_brisk(time, time + self.context.tuning.window);
+                if is_news {
                     self.contacts.ping_all_soon(now);
                 }
             }
