@@ -29,7 +29,7 @@ use tokio::task::JoinSet;
 use self::clients::{Client, Role};
 pub use self::episodes::Episode;
 use self::nemesis::Nemesis;
-use self::probes::{Probe, probe_all};
+use self::probes::{Probe, final_probes, probe_all};
 use crate::record::{Event, Id, Layout, SECOND, Time};
 
 const SCHEMA_PAUSE: Duration = Duration::from_millis(2_500);
@@ -78,7 +78,7 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
 
 async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, random: &mut ChaCha8Rng) -> Result<()> {
     run.create_tables().await?;
-    if !probe_all(run, Probe::Serves).await? {
+    if !probe_all(run, &[Probe::Serves]).await? {
         return Ok(());
     }
     let mut clients = JoinSet::new();
@@ -105,7 +105,7 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
     };
     let (recovered, ()) = tokio::try_join!(faults, load)?;
     // The writes of the first probe come after all others, so the second can ask for a view that has everything.
-    if recovered && probe_all(run, Probe::Serves).await? && probe_all(run, Probe::Holdings).await? {
+    if recovered && probe_all(run, &[Probe::Serves]).await? && probe_all(run, &final_probes()).await? {
         run.record(&Event::Complete)?;
     }
     Ok(())

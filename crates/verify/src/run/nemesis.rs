@@ -122,7 +122,7 @@ impl Nemesis {
             Command::Hold(duration) => self.hold(name, duration).await?,
             Command::AwaitRecovery => {
                 self.faults = Faults::default();
-                return probe_all(&self.run, Probe::Serves).await;
+                return probe_all(&self.run, &[Probe::Serves]).await;
             }
         }
         Ok(true)

@@ -21,27 +21,36 @@ use crate::record::{
 const PATIENCE: Duration = Duration::from_secs(45);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const FRESH_MS: u64 = 1_000;
+/// A node waits for the present before it says that a table is missing, so many are asked about at once.
+const TABLE_LANES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub enum Probe {
     /// It commits a write, and reads fresh rows of every fragment that it holds. A node that answers has been
     /// readmitted, so the next fault may count on it.
     Serves,
-    /// Its rows, feeds and tables, at or after every position that any client has seen.
+    /// Its rows and feeds, at or after every position that any client has seen.
     Holdings,
+    /// Which tables it knows by then, of one of the [`TABLE_LANES`] lots.
+    Tables(usize),
+}
+
+/// All that is asked at the very end.
+pub fn final_probes() -> Vec<Probe> {
+    (0..TABLE_LANES).map(Probe::Tables).chain([Probe::Holdings]).collect()
 }
 
 /// Probes every node until it passes, records how long that took, and returns whether all did.
-pub async fn probe_all(run: &Arc<Run>, probe: Probe) -> Result<bool> {
+pub async fn probe_all(run: &Arc<Run>, kinds: &[Probe]) -> Result<bool> {
     let (start, after, mut probes) = (run.now(), run.highest_position(), JoinSet::new());
-    for node in 0..run.layout.nodes.len() {
+    for (node, &probe) in (0..run.layout.nodes.len()).flat_map(|node| kinds.iter().map(move |probe| (node, probe))) {
         let mut prober = Prober::new(run, node, after.clone());
         probes.spawn(async move { anyhow::Ok(prober.until_passed(probe).await?.map(|said| (node, said))) });
     }
     let failures: Vec<_> = probes.join_all().await.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
     let passed = failures.is_empty();
     // Reading all that a node holds takes long, and is no recovery.
-    if matches!(probe, Probe::Serves) || !passed {
+    if matches!(kinds, [Probe::Serves]) || !passed {
         run.record(&Event::Recovery(Recovery { start, end: run.now(), failures }))?;
     }
     Ok(passed)
@@ -68,6 +77,7 @@ impl Prober {
                 (Err(failure), _) => Err(Outcome::Unknown { code: failure.to_string() }),
                 (Ok(()), Probe::Serves) => self.serves().await?,
                 (Ok(()), Probe::Holdings) => self.holdings().await?,
+                (Ok(()), Probe::Tables(lane)) => self.tables(lane).await?,
             };
             match tried {
                 Ok(()) => return Ok(None),
@@ -94,19 +104,28 @@ impl Prober {
         if let Err(failed) = self.commit_each([read]).await? {
             return Ok(Err(failed));
         }
-        let set = format!("SET tidemark.after = '{}'", self.after.as_deref().unwrap_or_default());
-        let mut passed = self.session.query(&set).await.map(drop);
+        let mut passed = self.set_after().await;
         for fragment in self.requests.reportable.clone() {
             if passed.is_ok() {
                 passed = self.whole_feed(fragment).await?;
             }
         }
-        for table in self.run.tables() {
+        Ok(passed)
+    }
+
+    async fn tables(&mut self, lane: usize) -> Result<Result<(), Failed>> {
+        let mut passed = self.set_after().await;
+        for table in self.run.tables().into_iter().skip(lane).step_by(TABLE_LANES) {
             if passed.is_ok() {
                 passed = self.table(table).await?;
             }
         }
         Ok(passed)
+    }
+
+    async fn set_after(&mut self) -> Result<(), Failed> {
+        let set = format!("SET tidemark.after = '{}'", self.after.as_deref().unwrap_or_default());
+        self.session.query(&set).await.map(drop)
     }
 
     async fn commit_each(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<Result<(), Failed>> {
