@@ -194,7 +194,9 @@ impl Gateway {
             }
             if is_with_leader && now >= sent.repeat.0 {
                 let is_large = sent.open.request.program.len() > CHEAP_REPEAT_BYTES_MAX;
-                let wait = if is_large { 2 * sent.repeat.1 } else { sent.repeat.1 };
+                // Once it is overdue it goes often, or a link that flaps in step with the repeats would lose them all.
+                let pace = if now >= sent.open.deadline { tuning.heartbeat } else { sent.repeat.1 };
+                let wait = if is_large { 2 * sent.repeat.1 } else { pace };
                 sent.repeat = (now + wait, wait);
                 repeats.push(sent.open.forward(now, sequence));
             }
