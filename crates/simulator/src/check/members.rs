@@ -62,8 +62,11 @@ impl Simulation {
             *stood_with = reach.max(*stood_with);
             return Ok(());
         }
+        // A candidate that moved on to a later term in the same poll never wrote that it stood in this one.
+        let stood_with =
+            self.members.candidacies.get(&(candidate, new.term)).copied().unwrap_or_else(|| self.reach(candidate));
         ensure!(
-            !is_damaged || reach >= owed || self.members.candidacies.get(&(candidate, new.term)) >= Some(&owed),
+            !is_damaged || reach >= owed || stood_with >= owed,
             Membership,
             "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which stood without it",
             self.name(node),

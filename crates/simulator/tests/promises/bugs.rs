@@ -218,6 +218,28 @@ fn a_long_run_does_not_wait_for_a_lift_that_came_while_it_ran() -> Script {
     cluster.finish().map(drop)
 }
 
+#[test]
+fn a_link_that_flaps_in_step_with_the_repeats_does_not_hold_a_request_up() -> Script {
+    for period in [450, 475, 500] {
+        let mut cluster = start()?;
+        let (notes, [leader, gateway, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        let mut sent = None;
+        for _ in 0..12 {
+            cluster.inject(Fault::Cut(vec![gateway], vec![leader]))?;
+            cluster.run_for(millis(120))?;
+            if sent.is_none() {
+                sent = Some(cluster.submit(gateway, vec![Op::put(notes, 0)])?);
+            }
+            cluster.run_for(millis(120))?;
+            cluster.inject(Fault::Mend(vec![gateway], vec![leader]))?;
+            cluster.run_for(millis(period - 240))?;
+        }
+        assert!(sent.is_some_and(|id| cluster.outcome(id).is_some()), "with a period of {period} ms");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
 /// last site copies their `slots`.
 fn star(order: &[&str]) -> Result<Simulation, Violation> {
