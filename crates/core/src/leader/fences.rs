@@ -108,9 +108,12 @@ impl Fences {
         }
         let is_shared =
             |fragment: &Fragment| self.standing.contains_key(fragment) || self.crowding.is_crowded(*fragment);
-        if may_share && needs.fragments.iter().any(is_shared) {
+        // Quiet fragments get no new standing fences: each would be lifted while the write waited for the other's.
+        let is_busy = needs.fragments.iter().any(|&fragment| !self.crowding.is_quiet(fragment));
+        let all_stand = || needs.fragments.iter().all(|fragment| self.standing.contains_key(fragment));
+        if may_share && (is_busy && needs.fragments.iter().any(is_shared) || all_stand()) {
             claim.is_sharing = true;
-            if needs.fragments.iter().any(|&fragment| !self.crowding.is_quiet(fragment)) {
+            if is_busy {
                 self.wanted.extend(&needs.fragments);
             }
             // All are asked for before any is waited for.
