@@ -34,13 +34,15 @@ cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
 | The same, for an eager copy | reading the code for the last | Its gap began at the writer's mark, where nothing is pinned. It now begins at the first open fence. |
 | A write waited out its timeout, with no fault | deadlock check | Its grant was in the part of the peer's stream that a reseed skipped. It is now refused when the reseed ends. |
 | The same, for a long run | deadlock check | The lift that it waited for had come while it ran. It now looks again. |
+| A request overran its limit by seconds | punctuality | Its link flapped in step with the repeats, and lost every one. An overdue request is now repeated at each heartbeat. |
+| A write never got its turn | deadlock check | It needed two fragments that had gone quiet. Each one's standing fence was lifted while it waited for the other's, and asked for again. It now takes fences of its own. This one has no script: it was seed 306682 at the commit before the fix. |
 
-Only the first is a wrong row. The last four were there through 10,000 green seeds, because waits end in timeouts and a
+Only the first is a wrong row. The fifth to the eighth were there through 10,000 green seeds, because waits end in timeouts and a
 timeout is a legal answer. They showed once two checks were added: a read that demands nothing must never wait, and after
 the heal a burst of transactions with 15 s of patience must all end sooner.
 
-The simulator was wrong twice itself. It took a node's spending its vote on itself, so as not to vote twice, for an
-election. And it drew windows shorter than a healthy report copy's lag, and then complained that the pin stayed. That is the
+The simulator has been wrong itself. It took a node's spending its vote on itself, so as not to vote twice, for an
+election, and it judged a late vote by a disk that the candidate had been given since it stood. And it drew windows shorter than a healthy report copy's lag, and then complained that the pin stayed. That is the
 design: a copy that trails by more than the window (5 s) is read at its pin until it is back inside.
 
 ## Can it fail?
@@ -58,6 +60,11 @@ then caught 5 of the other 11. These six survive, so the seeds say nothing about
 - the most advanced log is sought again when a member restarts;
 - a node serves only once it has *applied* the entry that admitted it, and not just synced it;
 - deletions are kept back to the lowest mark or fence (the pins seem to see to that anyway).
+
+## How much has run
+
+About 75,000 seeds over several commits, nearly all with row fences alone; about 14,000 of them since the standing fences
+came. Bugs were still turning up at about one in 10,000 seeds, so 100,000 on one commit is still owed.
 
 ## What it cannot see
 
