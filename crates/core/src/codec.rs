@@ -1,13 +1,16 @@
 //! The encoding of log entries and of the core's records in the store.
 
 use bytes::Bytes;
+use postcard::experimental::serialized_size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::DiskError;
 
+/// Measures first, because a buffer that grows to hold a large transaction copies all of it again.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("writing to memory does not fail").into()
+    let write = |size| postcard::to_extend(value, Vec::with_capacity(size));
+    serialized_size(value).and_then(write).expect("writing to memory does not fail").into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {

@@ -149,7 +149,8 @@ impl Gateway {
                 outputs.push(refuse(open.ticket, Refusal::Unreachable(self.context.site)));
             } else if let Some(term) = leader {
                 requests.push(open.forward(now, self.next_sequence));
-                let wait = self.context.tuning.silence;
+                // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
+                let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
                 self.sent.insert(self.next_sequence, Sent { open, term, repeat: (now + wait, wait) });
                 self.next_sequence += 1;
             } else {

@@ -190,9 +190,8 @@ impl Node {
     }
 
     fn is_congested(&self) -> bool {
-        let (stored, applied) = (self.replica.stored, self.replica.state.applied.index);
-        self.consensus.log_bytes_after(stored) - self.consensus.log_bytes_after(applied)
-            > self.context.tuning.backlog_bytes_max
+        let unapplied = self.consensus.log_bytes_after(self.replica.state.applied.index);
+        backlog_bytes(&self.consensus, &self.replica).saturating_sub(unapplied) > self.context.tuning.backlog_bytes_max
     }
 
     fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
@@ -362,10 +361,16 @@ impl Node {
             time: self.time,
             replica: &self.replica,
             can_propose: self.consensus.can_propose(),
-            is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
+            is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
             is_disk_full: !self.consensus.has_room(),
             outputs: &mut self.outbox,
         };
         Some(act(leader, &mut around))
     }
+}
+
+/// The log that waits behind the entry that is next for the store. That one does not count, or a single large
+/// transaction would stop the site's marks and grants for as long as it takes to write.
+fn backlog_bytes(consensus: &Consensus, replica: &Replica) -> u64 {
+    consensus.log_bytes_after(LogIndex(replica.stored.0 + 1))
 }

@@ -172,7 +172,9 @@ impl Sender {
             let addressed = state.outbox.holders.get(&holder).map_or(StreamNumber(0), |holder| holder.addressed);
             let has_records = addressed > cursor.sent;
             cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
-            let has_room = cursor.in_flight_bytes < tuning.in_flight_bytes_max;
+            // The oldest packet does not count, or one large transaction would hold up the marks behind it.
+            let oldest_bytes = cursor.in_flight.front().map_or(0, |(_, bytes)| *bytes);
+            let has_room = cursor.in_flight_bytes - oldest_bytes < tuning.in_flight_bytes_max;
             let mark = state.frontier.mark();
             let has_new_mark =
                 mark.since(cursor.mark) >= tuning.mark_interval / 2 || cursor.mark < tides.last && tides.last <= mark;

@@ -41,12 +41,21 @@ impl Connection {
         &mut self.output
     }
 
+    pub fn push_frame(&mut self, frame: Vec<u8>) {
+        if self.output.is_empty() && frame.len() > self.output.capacity() {
+            self.output = frame;
+        } else {
+            self.output.extend_from_slice(&frame);
+        }
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.output.len() - self.written
     }
 
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.
     pub fn receive<T: DeserializeOwned>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
+        frame::expect_rest(&mut self.input);
         self.input.reserve(READ_BYTES);
         let received = match rustix::io::read(&self.stream, spare_capacity(&mut self.input)) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),

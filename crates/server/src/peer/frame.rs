@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind, Read};
 
+use postcard::experimental::serialized_size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,12 +13,20 @@ const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 
 pub fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
+    make_room(buffer, HEADER_BYTES + serialized_size(value).expect("postcard can encode every message"));
     buffer.extend([0; HEADER_BYTES]);
     *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("postcard can encode every message");
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     assert!(payload.len() <= PAYLOAD_BYTES_MAX, "a message of {} bytes could never be received", payload.len());
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+}
+
+/// Makes room for all of the frame that `input` starts with, once its header is there.
+pub fn expect_rest(input: &mut Vec<u8>) {
+    if let Some(Ok((length, _))) = input.first_chunk().map(|header| parse_header(*header)) {
+        make_room(input, (HEADER_BYTES + length).saturating_sub(input.len()));
+    }
 }
 
 /// The value in the first frame of `bytes`, and that frame's size. `None` if it has not all come yet.
@@ -36,6 +45,13 @@ pub fn read<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
     let mut payload = vec![0; length];
     stream.read_exact(&mut payload)?;
     decode(&payload, checksum)
+}
+
+/// Leaves some to spare, or the next small message would have a huge one copied to a buffer of twice the size.
+fn make_room(buffer: &mut Vec<u8>, bytes: usize) {
+    if buffer.capacity() - buffer.len() < bytes {
+        buffer.reserve(bytes + bytes / 2);
+    }
 }
 
 fn parse_header(header: [u8; HEADER_BYTES]) -> io::Result<(usize, u32)> {

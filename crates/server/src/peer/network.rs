@@ -100,7 +100,7 @@ impl Network {
         for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.held_bytes() > 0) {
             if let Some(connection) = link.sending.and_then(|token| self.connections.get_mut(&token)) {
                 while let Some(frame) = link.release(now, self.faults.delay(peer)) {
-                    connection.output().extend_from_slice(&frame);
+                    connection.push_frame(frame);
                 }
             } else if link.start_dialing(now) {
                 dial(peer);
