@@ -25,6 +25,20 @@ pub trait Access {
     /// so ask for no more than is needed, and ask again for the rest.
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop>;
 
+    /// True only if `key` cannot have this `_version` here in the serial order, because it has had a higher one. This
+    /// is no read: it never waits, and says false whenever it cannot tell at once.
+    fn is_past_version(&mut self, _key: &[u8], _version: u64) -> Result<bool, Stop> {
+        Ok(false)
+    }
+
+    /// Tells that the row at `key` was selected `FOR UPDATE`. Only a hint: nothing is promised for it.
+    fn note_for_update(&mut self, _key: &[u8]) {}
+
+    /// Fails if the client has declared that this transaction will not write, even if it would change no row.
+    fn check_may_write(&self) -> Result<(), Stop> {
+        Ok(())
+    }
+
     /// Inserts or replaces a row, and returns the `_version` that it will have. Every write also reads its key.
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
 

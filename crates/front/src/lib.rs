@@ -22,7 +22,7 @@ mod shedding;
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Limits};
 pub use listener::serve;
-pub use panics::will_catch_panic;
+pub use panics::{Layer, current_layer};
 pub use program::SqlExecutor;
 pub use registry::Connections;
 pub use tokio_rustls::rustls;

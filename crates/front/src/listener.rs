@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -25,6 +26,9 @@ const SPARE_CONNECTIONS: usize = 64;
 const CATCH_UP_WAIT: Duration = Duration::from_millis(250);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+/// A terminal that loses power does not close its connection. This finds it out in two minutes.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10)).with_retries(6);
 
 /// All that the sessions of one node share.
 pub struct Front {
@@ -83,6 +87,7 @@ pub async fn serve(
 
 async fn connect(front: Arc<Front>, registration: Registration, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
     let mut socket = Socket::new(stream, &front.memory);
     // Boxed, so that the many idle connections do not each keep room for a login.
     let login = Box::pin(timeout(front.limits.login_time_max, log_in(&front, &mut socket))).await;

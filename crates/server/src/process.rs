@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidemark_front::Layer;
 use tracing::{error, warn};
 use tracing_subscriber::EnvFilter;
 
@@ -33,8 +34,10 @@ pub fn prepare(format: LogFormat) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !tidemark_front::will_catch_panic() && std::thread::current().name() != Some(CLIENT_THREAD) {
-            exit(101);
+        match tidemark_front::current_layer() {
+            Some(Layer::Sql) => {}
+            None if std::thread::current().name() == Some(CLIENT_THREAD) => {}
+            Some(Layer::Storage) | None => exit(101),
         }
     }));
 

@@ -15,7 +15,7 @@ macro_rules! paths {
 }
 
 paths! {
-    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside,
+    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside, LostAtOnce,
     UnknownButCommitted, UnknownAndLost,
     RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,

@@ -50,6 +50,12 @@ pub enum Op {
         keys: u8,
     },
     Delete(Place, u8),
+    /// Writes the row only if it has this version.
+    CompareAndSet {
+        place: Place,
+        key: u8,
+        version: u64,
+    },
     Changes {
         place: Place,
         after_seq: u64,
@@ -73,6 +79,7 @@ pub enum Observation {
     Scanned { span: Span, backward: bool, limit: usize, rows: Vec<(Bytes, Seen)> },
     Put { key: Bytes, value: Bytes, version: u64 },
     Deleted { key: Bytes },
+    PastVersion { key: Bytes, version: u64 },
     Fed { fragment: Fragment, after_seq: u64, limit: usize, changes: Vec<Fed> },
     FeedGone { fragment: Fragment, after_seq: u64, through_seq: u64 },
 }
@@ -119,9 +126,7 @@ impl Program {
     }
 
     pub fn leaves_receipt(&self) -> bool {
-        self.ops
-            .iter()
-            .any(|op| matches!(op, Op::Put { .. } | Op::PutDerived { .. } | Op::Delete(..) | Op::CreateOrDrop { .. }))
+        self.ops.iter().any(Op::can_write)
     }
 
     pub fn fails(&self) -> bool {
@@ -134,6 +139,17 @@ impl Op {
         Self::Put { place, key, padding: 0 }
     }
 
+    fn can_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Put { .. }
+                | Self::PutDerived { .. }
+                | Self::Delete(..)
+                | Self::CompareAndSet { .. }
+                | Self::CreateOrDrop { .. }
+        )
+    }
+
     pub fn scan_all(place: Place) -> Self {
         Self::Scan { place, from: None, to: None, backward: false, limit: 1000 }
     }
@@ -142,7 +158,9 @@ impl Op {
 impl Observation {
     pub fn fragment(&self) -> Fragment {
         match self {
-            Self::Got { key, .. } | Self::Put { key, .. } | Self::Deleted { key } => Fragment::of(key),
+            Self::Got { key, .. } | Self::Put { key, .. } | Self::Deleted { key } | Self::PastVersion { key, .. } => {
+                Fragment::of(key)
+            }
             Self::Scanned { span, .. } => span.fragment(),
             Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } => *fragment,
         }
@@ -201,6 +219,9 @@ impl Run<'_> {
                 self.at(place, |run, fragment| run.put_row(fragment, ((run.digest >> 32) % u64::from(keys)) as u8, 0))
             }
             Op::Delete(place, key) => self.at(place, |run, fragment| run.delete(fragment.key(&[key]))),
+            Op::CompareAndSet { place, key, version } => {
+                self.at(place, |run, fragment| run.compare_and_set(fragment, key, version))
+            }
             Op::Changes { place, after_seq, limit } => {
                 self.at(place, |run, fragment| run.changes(fragment, after_seq, limit))
             }
@@ -226,6 +247,21 @@ impl Run<'_> {
         match self.get(key.clone())? {
             None => self.put(key, encode(&TableId { layout, serial: FIRST_NAMED_SERIAL + self.id as u32 })),
             Some(table) => self.delete(key).and_then(|()| self.access.drop_table(decode(&table))),
+        }
+    }
+
+    fn compare_and_set(&mut self, fragment: Fragment, short_key: u8, version: u64) -> Result<(), Stop> {
+        let key = fragment.key(&[short_key]);
+        if self.access.is_past_version(&key, version)? {
+            self.transcript.push(Observation::PastVersion { key, version });
+            return Ok(());
+        }
+        self.get(key)?;
+        match self.transcript.last() {
+            Some(Observation::Got { row: Some(row), .. }) if row.version == version => {
+                self.put_row(fragment, short_key, 0)
+            }
+            _ => Ok(()),
         }
     }
 

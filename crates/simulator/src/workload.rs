@@ -27,6 +27,7 @@ pub struct Habits {
     scans: f64,
     deletes: f64,
     derived: f64,
+    comparing: f64,
     feeds: f64,
     ddl: f64,
     long: f64,
@@ -71,6 +72,7 @@ impl Habits {
             impatient: dice.pick(&[0.0, 0.05, 0.2]),
             burst: dice.pick(&[4, 16]),
             loyal: dice.pick(&[0.1, 0.6]),
+            comparing: dice.pick(&[0.0, 0.1, 0.4]),
         }
     }
 
@@ -214,6 +216,9 @@ impl Simulation {
         let place = self.draw_place(site, is_writable);
         if self.dice.chance(self.mix.habits.deletes) {
             Op::Delete(place, self.draw_key())
+        } else if self.dice.chance(self.mix.habits.comparing) {
+            let highest = self.dice.pick(&[3, 10, 40]);
+            Op::CompareAndSet { place, key: self.draw_key(), version: self.dice.within(1..=highest) }
         } else if self.dice.chance(self.mix.habits.derived) {
             Op::PutDerived { place, keys: self.mix.habits.keys }
         } else {

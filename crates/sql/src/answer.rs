@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
@@ -36,6 +37,8 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     pub tag: Tag,
     pub notices: Vec<Notice>,
+    /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
+    pub won: Option<(Bytes, u64)>,
 }
 
 /// `Display` gives PostgreSQL's command tag.

@@ -34,6 +34,8 @@ pub enum Command {
     Reset(Option<String>),
     /// No name means `ALL`.
     Show(Option<String>),
+    /// `SELECT set_config(...)` or `SELECT current_setting(...)`, as a whole statement.
+    Setting(SettingCall),
     Discard(Discard),
     /// No name means `ALL`.
     Deallocate(Option<String>),
@@ -49,6 +51,26 @@ pub enum Command {
         query: String,
         options: CopyOptions,
     },
+}
+
+/// SET or SHOW in the form of a function call, which may have parameters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettingCall {
+    pub name: Argument,
+    /// The value to set, and whether only for the transaction.
+    pub change: Option<(Argument, bool)>,
+    /// Whether an unknown name gives NULL.
+    pub missing_ok: bool,
+    /// The name of the result's column.
+    pub label: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Argument {
+    /// No text means NULL.
+    Literal(Option<String>),
+    /// Counted from 0.
+    Parameter(usize),
 }
 
 /// The modes of a transaction. Isolation levels and `DEFERRABLE` are checked and dropped: all is serializable.

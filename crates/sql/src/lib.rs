@@ -23,7 +23,7 @@ mod run;
 mod syntax;
 
 pub use answer::{Answer, Column, Description, Notice, Severity, Tag};
-pub use command::{Command, CopyFormat, CopyOptions, Discard, Modes, Statement};
+pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use engine::Engine;
 pub use error::Error;
 pub use naming::{describe_key, table_name};

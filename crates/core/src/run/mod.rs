@@ -251,6 +251,23 @@ impl Access for Run<'_> {
         Ok(found)
     }
 
+    /// The read rule is not needed for this. A version that is here, at or before this run's position, is in the serial
+    /// order before this run, whatever else is still to arrive. Each later version of the key has a higher number:
+    /// every write reads the one before, a deletion takes a number too, and a new row starts above it. So the newest
+    /// version, which may be unknown here, is past `version` as well. Noting the version's position keeps the run
+    /// from being placed before it.
+    fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {
+        // The site's own rows are always complete, so the read that follows costs no wait.
+        if self.readable(Fragment::of(key))?.mode == Mode::Own || self.writes.get(key).is_some() {
+            return Ok(false);
+        }
+        self.spend(GET_UNITS)?;
+        let known = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
+        let Some(later) = known.filter(|known| known.number > version) else { return Ok(false) };
+        self.note_version(key, later);
+        Ok(true)
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         self.write(key, Some(value))
     }

@@ -28,7 +28,7 @@ impl SqlExecutor {
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
         let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_reads: false };
-        let Some(request_id) = &program.request_id else { return run.program(program, 0, access) };
+        let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         // An id has no zero byte, so with one at its end no key is a prefix of another.
         let requests = Fragment::requests(access.placement().owner_of(access.site()));
         let key = requests.key(&[request_id.as_bytes(), &[0]].concat());
@@ -36,7 +36,7 @@ impl SqlExecutor {
             let answers = program.repeatable.then(|| postcard::from_bytes(&first.value).ok()).flatten();
             return Ok(Report { answers: answers.unwrap_or_default(), end: End::Repeat(first.position) });
         }
-        let report = run.program(program, 0, access)?;
+        let report = replay(run, program, access)?;
         if program.commit && matches!(report.end, End::Done) {
             let answers = if program.repeatable { &report.answers[..] } else { &[] };
             access.put(key, encode(&answers))?;
@@ -56,4 +56,16 @@ impl Executor for SqlExecutor {
         let report = self.run_once(&program, access)?;
         Ok(Verdict { commit: program.commit && matches!(report.end, End::Done), answer: encode(&report) })
     }
+}
+
+/// A compare-and-set that has lost since the client saw it succeed dooms the transaction. That is looked for first,
+/// since the calls before it may read the same row, and would wait for its fences only to fail.
+fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
+    for (call, won) in program.calls.iter().enumerate().filter_map(|(index, call)| Some((index, call.won.as_ref()?))) {
+        let (key, version) = &**won;
+        if access.is_past_version(key, *version)? {
+            return Ok(Report { answers: Vec::new(), end: End::Changed { call, reads: vec![(key.clone(), None)] } });
+        }
+    }
+    run.program(program, 0, access)
 }

@@ -1,11 +1,14 @@
-//! Stands between one call and the store: enforces READ ONLY, and notes which rows were read.
+//! Stands between one call and the store: enforces READ ONLY, notes which rows were read, and marks where the SQL layer
+//! ends, for the sake of panics.
 //!
-//! The notes only serve to name the row in a `40001`. Whether a transaction commits never depends on them.
+//! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, Position, Row, SiteId, Span, Stop, TableId,
 };
+
+use crate::panics::in_storage;
 
 const READS_MAX: usize = 256;
 
@@ -16,6 +19,8 @@ pub struct Guard<'a> {
     inner: &'a mut dyn Access,
     read_only: bool,
     reads: Option<Reads>,
+    /// The rows that were selected `FOR UPDATE`, if reads are kept.
+    pub for_update: Vec<Bytes>,
 }
 
 /// The row most likely to have made two runs of one call differ, given where the transaction's `snapshot` now stands.
@@ -29,7 +34,7 @@ pub fn culprit<'a>(before: &'a Reads, after: &'a Reads, snapshot: Option<Positio
 
 impl<'a> Guard<'a> {
     pub fn new(inner: &'a mut dyn Access, read_only: bool, keep_reads: bool) -> Self {
-        Self { inner, read_only, reads: keep_reads.then(Vec::new) }
+        Self { inner, read_only, reads: keep_reads.then(Vec::new), for_update: Vec::new() }
     }
 
     pub fn into_reads(self) -> Reads {
@@ -46,7 +51,8 @@ impl<'a> Guard<'a> {
     }
 
     fn writable(&mut self) -> Result<&mut dyn Access, Stop> {
-        if self.read_only { Err(Stop::ReadOnly) } else { Ok(self.inner) }
+        self.check_may_write()?;
+        Ok(self.inner)
     }
 }
 
@@ -60,42 +66,60 @@ impl Access for Guard<'_> {
     }
 
     fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        self.inner.owners(table)
+        in_storage(|| self.inner.owners(table))
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
-        let row = self.inner.get(key)?;
+        let row = in_storage(|| self.inner.get(key))?;
         self.note(key, row.as_ref());
         Ok(row)
     }
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
-        let rows = self.inner.scan(span, direction, limit)?;
+        let rows = in_storage(|| self.inner.scan(span, direction, limit))?;
         rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(rows)
     }
 
+    fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {
+        let is_past = in_storage(|| self.inner.is_past_version(key, version))?;
+        if is_past {
+            self.note(key, None);
+        }
+        Ok(is_past)
+    }
+
+    fn note_for_update(&mut self, key: &[u8]) {
+        if self.reads.is_some() && self.for_update.len() < READS_MAX {
+            self.for_update.push(Bytes::copy_from_slice(key));
+        }
+    }
+
+    fn check_may_write(&self) -> Result<(), Stop> {
+        if self.read_only { Err(Stop::ReadOnly) } else { Ok(()) }
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        self.writable()?.put(key, value)
+        in_storage(|| self.writable()?.put(key, value))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        self.writable()?.delete(key)
+        in_storage(|| self.writable()?.delete(key))
     }
 
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
-        self.writable()?.drop_table(table)
+        in_storage(|| self.writable()?.drop_table(table))
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
-        self.inner.changes(fragment, after_seq, limit)
+        in_storage(|| self.inner.changes(fragment, after_seq, limit))
     }
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
-        self.inner.copy_state(fragment)
+        in_storage(|| self.inner.copy_state(fragment))
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {
-        self.inner.spend(units)
+        in_storage(|| self.inner.spend(units))
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use executor::SqlExecutor;
-pub use guard::{Reads, culprit};
+pub use guard::{Guard, Reads, culprit};
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
@@ -39,6 +39,8 @@ pub struct Call {
     pub read_only: bool,
     /// The answer that the client has been given, which every later run must give too.
     pub seen: Option<Digest>,
+    /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
+    pub won: Option<Box<(Bytes, u64)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,6 +99,11 @@ pub struct Answer {
     /// Only kept on a snapshot.
     #[serde(skip)]
     pub reads: Reads,
+    /// Likewise. The rows that it selected `FOR UPDATE`.
+    #[serde(skip)]
+    pub for_update: Vec<Bytes>,
+    #[serde(skip)]
+    pub won: Option<(Bytes, u64)>,
 }
 
 impl Statement {

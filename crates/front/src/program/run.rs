@@ -42,7 +42,8 @@ impl Run<'_> {
                 (Ok(answer), None) => {
                     answer_bytes += footprint(&answer.rows);
                     if answer_bytes <= self.answer_bytes_max {
-                        answers.push(Answer { reads: guard.into_reads(), ..answer });
+                        let for_update = std::mem::take(&mut guard.for_update);
+                        answers.push(Answer { reads: guard.into_reads(), for_update, ..answer });
                         continue;
                     }
                     End::Failed(errors::too_large("the answers of this transaction", self.answer_bytes_max))
@@ -88,6 +89,8 @@ impl Run<'_> {
             notices: answer.notices,
             locks_rows: description.locks_rows,
             reads: Vec::new(),
+            for_update: Vec::new(),
+            won: answer.won,
         })
     }
 }

@@ -1,7 +1,7 @@
 //! The statements that a session runs by itself, in either protocol.
 
 use tidemark_sql::{Command, Discard, Modes};
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::{Result, SqlError, Value, sqlstate};
 
 use super::extended::no_such_statement;
 use super::pending::Style;
@@ -19,10 +19,16 @@ impl Session {
     }
 
     /// `formats` is given in the extended protocol.
-    pub(super) async fn command(&mut self, command: &Command, formats: Option<&Formats>) -> Result<(), Failure> {
+    pub(super) async fn command(
+        &mut self,
+        command: &Command,
+        parameters: &[Value],
+        formats: Option<&Formats>,
+    ) -> Result<(), Failure> {
         let tag = match command {
             Command::Engine => unreachable!("the engine's statements are noted as calls"),
             Command::Show(name) => return Ok(self.show(name.as_deref(), formats)?),
+            Command::Setting(call) => return Ok(self.call_setting(call, parameters, formats.is_some())?),
             Command::CopyIn { table, insert, options } => return self.copy_in(table, insert, options).await,
             Command::CopyOut { query, options } => {
                 let style = Style::CopyOut(Box::new(options.clone()));
@@ -85,6 +91,10 @@ impl Session {
         if local {
             self.warn_outside_block("SET LOCAL");
         }
+        self.change_setting(name, value, local)
+    }
+
+    pub(super) fn change_setting(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         match name {
             "transaction_read_only" => {
                 let read_only = value.map_or(Ok(false), |value| settings::parse_bool(name, value))?;

@@ -11,7 +11,7 @@ use tidemark_value::{Result, sqlstate};
 use super::Session;
 use super::compute::{Look, Patience, Try};
 use crate::panics::catch_panic;
-use crate::program::{Program, Statement};
+use crate::program::{Guard, Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
@@ -96,7 +96,7 @@ impl Question {
         if let Some(schema_changes) = &self.schema_changes {
             run.program(schema_changes, 0, access)?;
         }
-        let mut last = None;
+        let (access, mut last) = (&mut Guard::new(access, false, false), None);
         for statement in &self.statements {
             match catch_panic(|| run.engine.describe(&statement.text, &statement.parameters, access)) {
                 Ok(description) if description.can_write => return Ok(Ok(description)),

@@ -7,7 +7,7 @@ use tidemark_sql::{Column, Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 
 use super::pending::{Cursor, Fetch, Style};
-use super::{Block, Failure, Session, show};
+use super::{Block, Failure, Session, setting_call, show};
 use crate::errors;
 use crate::program::{Input, Statement};
 use crate::protocol::Frame;
@@ -61,6 +61,9 @@ impl Session {
         let (oids, kind) = match parts.pop() {
             None => (type_oids, Kind::Empty),
             Some((range, Command::Engine)) => self.prepare(&query[range], type_oids).await?,
+            Some((_, Command::Setting(call))) => {
+                (setting_call::parameter_oids(&call, type_oids), Kind::Session(Box::new(Command::Setting(call))))
+            }
             Some((_, command)) => (type_oids, Kind::Session(Box::new(command))),
         };
         if !name.is_empty() && self.statements.contains_key(&name) {
@@ -141,7 +144,9 @@ impl Session {
         let (prepared, formats) = (portal.prepared.clone(), portal.formats.clone());
         match (&prepared.kind, std::mem::replace(&mut portal.progress, Progress::Done)) {
             (Kind::Empty, _) => reply::bare(&mut self.socket.output, reply::EMPTY_QUERY),
-            (Kind::Session(command), Progress::Bound(_)) => Box::pin(self.command(command, Some(&formats))).await?,
+            (Kind::Session(command), Progress::Bound(values)) => {
+                Box::pin(self.command(command, &values, Some(&formats))).await?
+            }
             (Kind::Engine(statement, description), Progress::Bound(values)) => {
                 let style = match rows_max {
                     Some(rows_max) => {
@@ -221,6 +226,7 @@ impl Prepared {
             Kind::Engine(_, description) => description.columns.as_deref().map(Into::into),
             Kind::Session(command) => match &**command {
                 Command::Show(name) => Some(show::columns(name.as_deref()).into()),
+                Command::Setting(call) => Some(setting_call::columns(call).into()),
                 _ => None,
             },
             Kind::Empty => None,

@@ -14,6 +14,7 @@ mod describe;
 mod extended;
 mod pending;
 mod scope;
+mod setting_call;
 mod settle;
 mod show;
 mod simple;

@@ -36,16 +36,20 @@ impl Session {
         if formats.is_none() {
             reply::row_description(&mut self.socket.output, &columns, &Formats::Text);
         }
+        self.write_setting(name, &rows, &columns);
+        reply::command_complete(&mut self.socket.output, "SHOW");
+        Ok(())
+    }
+
+    pub(super) fn write_setting(&mut self, name: Option<&str>, rows: &[Vec<Value>], columns: &[Column]) {
         match STANDING.into_iter().find(|&standing| name == Some(standing)) {
             // Sent along with a transaction that has no BEGIN, it is about that transaction, which has yet to run.
             Some(name) if !self.pending.is_empty() && self.block != super::Block::Explicit => {
                 self.leave_gap(Pending::show(name));
             }
             // Text is the same in both formats.
-            _ => rows.iter().for_each(|row| reply::data_row(&mut self.socket.output, row, &columns, &Formats::Text)),
+            _ => rows.iter().for_each(|row| reply::data_row(&mut self.socket.output, row, columns, &Formats::Text)),
         }
-        reply::command_complete(&mut self.socket.output, "SHOW");
-        Ok(())
     }
 
     pub(super) fn show_late(&mut self, name: &str) {
@@ -64,7 +68,7 @@ impl Session {
         }
     }
 
-    fn setting(&self, name: &str) -> Option<String> {
+    pub(super) fn setting(&self, name: &str) -> Option<String> {
         let (placement, last) = (&self.plan.placement, self.last.as_ref());
         Some(match name {
             "tidemark.position" => last.map(|last| last.position.to_string()).unwrap_or_default(),

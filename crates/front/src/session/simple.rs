@@ -37,7 +37,7 @@ impl Session {
                 self.note_call(statement, Input::Parameters(Vec::new()), None, Style::Simple { start })?;
             } else {
                 let written = self.socket.output.len();
-                Box::pin(self.command(command, None)).await?;
+                Box::pin(self.command(command, &[], None)).await?;
                 self.hold(self.socket.output.len().saturating_sub(written))?;
                 tokio::task::coop::consume_budget().await;
             }

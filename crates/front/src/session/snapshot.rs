@@ -50,7 +50,7 @@ impl Work {
     pub fn mark_answered(&mut self, answers: &mut [Answer]) {
         let open = self.open.as_mut().expect("answers before the end come from a snapshot");
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
-            call.seen = Some(answer.digest());
+            (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             if open.reads.len() < CALLS_WITH_READS_MAX {
                 open.reads.push(std::mem::take(&mut answer.reads));
             }

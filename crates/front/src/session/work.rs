@@ -70,7 +70,7 @@ impl Session {
             Some(can_write) => work.can_write |= can_write,
             None => work.undescribed.push(statement.clone()),
         }
-        let call = Call { statement, input, read_only, seen: None };
+        let call = Call { statement, input, read_only, seen: None, won: None };
         work.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {
             work.schema_changes.push(call.clone());

@@ -46,6 +46,10 @@ impl<'a> Model<'a> {
                     writes.insert(key.clone(), Some(row));
                 }
                 Observation::Deleted { key } => drop(writes.insert(key.clone(), None)),
+                Observation::PastVersion { key, version } => {
+                    let row = writes.get(key).map_or(self.rows.get(key), Option::as_ref);
+                    self.check_past(key, *version, row)?;
+                }
                 Observation::Fed { fragment, after_seq, limit, changes } => {
                     let limit = if is_at_leader { changes.len().min(*limit) } else { *limit };
                     let checked = self.feeds.check(*fragment, *after_seq, limit, changes);
@@ -121,6 +125,18 @@ impl<'a> Model<'a> {
         }
         let (key, found, expected) = (self.key_name(key), describe(found), describe(expected));
         let words = format!("read {key} and found {found}, but in the serial order there is {expected}");
+        Err(Violation::new(Concern::Serializability, words))
+    }
+
+    /// A deletion takes the number after the row's last.
+    fn check_past(&self, key: &Bytes, version: u64, row: Option<&Seen>) -> Result<(), Violation> {
+        let newest = row.map(|row| row.version).or(self.highest.get(key).map(|highest| highest + 1));
+        if newest > Some(version) {
+            return Ok(());
+        }
+        let key = self.key_name(key);
+        let words =
+            format!("was told that {key} is past version {version}, but in the serial order it is at {newest:?}");
         Err(Violation::new(Concern::Serializability, words))
     }
 

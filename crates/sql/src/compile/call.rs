@@ -127,7 +127,10 @@ impl Compiler<'_> {
             ("current_setting", [_]) if let Some(value) = fixed_setting(&arguments[0].expr) => {
                 Typed::constant(value, Type::Text)
             }
-            ("current_setting" | "set_config", _) => return Err(unsupported(name, "Use SHOW and SET.").into()),
+            ("current_setting" | "set_config", _) => {
+                let hint = "Make the call a statement of its own, with literals or parameters as its arguments.";
+                return Err(unsupported(format_args!("this use of {name}"), hint).into());
+            }
             _ if !is_function(name) && needs_a_session(name) => {
                 return Err(
                     unsupported(name, "A transaction may run again on another node, without its session.").into()

@@ -77,6 +77,9 @@ pub fn plan_select(select: &mut Select, references: &[Slot]) {
 pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Scan, Option<Expr>) {
     let mut scan = Scan::whole(table, row);
     plan_keys(&mut scan, &mut filter);
+    // A compare-and-set that has lost does not evaluate its condition, so that must have no effects.
+    let terms = filter.iter().filter(|filter| filter.is_steady(&|_| false)).flat_map(terms_of);
+    scan.expected_version = terms.into_iter().find_map(|term| scan.version_demanded_by(term)).cloned();
     (scan, filter)
 }
 
@@ -120,6 +123,7 @@ impl Scan {
             limits_each_range: false,
             decodes_key: true,
             decodes: vec![true; table.stored.len()],
+            expected_version: None,
             table,
             row,
         }
@@ -133,6 +137,15 @@ impl Scan {
             (self.table.key.iter().any(needed), self.table.stored.iter().map(needed).collect::<Vec<_>>());
         decodes.truncate(decodes.iter().rposition(|&needed| needed).map_or(0, |last| last + 1));
         (self.decodes_key, self.decodes) = (decodes_key, decodes);
+    }
+
+    fn version_demanded_by<'expr>(&self, term: &'expr Expr) -> Option<&'expr Expr> {
+        let Expr::Compare(Comparison::Equal, operands) = term else { return None };
+        let ([left, right], version) = (&**operands, Some(self.row + self.table.columns.len()));
+        let fits = |(column, value): &(&Expr, &Expr)| {
+            column.as_slot() == version && value.is_steady(&|slot| self.holds(slot)) && value.reads_no_table()
+        };
+        [(left, right), (right, left)].into_iter().find(fits).map(|(_, value)| value)
     }
 
     fn holds(&self, slot: Slot) -> bool {

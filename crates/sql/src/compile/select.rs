@@ -161,6 +161,7 @@ impl Compiler<'_> {
             buffered: self.writing_calls > writing_calls
                 && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_)),
             grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
+            for_update: written.locks_rows,
             width: columns.len(),
             distinct: written.distinct,
             direction: Direction::Forward,

@@ -120,6 +120,10 @@ impl Expr {
         by_itself && self.children().iter().all(|child| child.is_steady(vary))
     }
 
+    pub fn reads_no_table(&self) -> bool {
+        !matches!(self, Self::Call { .. } | Self::Subquery(_)) && self.children().iter().all(Self::reads_no_table)
+    }
+
     pub fn as_slot(&self) -> Option<Slot> {
         if let Self::Slot(slot) = self { Some(*slot) } else { None }
     }

@@ -20,6 +20,7 @@ pub struct Select {
     pub filter: Option<Expr>,
     /// Whether to finish reading first, because a function that it calls might write what it reads.
     pub buffered: bool,
+    pub for_update: bool,
     pub grouping: Option<Grouping>,
     /// The first `width` are the result. The rest are only for sorting.
     pub outputs: Vec<Expr>,
@@ -103,6 +104,27 @@ pub struct Scan {
     pub decodes_key: bool,
     /// Which of the table's stored columns are needed.
     pub decodes: Vec<bool>,
+    /// The `_version` that the condition demands, if this is a compare-and-set.
+    pub expected_version: Option<Expr>,
+}
+
+impl Scan {
+    /// The owner and the other key columns, if it can match only the one key that they give.
+    #[inline]
+    pub fn whole_key(&self) -> Option<(&Expr, &[Choice])> {
+        let [Probe { owner: Some(Choice::One(owner)), columns, .. }] = &self.probes[..] else { return None };
+        let is_whole = columns.len() + 1 == self.table.key.len();
+        (is_whole && columns.iter().all(|column| matches!(column, Choice::One(_)))).then_some((owner, columns))
+    }
+
+    /// Whether it is a compare-and-set whose key and version are the same in every run, whatever the data.
+    pub fn compares_fixed_version(&self) -> bool {
+        let Some(((owner, columns), version)) = self.whole_key().zip(self.expected_version.as_ref()) else {
+            return false;
+        };
+        let columns = columns.iter().map(|(Choice::One(expr) | Choice::AnyOf(expr))| expr);
+        columns.chain([owner, version]).all(Expr::reads_no_table)
+    }
 }
 
 /// A set of keys.

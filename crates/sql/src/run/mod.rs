@@ -16,6 +16,7 @@ mod write;
 
 use std::cell::Cell;
 
+use bytes::Bytes;
 use tidemark_base::{Access, Stop};
 use tidemark_value::{Context, Value};
 
@@ -61,6 +62,8 @@ struct Machine<'run> {
     scratch: Vec<u8>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
+    /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
+    compared: Option<(Bytes, u64)>,
 }
 
 /// Runs `plan` once for each set of parameters.
@@ -87,6 +90,7 @@ pub fn run(
         scratch: Vec::with_capacity(128),
         notices: Vec::new(),
         notices_held: Held::new(&memory),
+        compared: None,
     };
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
@@ -101,7 +105,8 @@ pub fn run(
         tag = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || machine.action(&mut count, &mut result))?;
     }
     machine.settle()?;
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices: machine.notices })
+    let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices: machine.notices, won })
 }
 
 impl<'run> Machine<'run> {

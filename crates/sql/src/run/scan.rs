@@ -5,7 +5,8 @@ use tidemark_base::{Direction, Row, Span, Stop};
 
 use super::seek::Pieces;
 use super::{Held, Machine, Ran};
-use crate::plan::{Choice, Expr, Probe, Scan};
+use crate::error::Error;
+use crate::plan::{Expr, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
 
@@ -29,16 +30,31 @@ impl<'run> Machine<'run> {
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
         }
-        if let [Probe { owner: Some(Choice::One(owner)), columns, .. }] = &scan.probes[..]
-            && columns.len() + 1 == scan.table.key.len()
-            && columns.iter().all(|column| matches!(column, Choice::One(_)))
-        {
-            if let Some(key) = self.only_key(scan, owner, columns)? {
+        if let Some((owner, columns)) = scan.whole_key() {
+            if let Some(key) = self.only_key(scan, owner, columns)?
+                && !self.has_lost(scan, &key)?
+            {
                 self.read_key(reading, &key, visit)?;
             }
             return Ok(());
         }
         self.read_pieces(reading, wanted, visit)
+    }
+
+    /// Whether this is a compare-and-set that cannot match. Reading the row would tell too, but may wait for fences.
+    #[inline]
+    fn has_lost(&mut self, scan: &Scan, key: &[u8]) -> Ran<bool> {
+        let Some(expected) = &scan.expected_version else { return Ok(false) };
+        // An error is left to the condition, which is evaluated only if there is a row.
+        let version = match self.value(expected) {
+            Err(Error::Sql(_)) => None,
+            value => value?.as_int().and_then(|version| u64::try_from(version).ok()),
+        };
+        let Some(version) = version else { return Ok(false) };
+        if scan.compares_fixed_version() && self.call_depth == 0 {
+            self.compared = Some((Bytes::copy_from_slice(key), version));
+        }
+        Ok(self.access.is_past_version(key, version).map_err(|stop| refusal(stop, true))?)
     }
 
     #[inline(never)]

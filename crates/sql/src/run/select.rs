@@ -118,7 +118,10 @@ impl<'run> Machine<'run> {
         let filter = select.filter.as_ref();
         match &select.source {
             Source::Table(scan) => {
-                self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, _| {
+                self.scan(&Reading { scan, filter, direction, writing: false }, wanted, &mut |machine, key| {
+                    if select.for_update {
+                        machine.access.note_for_update(key);
+                    }
                     visit(machine).map(|()| 1)
                 })
             }

@@ -27,6 +27,7 @@ struct Pending {
 impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
+        self.access.check_may_write()?;
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),

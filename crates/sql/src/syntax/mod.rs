@@ -14,6 +14,7 @@ pub mod procedure_tree;
 mod query;
 pub mod scan;
 mod session;
+mod setting_call;
 mod statement;
 mod tokens;
 pub mod tree;

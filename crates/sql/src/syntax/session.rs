@@ -3,7 +3,7 @@
 use sqlparser::tokenizer::Token;
 
 use super::cursor::Cursor;
-use super::{copy, parse_statement, scan};
+use super::{copy, parse_statement, scan, setting_call};
 use crate::command::{Command, Discard, Modes, Statement};
 use crate::error::{Checked, SqlError, sqlstate, unsupported};
 
@@ -33,6 +33,9 @@ pub fn split(query: &str) -> Result<Vec<Statement<'_>>, SqlError> {
         let first = scan::pieces(text).next().map_or("", |(_, range)| &text[range]);
         if SESSION_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first)) {
             return Ok(Statement { text, command: Cursor::read(text, command)? });
+        }
+        if let Some(call) = setting_call::recognize(text) {
+            return Ok(Statement { text, command: Command::Setting(call) });
         }
         match several.then(|| parse_statement(text)) {
             Some(Err(error)) if error.code == sqlstate::SYNTAX_ERROR => Err(error),

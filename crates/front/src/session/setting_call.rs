@@ -1,0 +1,55 @@
+//! `set_config()` and `current_setting()`: SET and SHOW with parameters. Like those, they are not transactions.
+
+use tidemark_sql::{Argument, Column, SettingCall};
+use tidemark_value::{Modifier, Result, SqlError, Type, Value, sqlstate};
+
+use super::Session;
+use crate::protocol::reply::{self, Formats};
+use crate::settings;
+
+pub fn columns(call: &SettingCall) -> Vec<Column> {
+    vec![Column { name: call.label.clone(), of: Type::Text, modifier: Modifier::default() }]
+}
+
+/// The types of the call's parameters, given those that the client has declared.
+pub fn parameter_oids(call: &SettingCall, mut oids: Vec<u32>) -> Vec<u32> {
+    for argument in call.change.iter().map(|(value, _)| value).chain([&call.name]) {
+        if let &Argument::Parameter(index) = argument {
+            oids.resize(oids.len().max(index + 1), 0);
+        }
+    }
+    let is_unknown = |oid| Type::from_oid(oid) == Some(Type::Unknown);
+    oids.into_iter().map(|oid| if is_unknown(oid) { Type::Text.oid() } else { oid }).collect()
+}
+
+impl Session {
+    /// `is_described` in the extended protocol, where the column is described separately.
+    pub(super) fn call_setting(&mut self, call: &SettingCall, parameters: &[Value], is_described: bool) -> Result<()> {
+        let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
+        if let Some((value, local)) = &call.change {
+            let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+            self.change_setting(name.as_deref().ok_or_else(no_name)?, text(value, parameters)?.as_deref(), *local)?;
+        }
+        let value = name.as_deref().and_then(|name| self.setting(name));
+        if let Some(name) = name.as_deref().filter(|_| value.is_none() && !call.missing_ok) {
+            return Err(settings::unrecognized(name));
+        }
+        let columns = columns(call);
+        if !is_described {
+            reply::row_description(&mut self.socket.output, &columns, &Formats::Text);
+        }
+        self.write_setting(name.as_deref(), &[vec![value.map_or(Value::Null, Value::text)]], &columns);
+        reply::command_complete(&mut self.socket.output, "SELECT 1");
+        Ok(())
+    }
+}
+
+fn text(argument: &Argument, parameters: &[Value]) -> Result<Option<String>> {
+    match argument {
+        Argument::Literal(text) => Ok(text.clone()),
+        Argument::Parameter(index) => match parameters.get(*index) {
+            Some(value) => Ok((!value.is_null()).then(|| value.to_string())),
+            None => Err(SqlError::new(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${}", index + 1))),
+        },
+    }
+}
