@@ -18,6 +18,21 @@ pub struct Request {
     pub freshness: Freshness,
     /// The client's `statement_timeout`. Without one, waits for other nodes end after [`crate::Tuning::wait_max`].
     pub timeout: Option<Duration>,
+    pub queueing: Option<Queueing>,
+}
+
+/// Names an open BEGIN...COMMIT in its site's queues for rows. Drawn at random; a clash would cost only a retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Party(pub u64);
+
+/// What a request means to the queues behind `SELECT ... FOR UPDATE`. They save retries, and promise nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Queueing {
+    /// Run only once the party is first for these rows and could write them, and then keep its place for a while.
+    /// It gives up its place for any others.
+    Join(Party, Vec<Bytes>),
+    /// Give up the party's place when this request ends.
+    Leave(Party),
 }
 
 /// What a client demands of a transaction's view. The transaction waits for it, or else is refused.

@@ -29,7 +29,7 @@ mod stream;
 mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
-pub use client::{Finished, Freshness, Outcome, Refusal, Request, Ticket};
+pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
 pub use disk::{
     Batch, DiskError, EntryId, HardState, Log, LogEntry, LogIndex, LogState, LogWrite, RecordWrite, Store, Term,
     Version, Visit,

@@ -20,6 +20,12 @@ pub struct Tuning {
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
+    /// How long a transaction may wait in the queue for rows that it selects `FOR UPDATE`...
+    pub queue_max: Duration,
+    /// ...how long it may then keep its place...
+    pub place_max: Duration,
+    /// ...and for how much of that time other sites' writes to those rows wait too.
+    pub shelter_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -72,6 +78,9 @@ impl Default for Tuning {
             idle_mark_interval: Duration::from_millis(60),
             entry_interval: Duration::from_millis(4),
             hold_max: Duration::from_millis(600),
+            queue_max: Duration::from_secs(5),
+            place_max: Duration::from_secs(1),
+            shelter_max: Duration::from_millis(20),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),

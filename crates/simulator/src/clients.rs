@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position, Stop};
-use tidemark_core::{Batch, Freshness, Input, Outcome, Refusal, Request, Ticket};
+use tidemark_core::{Batch, Freshness, Input, Outcome, Queueing, Refusal, Request, Ticket};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
@@ -19,7 +19,17 @@ pub const OUTCOME_TIME_MAX: Duration = Duration::from_secs(20);
 impl Simulation {
     /// Sends a transaction, and returns its id. If the node is not running, its outcome is unknown at once.
     pub fn submit(&mut self, node: NodeId, ops: Vec<Op>) -> Result<u64, Violation> {
-        self.submit_with(node, ops, Freshness::default(), None)
+        self.submit_queueing(node, ops, None)
+    }
+
+    /// Sends a transaction that may join or leave the queues for rows.
+    pub fn submit_queueing(
+        &mut self,
+        node: NodeId,
+        ops: Vec<Op>,
+        queueing: Option<Queueing>,
+    ) -> Result<u64, Violation> {
+        self.submit_with(node, ops, Freshness::default(), None, queueing)
     }
 
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
@@ -47,14 +57,23 @@ impl Simulation {
         ops: Vec<Op>,
         freshness: Freshness,
         timeout: Option<Duration>,
+        queueing: Option<Queueing>,
     ) -> Result<u64, Violation> {
         let id = self.workload.next_id();
         let program = Program { id, ops };
-        tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?}", self.name(node), program.ops);
-        let request = Request { program: encode(&program), freshness, timeout };
+        tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
+        let request = Request { program: encode(&program), freshness, timeout, queueing: queueing.clone() };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
-        let mut submission =
-            Submission { node, program, freshness, timeout, began: self.now, site_had_acknowledged, ended: None };
+        let mut submission = Submission {
+            node,
+            program,
+            freshness,
+            timeout,
+            queueing,
+            began: self.now,
+            site_had_acknowledged,
+            ended: None,
+        };
         match &mut self.machine_mut(node).process {
             Some(process) => drop(process.open.insert(id)),
             None => submission.ended = Some((self.now, Outcome::Unknown)),
@@ -79,6 +98,7 @@ impl Simulation {
                     Contract,
                     "T{id} finished at {position}, ahead of its node's view"
                 );
+                self.use_place(node, id);
                 self.coverage.reach_if(!finished.waited_for.is_empty(), Path::CommittedAfterWaiting);
                 if self.history.submissions[&id].writes() {
                     let highest = self.history.acknowledged.entry(node.site).or_default();

@@ -15,7 +15,7 @@ macro_rules! paths {
 }
 
 paths! {
-    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside, LostAtOnce,
+    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside, LostAtOnce, PlaceGiven,
     UnknownButCommitted, UnknownAndLost,
     RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position, SiteId};
-use tidemark_core::{Finished, Freshness, Outcome};
+use tidemark_core::{Finished, Freshness, Outcome, Queueing};
 
 use crate::program::{Program, Transcript};
 
@@ -25,6 +25,7 @@ pub struct Submission {
     pub program: Program,
     pub freshness: Freshness,
     pub timeout: Option<Duration>,
+    pub queueing: Option<Queueing>,
     pub began: Duration,
     /// The highest position that its site had acknowledged when it began.
     pub site_had_acknowledged: Position,

@@ -22,6 +22,7 @@ mod machine;
 mod mix;
 mod nemesis;
 mod network;
+mod parties;
 mod program;
 mod readers;
 mod recovery;

@@ -100,8 +100,13 @@ impl Simulation {
             let mut sent = Vec::new();
             for (site, ops) in std::mem::take(&mut probes) {
                 let node = simulation.dice.pick(&simulation.placement().nodes(site).collect::<Vec<_>>());
-                let id =
-                    simulation.submit_with(node, ops.clone(), Freshness::default(), Some(Duration::from_secs(10)))?;
+                let id = simulation.submit_with(
+                    node,
+                    ops.clone(),
+                    Freshness::default(),
+                    Some(Duration::from_secs(10)),
+                    None,
+                )?;
                 // Those that were refused while they met each other get another go, one at a time.
                 if is_alone {
                     simulation.await_outcome(id)?;
@@ -127,7 +132,7 @@ impl Simulation {
             let node = self.dice.pick(&self.nodes());
             let mut ops = self.draw_ops(node.site, true);
             ops.retain(|op| !matches!(op, Op::Compute(_)));
-            sent.push(self.submit_with(node, ops, Freshness::default(), Some(Duration::from_secs(15)))?);
+            sent.push(self.submit_with(node, ops, Freshness::default(), Some(Duration::from_secs(15)), None)?);
             let gap = self.dice.millis(0..=10);
             self.run_for(gap)?;
         }

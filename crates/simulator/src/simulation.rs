@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHasher;
 use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId};
-use tidemark_core::{Input, Message, Role, Status};
+use tidemark_core::{Input, Message, Party, Role, Status};
 
 use crate::check::{self, Members, Violation};
 use crate::coverage::{Coverage, Path};
@@ -62,6 +63,7 @@ pub(crate) enum Event {
         task: Task,
     },
     DrawWork,
+    UsePlace(NodeId, Party, Vec<Bytes>),
     DrawFault,
     Fault(Fault),
     Watch,
@@ -205,8 +207,9 @@ impl Simulation {
             Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
             Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
             Event::Task { .. } => Ok(()),
-            Event::DrawWork | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
+            Event::DrawWork | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
             Event::DrawWork => self.draw_work(),
+            Event::UsePlace(node, party, keys) => self.go_on_from_place(node, party, keys),
             Event::DrawFault => self.draw_fault(),
             Event::Fault(fault) => self.inject(fault),
             Event::Watch => self.watch(),

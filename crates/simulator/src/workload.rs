@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Position, SiteId, TableId};
-use tidemark_core::{Freshness, Input, Ticket};
+use tidemark_core::{Freshness, Input, Party, Ticket};
 
 use crate::check::Violation;
 use crate::dice::Dice;
@@ -28,6 +28,7 @@ pub struct Habits {
     deletes: f64,
     derived: f64,
     comparing: f64,
+    queueing: f64,
     feeds: f64,
     ddl: f64,
     long: f64,
@@ -72,6 +73,7 @@ impl Habits {
             impatient: dice.pick(&[0.0, 0.05, 0.2]),
             burst: dice.pick(&[4, 16]),
             loyal: dice.pick(&[0.1, 0.6]),
+            queueing: dice.pick(&[0.0, 0.0, 0.1, 0.7]),
             comparing: dice.pick(&[0.0, 0.1, 0.4]),
         }
     }
@@ -128,12 +130,16 @@ impl Simulation {
             let statements = (0..self.dice.within(2..=4)).map(|_| self.draw_ops(node.site, can_write)).collect();
             return self.begin_snapshot(node, statements, freshness, can_write);
         }
+        if can_write && self.dice.chance(self.mix.habits.queueing) {
+            let party = Party(self.workload.next_id());
+            return self.join(node, party, Vec::new());
+        }
         let ops = self.draw_ops(node.site, can_write);
         if !can_write {
             return self.begin_read(node, ops, freshness);
         }
         let timeout = self.dice.chance(self.mix.habits.impatient).then(|| self.dice.millis(1..=3000));
-        let ticket = self.submit_with(node, ops, freshness, timeout)?;
+        let ticket = self.submit_with(node, ops, freshness, timeout, None)?;
         if self.dice.chance(self.mix.habits.impatient) {
             let longest = self.dice.pick(&[2, 300]);
             let patience = self.dice.millis(0..=longest);
@@ -227,7 +233,7 @@ impl Simulation {
         }
     }
 
-    fn draw_place(&mut self, site: SiteId, is_fit: impl Fn(Mode) -> bool) -> Place {
+    pub(crate) fn draw_place(&mut self, site: SiteId, is_fit: impl Fn(Mode) -> bool) -> Place {
         let held = &self.workload.holdings[site.index()];
         let fit: Vec<_> = held.iter().filter(|(_, mode)| is_fit(*mode)).map(|&(fragment, _)| fragment).collect();
         let mut fragment = self.dice.pick(&fit);
@@ -242,7 +248,7 @@ impl Simulation {
     }
 
     /// Key 0 is hot.
-    fn draw_key(&mut self) -> u8 {
+    pub(crate) fn draw_key(&mut self) -> u8 {
         if self.dice.chance(0.2) { 0 } else { self.dice.below(self.mix.habits.keys.into()) as u8 }
     }
 }

@@ -196,3 +196,30 @@ fn a_request_id_outlives_the_node_that_took_it() {
     }
     assert!(answers.iter().all(|answer| *answer == answers[0]), "{answers:?}");
 }
+
+#[test]
+fn a_request_id_can_be_a_parameter() {
+    let (_cluster, mut wire, _) = start();
+    for _ in 0..2 {
+        wire.statement("SELECT set_config('tidemark.request_id', $1, false)", &["order-7"]).statement(TAKE, &[]);
+        wire.check_sync("parsed; bound; [order-7]; SELECT 1; parsed; bound; UPDATE 1; idle");
+    }
+    let position = wire.value(POSITION);
+    assert_eq!(wire.value("SELECT pg_catalog.current_setting('tidemark.position') AS at"), position);
+    assert_eq!(wire.value(FREE), "9");
+    wire.check("SELECT current_setting('no_such_thing')", "!42704; idle");
+    wire.check("SELECT set_config('tidemark.max_lag', 'soon', false)", "!22023; idle");
+    wire.check("SELECT set_config('tidemark.max_lag', '1s', false) FROM stock", "!0A000; idle");
+}
+
+#[test]
+fn a_read_only_transaction_refuses_a_write_that_would_change_nothing() {
+    let (_cluster, mut wire, _) = start();
+    let function =
+        "CREATE FUNCTION idle() RETURNS void AS $$ BEGIN DELETE FROM stock WHERE id = 7; END $$ LANGUAGE plpgsql";
+    wire.check(function, "CREATE FUNCTION; idle");
+    for write in ["UPDATE stock SET free = 0 WHERE id = 7", "SELECT idle()"] {
+        wire.check(&format!("BEGIN READ ONLY; {write}"), "BEGIN; !25006; failed");
+        wire.check("ROLLBACK", "ROLLBACK; idle");
+    }
+}

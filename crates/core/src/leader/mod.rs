@@ -12,6 +12,7 @@ mod crowding;
 mod fences;
 mod long;
 mod needs;
+mod places;
 mod receive;
 mod reseed;
 mod route;
@@ -248,7 +249,7 @@ impl Leader {
 
         let entry = self.ahead.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !around.is_congested;
-        let work_at = if has_work { now } else { self.scheduler.wake_at() };
+        let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(
             now,
             around.time,
@@ -303,7 +304,7 @@ impl Leader {
             if self.scheduler.take_pressure() {
                 self.tides.note_pressure(around.now);
             }
-            if !self.scheduler.lets_clock_move() {
+            if !self.scheduler.lets_clock_move(around.now, &self.ahead.frontier, target, self.tides.next) {
                 return Ok(());
             }
             if self.ahead.frontier.clock() == self.tides.next {

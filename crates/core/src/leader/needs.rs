@@ -5,7 +5,6 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, Span};
 
 use crate::context::Context;
-use crate::run::WriteSet;
 use crate::stream::Sites;
 
 /// A transaction that writes more rows than this fences ranges instead.
@@ -20,9 +19,10 @@ pub(super) struct Needs {
 }
 
 impl Needs {
-    pub fn of(context: &Context, writes: &WriteSet) -> Self {
+    /// `keys` must be rising.
+    pub fn of<'a>(context: &Context, keys: impl Iterator<Item = &'a Bytes>) -> Self {
         let mut needs = Self::default();
-        for key in writes.keys() {
+        for key in keys {
             let fragment = Fragment::of(key);
             if needs.fragments.last() != Some(&fragment) {
                 let peers = &context.holding(fragment).expect("a site holds what it writes").eager_peers;

@@ -4,6 +4,8 @@
 //! what it was waiting for has happened, or refused when that cannot happen in time. One that has its fences waits
 //! only for sites lower in the order, so nothing deadlocks.
 
+mod parties;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -17,16 +19,17 @@ use super::contacts::Contacts;
 use super::fences::{Claim, Fences};
 use super::long::{LongRuns, Next};
 use super::needs::Needs;
+use super::places::Places;
 use super::sender::Sender;
 use super::waiting::{Blocker, TransactionId, Waiting};
 use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::run::{Discipline, Ran, Reads, Run};
-use crate::site::{Event, Limit};
+use crate::run::{Discipline, Keys, Ran, Reads, Run};
+use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Item, Notice, Sites, Update};
-use crate::{Budget, DiskError, Finished, Outcome, Output, Refusal, Term, View};
+use crate::{Budget, DiskError, Finished, Outcome, Output, Queueing, Refusal, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
@@ -42,6 +45,7 @@ pub(super) struct Scheduler {
     long: LongRuns,
     warming: Warming,
     admission: Admission,
+    places: Places,
     /// The work done in this poll. The log must be served between bursts.
     spent: u64,
     runs: u32,
@@ -80,6 +84,7 @@ pub(super) struct Transaction {
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
+    queueing: Option<Queueing>,
     claim: Claim,
     /// What its last run read of other writers' rows, and which peers it needed: a guess at what the next will.
     reads: Reads,
@@ -100,6 +105,7 @@ impl Scheduler {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         Self {
             long: LongRuns::new(context.clone(), term),
+            places: Places::new(context.clone()),
             fences: Fences::new(context.clone(), term),
             context,
             next_id: 0,
@@ -128,12 +134,14 @@ impl Scheduler {
         !self.long.has_site() && (self.waiting.has_woken() || !self.fresh.is_empty())
     }
 
-    pub fn wake_at(&self) -> Moment {
-        if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at }
+    pub fn wake_at(&self, now: Moment) -> Moment {
+        self.places.wake_at(now).min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
     }
 
-    pub fn lets_clock_move(&self) -> bool {
-        !self.long.has_site()
+    pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
+        let is_at_tide = frontier.clock() == tide;
+        let step = if is_at_tide { target } else { target.min(tide) };
+        !self.long.has_site() && !self.places.holds_clock(now, frontier, step, is_at_tide)
     }
 
     /// Whether the tide, which the clock has reached, should not turn yet. It waits for those that could run now,
@@ -168,7 +176,7 @@ impl Scheduler {
         }
         let id = TransactionId(self.next_id);
         self.next_id += 1;
-        let transaction = Transaction {
+        let mut transaction = Transaction {
             origin,
             program: request.program,
             floor: request.freshness.floor(began),
@@ -176,6 +184,7 @@ impl Scheduler {
             arrived: turn.now,
             deadline: turn.now + patience,
             has_timeout: request.timeout.is_some(),
+            queueing: request.queueing,
             claim: Claim::default(),
             reads: Reads::default(),
             peers: Sites::new(),
@@ -188,6 +197,7 @@ impl Scheduler {
         } else {
             self.fresh.push_back(id);
         }
+        self.receive_party(turn, &mut transaction);
         self.transactions.insert(id, transaction);
     }
 
@@ -202,6 +212,7 @@ impl Scheduler {
 
     /// Refuses every transaction that needs `peer`, and so gives up every fence there.
     pub fn give_up_on(&mut self, turn: &mut Turn, peer: SiteId) {
+        self.end_shelters(Moment::MAX, turn.ahead);
         self.fences.lift_standing_at(peer, turn.ahead, &mut self.waiting);
         self.refuse_where(turn, |this, _, transaction| {
             let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
@@ -213,6 +224,7 @@ impl Scheduler {
     pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
         self.fresh.clear();
         self.warming.clear();
+        self.end_shelters(Moment::MAX, ahead);
         let all = std::mem::take(&mut self.transactions).into_iter();
         all.map(|(id, transaction)| self.forget(ahead, id, transaction)).collect()
     }
@@ -268,9 +280,11 @@ impl Scheduler {
         self.admission.note_poll(turn.now);
         self.warming.start_jobs(turn);
         self.long.follow_writes(turn.ahead);
+        self.end_shelters(turn.now, turn.ahead);
         if turn.now < self.sweep_at {
             return;
         }
+        self.places.expire(turn.now, &mut self.waiting);
         self.sweep_at = turn.now + 2 * self.context.tuning.mark_interval;
         self.waiting.wake(Blocker::Room);
         self.refuse_where(turn, |this, turn, transaction| {
@@ -308,6 +322,9 @@ impl Scheduler {
         if at <= transaction.floor {
             return Ok(Decision::Wait(Blocker::Clock(transaction.floor.tick.next())));
         }
+        if let Some(blocker) = self.queue(turn, transaction) {
+            return Ok(Decision::Wait(blocker));
+        }
         // Looking at what the last run needed is much cheaper than another run.
         if let Some(blocker) = self.fences.own_blocker(&transaction.claim, turn.ahead) {
             return Ok(Decision::Wait(blocker));
@@ -324,7 +341,10 @@ impl Scheduler {
             Next::RunHere => {
                 let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
                 let Ahead { frontier, overlay, .. } = &*turn.ahead;
-                let run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
+                let mut run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
+                if let Some((_, keys)) = transaction.joining() {
+                    keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
+                }
                 let ran = run.execute(&transaction.program)?;
                 self.spent += ran.spent;
                 self.runs += 1;
@@ -340,7 +360,10 @@ impl Scheduler {
 
     /// Commits a run made at the site's next position, if both rules allow it.
     fn judge(&mut self, turn: &mut Turn, id: TransactionId, transaction: &mut Transaction, ran: Ran) -> Decision {
-        let needs = Needs::of(&self.context, &ran.writes);
+        let needs = match transaction.joining() {
+            Some((_, keys)) if ran.writes.is_empty() => Needs::of(&self.context, keys.iter()),
+            _ => Needs::of(&self.context, ran.writes.keys()),
+        };
         transaction.peers.clone_from(&needs.peers);
         needs.peers.iter().for_each(|&peer| turn.contacts.need(turn.now, peer));
         transaction.limit = ran.limit;
@@ -374,6 +397,7 @@ impl Scheduler {
             self.schema_changes.push(position);
         }
         turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
+        self.grant_place(turn, transaction);
         let mut waited_for = std::mem::take(&mut transaction.waited_for);
         waited_for.extend(&transaction.peers);
         waited_for.sort();
@@ -435,6 +459,9 @@ impl Scheduler {
             self.waiting.remove(id, blocker);
         }
         self.fences.release(&mut transaction.claim, ahead, &mut self.waiting);
+        if let Some(Queueing::Join(party, _) | Queueing::Leave(party)) = transaction.queueing {
+            self.places.leave(party, &mut self.waiting);
+        }
         self.pass_row_on(transaction.blocker);
         self.long.forget(id);
         transaction.origin
@@ -482,7 +509,7 @@ impl Scheduler {
                 let site = turn.clock.slowest().unwrap_or(self.context.site);
                 Some(Refusal::Behind { owner: None, site, lag: turn.time.since(turn.ahead.frontier.clock()) })
             }
-            Some(Blocker::Row(_) | Blocker::Room | Blocker::Aside) | None => None,
+            Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) | None => None,
         };
         refusal.unwrap_or(Refusal::TimedOut)
     }

@@ -7,6 +7,7 @@ use std::ops::RangeBounds;
 use bytes::Bytes;
 use tidemark_base::{SiteId, Tick};
 
+use crate::Party;
 use crate::stream::FenceId;
 
 /// Transactions are numbered as they come, and the earliest goes first.
@@ -25,6 +26,8 @@ pub(super) enum Blocker {
     Grants(FenceId),
     /// Another transaction of this site, which is writing the same row.
     Row(Bytes),
+    /// Its party's being first in the queues for the rows that it has selected `FOR UPDATE`.
+    Place(Party),
     /// A thread, or the site to itself, for a long run.
     Room,
     /// The end of its long run.

@@ -106,6 +106,19 @@ pub struct Answer {
     pub won: Option<(Bytes, u64)>,
 }
 
+impl Program {
+    pub fn empty() -> Self {
+        Self {
+            now: Timestamp::from_unix_micros(0),
+            seed: 0,
+            calls: Vec::new(),
+            request_id: None,
+            repeatable: false,
+            commit: false,
+        }
+    }
+}
+
 impl Statement {
     /// A statement with no parameters, of which the client has been told nothing.
     pub fn plain(text: &str) -> Arc<Self> {

@@ -13,6 +13,7 @@ mod copy_in;
 mod describe;
 mod extended;
 mod pending;
+mod place;
 mod scope;
 mod setting_call;
 mod settle;

@@ -7,6 +7,7 @@ use tidemark_core::{Attempt, Refusal};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::compute::{Look, Patience, Try};
+use super::place::Place;
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
@@ -59,7 +60,10 @@ impl Session {
         }
         work.program.commit = ending == Ending::Commit;
         work.program.repeatable = work.open.is_none() && self.block != Block::Explicit;
-        if ending == Ending::Open || (ending == Ending::Rollback && work.open.is_some()) {
+        if ending == Ending::Open {
+            return Box::pin(self.run_in_turn(work, patience)).await;
+        }
+        if ending == Ending::Rollback && work.open.is_some() {
             return Box::pin(self.run_on_snapshot(work, patience)).await;
         }
         let needs_leader = work.program.request_id.is_some()
@@ -84,7 +88,8 @@ impl Session {
                 return Ok((work, ran));
             }
         }
-        let ran = self.submit(&work.program, work.request.freshness, patience).await?;
+        let leave = work.place.as_mut().and_then(Place::leave);
+        let ran = self.submit(&work.program, work.request.freshness, leave, patience).await?;
         Ok((work, ran))
     }
 

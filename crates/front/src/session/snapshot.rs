@@ -24,7 +24,7 @@ impl Session {
                 // Only the leader knows for sure whether the id has been used.
                 let request_id = work.program.request_id.clone();
                 let question = Program { calls: Vec::new(), request_id, repeatable: false, ..work.program };
-                let ran = self.submit(&question, Default::default(), patience).await?;
+                let ran = self.submit(&question, Default::default(), None, patience).await?;
                 if !matches!(ran.report.end, End::Done) {
                     return Ok((work, ran));
                 }

@@ -1,6 +1,8 @@
 //! Sends a program to the leader, and waits for its outcome.
 
-use tidemark_core::{Freshness, Outcome, Refusal, Request};
+use std::time::Duration;
+
+use tidemark_core::{Freshness, Outcome, Queueing, Refusal, Request};
 use tidemark_value::Result;
 
 use super::compute::Patience;
@@ -14,29 +16,20 @@ const PROGRAM_BYTES_MAX: usize = 80 << 20;
 
 impl Session {
     /// The wait has no limit of its own: only the node can say whether the program took effect, and it always does.
-    pub(super) async fn submit(&mut self, program: &Program, freshness: Freshness, patience: Patience) -> Result<Ran> {
+    pub(super) async fn submit(
+        &mut self,
+        program: &Program,
+        freshness: Freshness,
+        queueing: Option<Queueing>,
+        patience: Patience,
+    ) -> Result<Ran> {
         let program = encode(program);
         if program.len() > PROGRAM_BYTES_MAX {
             return Err(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
-        let backend = &self.front.backend;
-        let timeout = patience.timeout.map(|timeout| timeout.saturating_sub(backend.now().since(patience.began)));
-        let Submitted { ticket, mut outcome } = backend.submit(Request { program, freshness, timeout });
-        let in_time = tokio::select! {
-            biased;
-            outcome = &mut outcome => Some(outcome),
-            () = self.registration.signals.cancelled() => None,
-            () = self.socket.closed() => None,
-        };
-        let cancelled = in_time.is_none();
-        let outcome = match in_time {
-            Some(outcome) => outcome,
-            None => {
-                backend.cancel(ticket);
-                outcome.await
-            }
-        };
-        match outcome.unwrap_or(Outcome::Unknown) {
+        let request = Request { program, freshness, timeout: self.timeout_left(patience), queueing };
+        let (outcome, cancelled) = self.await_outcome(request).await;
+        match outcome {
             Outcome::Finished(finished) => Ok(Ran {
                 report: postcard::from_bytes(&finished.answer).map_err(|_| errors::outcome_unknown())?,
                 standing: Standing {
@@ -50,5 +43,22 @@ impl Session {
             Outcome::Refused(refusal) => Err(self.explain(&refusal)),
             Outcome::Unknown => Err(errors::outcome_unknown()),
         }
+    }
+
+    /// Also says whether the client cancelled it, or left.
+    pub(super) async fn await_outcome(&mut self, request: Request) -> (Outcome, bool) {
+        let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
+        tokio::select! {
+            biased;
+            outcome = &mut outcome => return (outcome.unwrap_or(Outcome::Unknown), false),
+            () = self.registration.signals.cancelled() => {}
+            () = self.socket.closed() => {}
+        }
+        self.front.backend.cancel(ticket);
+        (outcome.await.unwrap_or(Outcome::Unknown), true)
+    }
+
+    pub(super) fn timeout_left(&self, patience: Patience) -> Option<Duration> {
+        patience.timeout.map(|timeout| timeout.saturating_sub(self.front.backend.now().since(patience.began)))
     }
 }

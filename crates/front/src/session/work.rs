@@ -8,6 +8,7 @@ use tidemark_value::{Result, Timestamp};
 
 use super::Session;
 use super::pending::{Pending, Style};
+use super::place::Place;
 use crate::program::{Call, Input, Program, Reads, Statement};
 
 /// What noting a call costs, beyond the messages that made it.
@@ -29,6 +30,8 @@ pub struct Work {
     /// The calls that are DDL, which later statements must be described under.
     pub schema_changes: Vec<Call>,
     pub open: Option<Box<Open>>,
+    /// Once it has queued for rows.
+    pub place: Option<Place>,
 }
 
 /// What a transaction needs once the client has asked for an answer before its end.
@@ -105,6 +108,7 @@ impl Session {
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
             open: None,
+            place: None,
         })
     }
 }

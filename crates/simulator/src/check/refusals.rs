@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::NodeId;
-use tidemark_core::Outcome;
+use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
 use crate::history::Submission;
@@ -55,7 +55,8 @@ impl Simulation {
     fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
         let Submission { node, began, timeout, program, .. } = submission;
         let wait_max = self.mix.tuning.wait_max;
-        let mut limit = timeout.unwrap_or(wait_max) + OUTCOME_SLACK;
+        let joins = matches!(submission.queueing, Some(Queueing::Join(..)));
+        let mut limit = timeout.unwrap_or(if joins { self.mix.tuning.queue_max } else { wait_max }) + OUTCOME_SLACK;
         if program.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. })) {
             limit += wait_max;
         }

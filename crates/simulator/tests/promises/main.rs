@@ -4,4 +4,5 @@
 mod between_sites;
 mod bugs;
 mod cluster;
+mod hot_rows;
 mod within_a_site;

@@ -68,7 +68,8 @@ impl Client {
 
     async fn mixed(&mut self) -> Result<Option<Request>> {
         Ok(match self.requests.random.random_range(0..100) {
-            0..60 => Some(self.requests.write()),
+            0..50 => Some(self.requests.write()),
+            50..60 => Some(self.requests.read_and_write()),
             60..75 => Some(self.requests.plain_read()),
             75..85 => Some(self.requests.fresh_read()),
             85..87 => self.requests.trespass(),

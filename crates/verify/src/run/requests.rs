@@ -92,6 +92,15 @@ impl Requests {
         self.request(vec![Step { fragment, action: Action::Read { from: key, to: key, for_update: false } }])
     }
 
+    /// Reads that same row `FOR UPDATE`, and then appends to it.
+    pub fn read_and_write(&mut self) -> Request {
+        let Step { fragment, action } = self.read_for_version().steps[0];
+        let Action::Read { from: key, .. } = action else { unreachable!("it is a read") };
+        let actions = [Action::Read { from: key, to: key, for_update: true }, Action::Append { key }];
+        let style = if self.random.random_bool(0.1) { Style::RolledBack } else { Style::Interactive };
+        Request { style, ..self.request(actions.map(|action| Step { fragment, action }).into()) }
+    }
+
     pub fn compare_and_set(&mut self, fragment: FragmentIndex, key: i32, version: i64) -> Request {
         let steps = vec![Step { fragment, action: Action::CompareAndSet { key, version } }];
         Request { has_request_id: self.random.random_bool(0.5), ..self.request(steps) }

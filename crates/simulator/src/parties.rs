@@ -1,0 +1,45 @@
+//! Clients that queue for rows, as `SELECT ... FOR UPDATE` does. With their places, they commit, roll back, queue for
+//! more rows in no particular order, or are never heard from again.
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, NodeId};
+use tidemark_core::{Party, Queueing};
+
+use crate::check::Violation;
+use crate::coverage::Path;
+use crate::program::{Op, Place};
+use crate::simulation::{Event, Simulation};
+use crate::workload::is_writable;
+
+impl Simulation {
+    /// Queues for `keys` and one row more.
+    pub(crate) fn join(&mut self, node: NodeId, party: Party, mut keys: Vec<Bytes>) -> Result<(), Violation> {
+        if let Place::Fixed(fragment) = self.draw_place(node.site, is_writable) {
+            keys.push(fragment.key(&[self.draw_key()]));
+        }
+        self.submit_queueing(node, Vec::new(), Some(Queueing::Join(party, keys))).map(drop)
+    }
+
+    /// If the request that has just finished got a place for a drawn client, lets that client think for a while.
+    pub(crate) fn use_place(&mut self, node: NodeId, id: u64) {
+        let Some(Queueing::Join(party, keys)) = self.history.submissions[&id].queueing.clone() else { return };
+        self.coverage.reach(Path::PlaceGiven);
+        if !self.mix.length.is_zero() && self.dice.chance(0.95) {
+            let longest = self.dice.pick(&[1, 1, 1, 30, 1500]);
+            let thought = self.dice.millis(0..=longest);
+            self.schedule(thought, Event::UsePlace(node, party, keys));
+        }
+    }
+
+    pub(crate) fn go_on_from_place(&mut self, node: NodeId, party: Party, keys: Vec<Bytes>) -> Result<(), Violation> {
+        if self.dice.chance(0.2) {
+            return self.join(node, party, keys);
+        }
+        let put = |key: &Bytes| Op::put(Place::Fixed(Fragment::of(key)), key[Fragment::BYTES]);
+        let mut ops = if self.dice.chance(0.9) { keys.iter().map(put).collect() } else { Vec::new() };
+        if self.dice.chance(0.2) {
+            ops.extend(self.draw_ops(node.site, true));
+        }
+        self.submit_queueing(node, ops, Some(Queueing::Leave(party))).map(drop)
+    }
+}

@@ -1,0 +1,88 @@
+//! One group's row, wanted at every site at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_base::{NodeId, Placement, PlacementSpec};
+use tidemark_core::{Freshness, Outcome, Party, Queueing};
+use tidemark_simulator::{Observation, Op, Place, Simulation, Violation};
+
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with};
+
+/// A client that selects the row `FOR UPDATE`, and commits only if the row is still as it saw it.
+struct Client {
+    node: NodeId,
+    party: Party,
+    request: u64,
+    has_place: bool,
+}
+
+fn start() -> Result<(Simulation, Place), Violation> {
+    let mut mix = mix();
+    let plan = Arc::get_mut(&mut mix.plan).expect("it is new");
+    let groups = [("ALL".into(), ["TOP", "MIDDLE", "LOW"].map(String::from).into())].into();
+    plan.placement = Placement::new(PlacementSpec { groups, ..plan.placement.spec().clone() });
+    let mut simulation = start_with(mix)?;
+    let pool = simulation.place("notes", "ALL");
+    simulation.commit(members(TOP)[0], pool, 0)?;
+    Ok((simulation, pool))
+}
+
+fn join(simulation: &mut Simulation, node: NodeId, party: Party, pool: Place) -> Result<u64, Violation> {
+    let Place::Fixed(fragment) = pool else { unreachable!("the table always exists") };
+    simulation.submit_queueing(node, Vec::new(), Some(Queueing::Join(party, vec![fragment.key(&[0])])))
+}
+
+fn version(simulation: &mut Simulation, node: NodeId, pool: Place, freshness: Freshness) -> u64 {
+    match &simulation.read(node, vec![Op::Get(pool, 0)], freshness).expect("the copy is complete").transcript[..] {
+        [Observation::Got { row: Some(row), .. }] => row.version,
+        other => panic!("the row is not there: {other:?}"),
+    }
+}
+
+#[test]
+fn prompt_clients_that_queue_never_conflict_and_no_site_starves() -> Script {
+    let (mut simulation, pool) = start()?;
+    let mut clients = Vec::new();
+    for (node, number) in [TOP, MIDDLE, LOW].into_iter().flat_map(members).zip(0..) {
+        let party = Party(number);
+        clients.push(Client { node, party, request: join(&mut simulation, node, party, pool)?, has_place: false });
+    }
+    let mut commits = BTreeMap::new();
+    for _ in 0..10_000 {
+        simulation.run_for(millis(1))?;
+        for client in &mut clients {
+            let Some(outcome) = simulation.outcome(client.request).cloned() else { continue };
+            let Outcome::Finished(finished) = outcome else { panic!("{:?} got {outcome:?}", client.node) };
+            client.has_place = !client.has_place;
+            client.request = if client.has_place {
+                let freshness = Freshness { after: Some(finished.position), max_lag: None };
+                let version = version(&mut simulation, client.node, pool, freshness);
+                let ops = vec![Op::CompareAndSet { place: pool, key: 0, version }];
+                simulation.submit_queueing(client.node, ops, Some(Queueing::Leave(client.party)))?
+            } else {
+                let transcript: Vec<Observation> = postcard::from_bytes(&finished.answer).unwrap();
+                assert!(transcript.iter().any(Observation::is_write), "{:?} lost: {transcript:?}", client.node);
+                *commits.entry(client.node.site).or_insert(0) += 1;
+                join(&mut simulation, client.node, client.party, pool)?
+            };
+        }
+    }
+    assert!(commits.len() == 3 && commits.values().all(|&count| count >= 20), "{commits:?}");
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_party_that_vanishes_holds_up_writers_only_for_its_shelter_and_the_queue_for_its_place() -> Script {
+    let (mut simulation, pool) = start()?;
+    let node = members(LOW)[0];
+    let first = join(&mut simulation, node, Party(1), pool)?;
+    simulation.await_outcome(first)?;
+    let second = join(&mut simulation, node, Party(2), pool)?;
+    for site in [TOP, LOW] {
+        simulation.commit(members(site)[0], pool, 0)?;
+    }
+    assert!(simulation.outcome(second).is_none());
+    assert!(matches!(simulation.await_outcome(second)?, Outcome::Finished(_)));
+    simulation.finish().map(drop)
+}

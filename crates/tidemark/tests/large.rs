@@ -1,0 +1,48 @@
+//! The largest transactions that users are promised, on a replicated and copied table, among other clients.
+
+mod support;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use support::{Cluster, NOTES, THREE_SITES, eventually};
+
+/// Returns how many rows it saved, each with an id below zero.
+fn save_small_rows(cluster: &Cluster, is_done: &AtomicBool) -> u32 {
+    let mut count = 0;
+    while !is_done.load(Ordering::Relaxed) {
+        count += 1;
+        cluster.await_rows("A", &format!("INSERT INTO notes VALUES ('A', -{count}, '') ON CONFLICT DO NOTHING"), "");
+    }
+    count
+}
+
+#[test]
+fn many_rows_and_many_bytes_commit_whole_while_others_go_on() {
+    let cluster = Cluster::start(THREE_SITES, NOTES);
+    let is_done = AtomicBool::new(false);
+    let small_count = std::thread::scope(|scope| {
+        let small = scope.spawn(|| save_small_rows(&cluster, &is_done));
+        let large = scope.spawn(|| {
+            for (node, first, rows, width) in [("A-1", 1, 100_000, 20), ("A-2", 200_001, 8192, 4096)] {
+                let last = first + rows - 1;
+                let insert = format!(
+                    "SET tidemark.request_id = '{first}';
+                     INSERT INTO notes SELECT 'A', i, repeat('x', {width}) FROM generate_series({first}, {last}) i"
+                );
+                cluster.await_rows(node, &insert, "");
+                let count = format!("SELECT count(*) FROM notes WHERE owner = 'A' AND id BETWEEN {first} AND {last}");
+                for target in ["A-3", "B"] {
+                    let is_there = |seen: &Result<String, String>| seen.as_ref().is_ok_and(|seen| seen != "0");
+                    assert_eq!(eventually(|| cluster.try_sql(target, &count), is_there), Ok(rows.to_string()));
+                }
+            }
+        });
+        let ended = large.join();
+        is_done.store(true, Ordering::Relaxed);
+        ended.unwrap();
+        small.join().unwrap()
+    });
+    assert!(small_count > 1);
+    cluster.await_rows("B", "SELECT count(*) FROM notes WHERE owner = 'A' AND id < 0", &small_count.to_string());
+    cluster.await_rows("B", "SELECT sum(length(body)) FROM notes WHERE id > 200000", &(32 << 20).to_string());
+}

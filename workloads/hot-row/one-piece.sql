@@ -1,0 +1,1 @@
+UPDATE hot SET total = total + 1 WHERE grp = 'ASIA';
