@@ -58,6 +58,8 @@ pub enum Input {
     AsideFinished(AsideResult),
     /// Whether the disk is too nearly full to take more writes from clients.
     DiskFull(bool),
+    /// This node started empty because its data was damaged, and still keeps that data. Must come before any poll.
+    DataSetAside,
     /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
     WallClock(Tick),
     /// The node is about to stop: it should let another lead.

@@ -89,7 +89,7 @@ impl Node {
             Input::Applied(index) => self.replica.note_stored(index),
             Input::Flushed(index) => {
                 self.is_flushing = false;
-                self.consensus.trim(self.replica.note_flushed(index));
+                self.consensus.trim(now, self.replica.note_flushed(index));
             }
             Input::SnapshotInstalled(store) => {
                 self.replica = Replica::load(self.context.clone(), store, self.time)?;
@@ -102,6 +102,7 @@ impl Node {
                 self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
             }
             Input::DiskFull(is_full) => self.consensus.is_disk_full = is_full,
+            Input::DataSetAside => self.consensus.has_set_aside = true,
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
             Input::HandOver => self.consensus.hand_over(),
         }
@@ -146,6 +147,11 @@ impl Node {
     /// Whether a copy of another member's store, applied up to `applied`, should replace this node's.
     pub fn wants_snapshot(&self, applied: LogIndex) -> bool {
         self.consensus.wants_snapshot(applied)
+    }
+
+    /// Whether enough other members vote, and are within reach, for the site to do without this one.
+    pub fn has_stand_ins(&self, now: Moment) -> bool {
+        self.consensus.has_stand_ins(now)
     }
 
     /// The last log entry whose effects `store` is sure to hold.

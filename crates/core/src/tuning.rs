@@ -44,7 +44,7 @@ pub struct Tuning {
     pub transaction_bytes_max: usize,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
-    /// How much of the log is kept for a member that is behind.
+    /// How much of the log is kept for a member that is away. One that is catching up gets 32 times as much.
     pub log_bytes_max: u64,
     /// How much log may pile up before the store is flushed and the log trimmed.
     pub flush_bytes: u64,

@@ -60,6 +60,7 @@ impl Driver {
                 });
             }
             self.install_staged();
+            self.leave_if_damaged();
 
             // A wake-up that only releases a delayed message is none of the node's business.
             let now = clock::now();
@@ -133,6 +134,16 @@ impl Driver {
 
     fn reply_to(&mut self, ticket: Ticket) -> oneshot::Sender<Outcome> {
         self.replies.remove(&ticket).expect("a request gets exactly one outcome")
+    }
+
+    /// Damage found in a snapshot comes at a bad time, since whoever asked for that has no data either. So this node
+    /// lets another lead, and goes on voting until the others are a majority without it.
+    fn leave_if_damaged(&mut self) {
+        let Some(damage) = self.around.disk.latent_damage.get() else { return };
+        if self.node.has_stand_ins(clock::now()) {
+            self.around.disk.fail(damage);
+        }
+        self.handle(Input::HandOver);
     }
 
     /// The one time that this thread waits for a disk: the node must not move between wanting the snapshot and being

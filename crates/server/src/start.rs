@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use tidemark_core::{Node, Setup, Tuning};
+use tidemark_core::{Input, Node, Setup, Tuning};
 use tidemark_front::{FrontConfig, SqlExecutor};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -70,13 +70,18 @@ impl Parts {
     /// Must be called on the main thread's runtime.
     fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::new());
-        let node = self.start_node(executor.clone());
+        let mut node = self.start_node(executor.clone());
+        if self.disk.folder().has_set_aside() {
+            self.disk.expect(node.handle(clock::now(), Input::DataSetAside));
+        }
         let Self { arguments, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
         let (stopping, mut told_to_stop) = watch::channel(false);
         let switchboard =
             Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
+
+        tokio::spawn(disk.clone().delete_set_aside_once_caught_up(views.clone()));
 
         let around = Surroundings {
             mailbox: mailbox.clone(),

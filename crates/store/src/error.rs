@@ -17,7 +17,7 @@ pub enum OpenError {
 }
 
 impl OpenError {
-    /// Whether [`crate::DataFolder::discard`] is the cure.
+    /// Whether [`crate::DataFolder::set_aside`] is the cure.
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Self::Disk(DiskError::Corrupt(_)))
     }

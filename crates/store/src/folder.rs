@@ -7,6 +7,7 @@
 //! raft-log/             segment files
 //! store-7/              RocksDB; the highest number is the node's store
 //! scratch-3/            a snapshot on its way in or out
+//! damaged-1/            all of the above, set aside until the node has caught up; damaged-2/ if it happened again
 //! ```
 //!
 //! Other names are left alone.
@@ -30,6 +31,10 @@ const CORRUPT: &str = "tidemark-corrupt";
 const LOG: &str = "raft-log";
 const STORE: &str = "store-";
 const SCRATCH: &str = "scratch-";
+/// The first and the latest. No more are kept, however often damage is found before the node catches up.
+const DAMAGED: [&str; 2] = ["damaged-1", "damaged-2"];
+/// Present while data is being moved, which makes the rest corrupt.
+const SETTING_ASIDE: &str = "damaged.tmp";
 
 /// The folder stays locked until this, and every store and log that came from it, has been dropped.
 pub struct DataFolder {
@@ -72,13 +77,23 @@ impl DataFolder {
         Ok(Self { path: path.into(), budget, store, log, scratch_count: AtomicU64::new(0), lock })
     }
 
-    /// Empties a folder that is not open, unless it is someone else's. Open it again afterwards.
-    pub fn discard(path: &Path, identity: &Identity) -> Result<(), OpenError> {
+    /// Moves the data out of the way in a folder that is not open, unless it is someone else's. It then opens empty.
+    pub fn set_aside(path: &Path, identity: &Identity) -> Result<(), OpenError> {
         let _lock = FolderLock::take(path)?;
         match inspect(path, identity) {
             Err(error) if !error.is_corrupt() => Err(error),
-            _ => Ok(empty(path)?),
+            _ => Ok(set_aside(path)?),
         }
+    }
+
+    pub fn has_set_aside(&self) -> bool {
+        DAMAGED.iter().any(|name| self.path.join(name).exists())
+    }
+
+    /// Call this only once the node has caught up from its site.
+    pub fn delete_set_aside(&self) -> Result<(), DiskError> {
+        DAMAGED.iter().try_for_each(|name| files::remove(&self.path.join(name)))?;
+        files::sync(&self.path)
     }
 
     /// Makes every later `open` report corruption, for damage that is found while running.
@@ -97,6 +112,10 @@ impl DataFolder {
 
     /// The room that is left on the disk.
     pub fn free_bytes(&self) -> Result<u64, DiskError> {
+        #[cfg(debug_assertions)]
+        if crate::injected::is_in_force("full") {
+            return Ok(0);
+        }
         let disk = rustix::fs::statvfs(&self.path).map_err(Into::into).at(&self.path)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
@@ -105,7 +124,8 @@ impl DataFolder {
     pub fn checkpoint(&self) -> Result<Checkpoint, DiskError> {
         let scratch = self.scratch();
         self.store().link_into(&scratch.0)?;
-        Checkpoint::new(scratch)
+        let frozen = DiskStore::open_read_only(&scratch.0, &self.budget, self.lock.clone())?;
+        Checkpoint::new(scratch, frozen)
     }
 
     /// Starts to receive another node's checkpoint. Dropping the result discards what has come.
@@ -153,13 +173,20 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
     }
     if has(IDENTITY) {
         identity.check(path, &read(IDENTITY)?)?;
+    }
+    if has(SETTING_ASIDE) {
+        return Err(corrupt(path, "was being set aside as damaged").into());
+    }
+    if has(IDENTITY) {
         if has(CORRUPT) {
             let reason = String::from_utf8_lossy(&read(CORRUPT)?).into_owned();
             return Err(corrupt(path, format!("was found to be damaged: {reason}")).into());
         }
         return Ok(Contents::Data);
     }
-    if let Some(name) = names.iter().find(|&name| !is_ours(name) && name != "lost+found") {
+    let is_foreign = |name: &&String| !is_ours(name) && !DAMAGED.contains(&name.as_str()) && *name != "lost+found";
+    // Data is set aside only in a folder that is known to be a node's.
+    if let Some(name) = names.iter().find(is_foreign).filter(|_| !has(DAMAGED[0])) {
         let reason = format!("is not a Tidemark data folder, and holds {name:?}; choose an empty or new folder");
         return Err(OpenError::Refused { path: path.into(), reason });
     }
@@ -175,6 +202,24 @@ fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskE
     DiskStore::create(&store_path(path, 1), budget)?;
     files::write_durably(path, IDENTITY, identity.to_text().as_bytes())?;
     files::remove(&path.join(UNFINISHED))?;
+    files::sync(path)
+}
+
+/// After a crash at any step, doing it again finishes it.
+fn set_aside(path: &Path) -> Result<(), DiskError> {
+    let aside = path.join(SETTING_ASIDE);
+    files::create_durably(&aside)?;
+    for name in files::names_in(path)?.iter().filter(|name| is_ours(name)) {
+        match number_after(SCRATCH, name) {
+            Some(_) => files::remove(&path.join(name))?,
+            None => fs::rename(path.join(name), aside.join(name)).at(&aside)?,
+        }
+    }
+    files::sync(&aside)?;
+    files::sync(path)?;
+    let kept = path.join(DAMAGED[usize::from(path.join(DAMAGED[0]).exists())]);
+    files::remove(&kept)?;
+    fs::rename(&aside, &kept).at(&kept)?;
     files::sync(path)
 }
 

@@ -4,13 +4,15 @@
 //!
 //! - `Full`: nothing was lost. Make the same call again once there is room.
 //! - `Failed`: stop the node. What is on the disk is no longer known.
-//! - `Corrupt`: [`DataFolder::condemn`] the folder and stop, then [`DataFolder::discard`] it and start empty.
+//! - `Corrupt`: [`DataFolder::condemn`] the folder and stop, then [`DataFolder::set_aside`] its data and start empty.
 
 mod budget;
 mod error;
 mod files;
 mod folder;
 mod identity;
+#[cfg(debug_assertions)]
+mod injected;
 mod log;
 mod snapshot;
 mod state;

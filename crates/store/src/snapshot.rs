@@ -2,10 +2,16 @@
 //!
 //! Each chunk's checksum goes on from the one before, and the last piece is a mark. So a chunk that is damaged, lost,
 //! repeated or out of order is noticed. An error at the receiver spoils only the snapshot, never the node's own data.
+//!
+//! Those checksums would carry old damage faithfully. So the source reads its copy back while it sends, and makes the
+//! mark only when that has found none.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +23,7 @@ use crate::error::At;
 use crate::files::{self, FolderLock, Scratch};
 
 const CHUNK_BYTES: u64 = 1 << 20;
+const WAIT: Duration = Duration::from_millis(20);
 
 /// A piece of a checkpoint, of at most about 1 MiB. Opaque to whoever carries it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +38,8 @@ enum Piece {
     File(String),
     Data(Bytes),
     End,
+    /// The source is still checking what it has sent.
+    Wait,
 }
 
 /// A frozen copy of a store. It shares the store's files, but keeps them from being deleted.
@@ -40,6 +49,9 @@ pub struct Checkpoint {
     bytes: u64,
     checksum: u32,
     has_ended: bool,
+    /// `None` once it has passed.
+    check: Option<JoinHandle<Result<(), DiskError>>>,
+    is_abandoned: Arc<AtomicBool>,
     folder: Scratch,
 }
 
@@ -59,11 +71,15 @@ pub struct StagedSnapshot {
 }
 
 impl Checkpoint {
-    pub(crate) fn new(folder: Scratch) -> Result<Self, DiskError> {
+    pub(crate) fn new(folder: Scratch, frozen: DiskStore) -> Result<Self, DiskError> {
         let unsent = files::names_in(&folder.0)?;
         let sizes = unsent.iter().map(|name| Ok(fs::metadata(folder.0.join(name))?.len()));
         let bytes = sizes.sum::<std::io::Result<u64>>().at(&folder.0)?;
-        Ok(Self { unsent, sending: None, bytes, checksum: 0, has_ended: false, folder })
+        let is_abandoned = Arc::<AtomicBool>::default();
+        let flag = is_abandoned.clone();
+        let check = std::thread::Builder::new().name("snapshot-check".into()).spawn(move || frozen.verify(&flag));
+        let check = Some(check.at(&folder.0)?);
+        Ok(Self { unsent, sending: None, bytes, checksum: 0, has_ended: false, check, is_abandoned, folder })
     }
 
     /// The size of all its files.
@@ -71,15 +87,30 @@ impl Checkpoint {
         self.bytes
     }
 
-    /// The next piece to send, or `None` after the last.
+    /// The next piece to send, or `None` after the last. After any error, drop the checkpoint.
     pub fn next_chunk(&mut self) -> Result<Option<Chunk>, DiskError> {
         if self.has_ended {
             return Ok(None);
         }
-        let piece = self.next_piece().at(&self.folder.0)?;
+        if let Some(check) = self.check.take_if(|check| check.is_finished()) {
+            check.join().expect("the check does not panic")?;
+        }
+        let mut piece = self.next_piece().at(&self.folder.0)?;
+        if matches!(piece, Piece::End) && !self.may_end() {
+            std::thread::sleep(WAIT);
+            piece = Piece::Wait;
+        }
         self.checksum = piece.checksum_after(self.checksum);
         self.has_ended = matches!(piece, Piece::End);
         Ok(Some(Chunk { piece, checksum: self.checksum }))
+    }
+
+    fn may_end(&self) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::injected::is_in_force("snapshot-stalls") {
+            return false;
+        }
+        self.check.is_none()
     }
 
     fn next_piece(&mut self) -> std::io::Result<Piece> {
@@ -92,6 +123,13 @@ impl Checkpoint {
         let Some(name) = self.unsent.pop() else { return Ok(Piece::End) };
         self.sending = Some(File::open(self.folder.0.join(&name))?);
         Ok(Piece::File(name))
+    }
+}
+
+impl Drop for Checkpoint {
+    fn drop(&mut self) {
+        self.is_abandoned.store(true, Ordering::Relaxed);
+        self.check.take().map(JoinHandle::join);
     }
 }
 
@@ -117,6 +155,7 @@ impl IncomingSnapshot {
                 self.receiving.as_mut().ok_or_else(|| unusable("has data of no file"))?.write_all(data).at(folder)?;
             }
             Piece::End => self.has_ended = true,
+            Piece::Wait => {}
         }
         self.checksum = chunk.checksum;
         Ok(())
@@ -156,6 +195,7 @@ impl Piece {
             Self::File(name) => (0, name.as_bytes()),
             Self::Data(data) => (1, data),
             Self::End => (2, &[]),
+            Self::Wait => (3, &[]),
         };
         let mut hasher = crc32fast::Hasher::new_with_initial(previous);
         hasher.update(&[kind]);

@@ -38,6 +38,8 @@ pub(super) struct Hello {
 pub(super) struct Standing {
     pub is_voter: bool,
     pub is_disk_full: bool,
+    /// Whether its real data lies set aside as damaged, so that its log says nothing of what it once held.
+    pub has_set_aside: bool,
     pub term: Term,
     pub last: EntryId,
 }

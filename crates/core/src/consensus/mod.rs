@@ -41,6 +41,7 @@ pub(crate) struct Consensus {
     is_fetching_snapshot: bool,
     is_leaving: bool,
     pub is_disk_full: bool,
+    pub has_set_aside: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -86,6 +87,7 @@ impl Consensus {
             is_fetching_snapshot: false,
             is_leaving: false,
             is_disk_full: false,
+            has_set_aside: false,
             outbox: Vec::new(),
         })
     }
@@ -132,6 +134,13 @@ impl Consensus {
     pub fn has_room(&self) -> bool {
         let is_full = |&member: &u8| self.members.standing(member).is_some_and(|it| it.is_disk_full);
         !self.is_disk_full && self.members.others().filter(is_full).count() * 2 <= self.members.others().count()
+    }
+
+    pub fn has_stand_ins(&self, now: Moment) -> bool {
+        let votes = |&member: &u8| {
+            self.members.is_reachable(now, member) && self.members.standing(member).is_some_and(|it| it.is_voter)
+        };
+        self.members.others().filter(votes).count() >= self.members.majority().min(self.members.others().count())
     }
 
     pub fn is_voter(&self) -> bool {
@@ -329,7 +338,8 @@ impl Consensus {
     fn standing(&self) -> Standing {
         let log = &self.raft.raft.raft_log;
         let last = EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) };
-        Standing { is_voter: self.is_voter(), is_disk_full: self.is_disk_full, term: self.term(), last }
+        let (is_voter, is_disk_full) = (self.is_voter(), self.is_disk_full);
+        Standing { is_voter, is_disk_full, has_set_aside: self.has_set_aside && !is_voter, term: self.term(), last }
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.

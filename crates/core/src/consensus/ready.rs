@@ -3,10 +3,14 @@
 use std::collections::VecDeque;
 
 use raft::eraftpb;
+use tidemark_base::Moment;
 
 use super::Consensus;
 use super::wire::{self, Letter, RaftMessage};
 use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
+
+/// How many times the usual length of log is kept for a member that is catching up.
+const CATCH_UP_FACTOR: u64 = 32;
 
 /// The log writes that are under way.
 pub(super) struct Syncs {
@@ -87,11 +91,17 @@ impl Consensus {
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks
-    /// is kept, up to a limit: it is much cheaper to send than a snapshot.
-    pub fn trim(&mut self, flushed: LogIndex) {
-        let lacking = self.members.others().map(|member| self.members.standing(member).map(|it| it.last.index));
-        let wanted = lacking.min().map_or(flushed, Option::unwrap_or_default);
-        let through = wanted.max(self.raft.store().index_leaving(self.tuning.log_bytes_max));
+    /// is kept, up to a limit: it is much cheaper to send than a snapshot. The limit is far higher while that member is
+    /// there and catching up, or a large snapshot would be too old by the time that it had arrived, again and again.
+    pub fn trim(&mut self, now: Moment, flushed: LogIndex) {
+        let spared_by = |member| {
+            let standing = self.members.standing(member);
+            let can_catch_up = self.members.is_reachable(now, member) && standing.is_some_and(|it| !it.is_disk_full);
+            let factor = if can_catch_up && !self.is_disk_full { CATCH_UP_FACTOR } else { 1 };
+            let at_limit = self.raft.store().index_leaving(self.tuning.log_bytes_max.saturating_mul(factor));
+            standing.map_or(at_limit, |it| it.last.index.max(at_limit))
+        };
+        let through = self.members.others().map(spared_by).min().unwrap_or(flushed);
         let through = through.min(flushed).min(LogIndex(self.raft.raft.raft_log.applied));
         if let Some(base) = self.raft.mut_store().trim(through) {
             self.syncs.next.trim = Some(base);

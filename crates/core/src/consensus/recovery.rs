@@ -10,6 +10,9 @@
 //! committed survives on at least one disk, and so is in the most advanced log among them; and no term that the node
 //! took part in is later than the latest among them. It takes that term, votes only for a log at least as advanced as
 //! the best, and is an ordinary voter once its own is.
+//!
+//! The second way stays shut if so many have set their data aside as damaged that a commit may be on no other disk.
+//! The site would start afresh without it, and they would then delete what an operator could have saved.
 
 use super::members::{Members, Standing};
 use crate::{EntryId, LogIndex, Term};
@@ -21,11 +24,19 @@ pub(super) struct Recovery {
     is_voter: bool,
     admitted: Option<EntryId>,
     most_advanced: Option<EntryId>,
+    has_complained: bool,
 }
 
 impl Recovery {
     pub fn new(lost_members: Vec<u8>) -> Self {
-        Self { lost_members, has_joined: false, is_voter: false, admitted: None, most_advanced: None }
+        Self {
+            lost_members,
+            has_joined: false,
+            is_voter: false,
+            admitted: None,
+            most_advanced: None,
+            has_complained: false,
+        }
     }
 
     /// Whether it may follow a leader.
@@ -74,6 +85,13 @@ impl Recovery {
             all.push(members.standing(member)?);
         }
         if all.iter().filter(|standing| standing.is_voter).count() >= members.majority() {
+            return None;
+        }
+        let emptied = all.iter().filter(|it| it.has_set_aside || !it.is_voter && it.last.index == LogIndex(0));
+        if emptied.count() >= members.majority().min(all.len()) && all.iter().any(|it| it.has_set_aside) {
+            if !std::mem::replace(&mut self.has_complained, true) {
+                tracing::error!("most of this site's nodes have damaged or empty disks, so it waits for an operator");
+            }
             return None;
         }
         self.has_joined = true;

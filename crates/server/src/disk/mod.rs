@@ -1,22 +1,24 @@
 //! The node's data folder, the threads that write to it, and what is done when it fails.
 //!
-//! A full disk loses nothing, so a write waits until there is room. A corrupt one is discarded, if other nodes have the
-//! data. Any other failure, a failed sync above all, stops the node: what the disk holds is no longer known.
+//! A full disk loses nothing, so a write waits until there is room. Corrupt data is set aside, if the site has other
+//! nodes, and deleted once this one has caught up from them. Any other failure, a failed sync above all, stops the
+//! node: what the disk holds is no longer known.
 
 mod space;
 mod watched;
 mod writers;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 pub use space::watch_space;
-use tidemark_core::{DiskError, Store};
+use tidemark_core::{DiskError, Store, View};
 use tidemark_store::{DataFolder, DiskStore, Identity, OpenError};
+use tokio::sync::watch;
 use tracing::{error, info, warn};
 use watched::WatchedStore;
 pub use writers::{ApplyJob, Writers};
@@ -37,6 +39,8 @@ pub struct Disk {
     waiting_for_room: AtomicUsize,
     /// Held for good by the first thread that meets a failure.
     failing: Mutex<()>,
+    /// Damage that was found while checking a snapshot, and that nothing else has met.
+    pub latent_damage: OnceLock<DiskError>,
 }
 
 impl Disk {
@@ -53,14 +57,14 @@ impl Disk {
         let folder = match open() {
             Err(error) if error.is_corrupt() && !is_replicated => bail!("{}: {error}. {ONLY_COPY}", path.display()),
             Err(error) if error.is_corrupt() => {
-                warn!(%error, "discarding this node's data; it will catch up from the rest of its site");
-                DataFolder::discard(path, &identity).and_then(|()| open())
+                warn!(%error, "setting this node's data aside; it will catch up from the rest of its site");
+                DataFolder::set_aside(path, &identity).and_then(|()| open())
             }
             opened => opened,
         };
         let folder = folder.context("cannot open the data folder")?;
-        let (waiting_for_room, failing) = Default::default();
-        Ok(Arc::new(Self { folder, path: path.into(), is_replicated, waiting_for_room, failing }))
+        let (waiting_for_room, failing, latent_damage) = Default::default();
+        Ok(Arc::new(Self { folder, path: path.into(), is_replicated, waiting_for_room, failing, latent_damage }))
     }
 
     pub fn folder(&self) -> &DataFolder {
@@ -70,6 +74,16 @@ impl Disk {
     /// `store`, for readers on any thread. Whoever meets a failure in it ends the process.
     pub fn watch(self: &Arc<Self>, store: Arc<DiskStore>) -> Arc<dyn Store> {
         Arc::new(WatchedStore { store, disk: self.clone() })
+    }
+
+    /// A node has a view only once it holds all that its site had committed.
+    pub async fn delete_set_aside_once_caught_up(self: Arc<Self>, mut views: watch::Receiver<Option<Arc<View>>>) {
+        if self.folder.has_set_aside() && views.wait_for(Option::is_some).await.is_ok() {
+            tokio::task::spawn_blocking(move || match self.folder.delete_set_aside() {
+                Ok(()) => info!("caught up, so the damaged data has been deleted"),
+                Err(error) => warn!(%error, "cannot delete the damaged data"),
+            });
+        }
     }
 
     pub fn is_waiting_for_room(&self) -> bool {

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use tidemark_base::NodeId;
 use tidemark_core::DiskError;
 use tidemark_store::{Chunk, StagedSnapshot};
-use tracing::info;
+use tracing::{info, warn};
 
 use super::{Injector, frame};
 use crate::disk::Disk;
@@ -32,6 +32,7 @@ impl Transfer<'_> {
     pub fn send(mut self) -> anyhow::Result<()> {
         self.stream.set_nonblocking(false)?;
         self.stream.set_write_timeout(Some(DISK_TIMEOUT))?;
+        ensure!(self.disk.latent_damage.get().is_none(), "this node's data is damaged");
         self.wait_out_cuts()?;
         let mut checkpoint = self.own(self.disk.folder().checkpoint())?;
         info!(bytes = checkpoint.bytes(), "sending a snapshot");
@@ -79,11 +80,12 @@ impl Transfer<'_> {
         }
     }
 
-    /// Damage to this node's own data is its own problem, whoever it was reading for.
+    /// The driver acts on damage to this node's own data.
     fn own<T>(&self, result: Result<T, DiskError>) -> Result<T, DiskError> {
-        match result {
-            Err(error @ DiskError::Corrupt(_)) => self.disk.fail(&error),
-            result => result,
+        if let Err(error @ DiskError::Corrupt(_)) = &result {
+            warn!(%error, "this node's data is damaged; it will start again empty once its site can spare it");
+            let _ = self.disk.latent_damage.set(error.clone());
         }
+        result
     }
 }

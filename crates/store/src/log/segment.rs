@@ -95,6 +95,10 @@ impl Segment {
 
     /// `blocks` must come from [`Blocks::take`].
     pub fn write_durably(&self, offset: u64, blocks: &[u8]) -> Result<(), DiskError> {
+        #[cfg(debug_assertions)]
+        crate::injected::fail_on("full", rustix::io::Errno::NOSPC)
+            .and(crate::injected::fail_on("log-sync-fails", rustix::io::Errno::IO))
+            .at(&self.path)?;
         self.file.write_all_at(blocks, offset).at(&self.path)
     }
 }

@@ -16,6 +16,9 @@ use super::waits::Waits;
 use crate::budget::Budget;
 use crate::error::{corrupt, from_rocks};
 
+/// Each holds all its filters in memory.
+const CHECKED_FILES_OPEN_MAX: i32 = 20;
+
 pub struct Database {
     pub rocks: DB,
     pub recent: Recent,
@@ -42,6 +45,7 @@ pub struct Written {
 pub enum Mode {
     Create,
     Write,
+    /// For a snapshot that is being checked.
     Read,
 }
 
@@ -49,7 +53,10 @@ impl Database {
     pub fn open(path: &Path, budget: &Budget, mode: Mode) -> Result<Self, DiskError> {
         manifest::check(path)?;
         let collector = Arc::new(Collector::new(budget.sweep_bytes));
-        let (mut options, families) = (options::database(budget), options::column_families(budget, &collector));
+        let (mut options, families) = (options::database(budget), options::column_families(budget, &collector, mode));
+        if mode == Mode::Read {
+            options.set_max_open_files(CHECKED_FILES_OPEN_MAX);
+        }
         options.create_if_missing(mode == Mode::Create);
         options.create_missing_column_families(mode == Mode::Create);
         let rocks = match mode {
@@ -86,6 +93,8 @@ impl Database {
     }
 
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
+        #[cfg(debug_assertions)]
+        crate::error::At::at(crate::injected::fail_on("full", rustix::io::Errno::NOSPC), self.rocks.path())?;
         let mut written = self.written.lock();
         let mut progress = Progress { applied: batch.applied, ..written.progress };
         let mut changes = WriteBatch::with_capacity_bytes(4096 + 96 * batch.versions.len());
@@ -121,6 +130,8 @@ impl Database {
     }
 
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
+        #[cfg(debug_assertions)]
+        crate::error::At::at(crate::injected::fail_on("store-sync-fails", rustix::io::Errno::IO), self.rocks.path())?;
         let _flushing = self.flushing.lock();
         // While the disk is full, each flush that is asked for queues a job that fails and sleeps for a second, and
         // RocksDB resumes only once that queue is empty. An empty write meets the same error and queues nothing.

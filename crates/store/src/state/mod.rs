@@ -12,9 +12,11 @@ mod read;
 mod recent;
 mod sweep;
 mod upkeep;
+mod verify;
 mod waits;
 
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use rocksdb::checkpoint::Checkpoint;
@@ -93,6 +95,10 @@ impl DiskStore {
     pub(crate) fn link_into(&self, path: &Path) -> Result<(), DiskError> {
         self.flush()?;
         Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(from_rocks)
+    }
+
+    pub(crate) fn verify(&self, is_abandoned: &AtomicBool) -> Result<(), DiskError> {
+        self.database.verify(is_abandoned)
     }
 
     /// Has the store's files deleted when it is dropped.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, ColumnFamilyDescriptor, DBCompressionType, LogLevel, Options,
-    SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, ColumnFamilyDescriptor, DBCompressionType,
+    LogLevel, Options, SliceTransform,
 };
 
 use super::collection::{Collector, Filters};
+use super::database::Mode;
 use super::encoding;
 use crate::budget::Budget;
 
@@ -40,8 +41,12 @@ pub fn database(budget: &Budget) -> Options {
     options
 }
 
-pub fn column_families(budget: &Budget, collector: &Arc<Collector>) -> [ColumnFamilyDescriptor; 2] {
+pub fn column_families(budget: &Budget, collector: &Arc<Collector>, mode: Mode) -> [ColumnFamilyDescriptor; 2] {
     let mut table = table(budget);
+    if mode == Mode::Read {
+        // A read ignores a damaged filter. Only this makes RocksDB check them all, as it opens each file.
+        table.set_partition_pinning_tier(BlockBasedTablePinningTier::All);
+    }
     let mut records = column_family(budget);
     records.set_block_based_table_factory(&table);
 

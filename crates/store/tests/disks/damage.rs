@@ -78,7 +78,7 @@ fn survey(files: &Files) -> Option<(u64, u64)> {
     match try_open(path.path()).and_then(|folder| Ok(check_numbered(&folder)?)) {
         Ok(ends) => Some(ends),
         Err(OpenError::Disk(DiskError::Corrupt(_))) => {
-            DataFolder::discard(path.path(), &identity()).unwrap();
+            DataFolder::set_aside(path.path(), &identity()).unwrap();
             assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
             None
         }

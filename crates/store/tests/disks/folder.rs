@@ -6,10 +6,10 @@ use tidemark_store::{DataFolder, Identity, OpenError};
 
 use crate::support::*;
 
-/// Why both opening and discarding are refused. Neither may change anything.
+/// Why both opening and setting aside are refused. Neither may change anything.
 fn refusal(path: &Path, identity: &Identity) -> String {
     let before = read_files(path);
-    assert!(matches!(DataFolder::discard(path, identity), Err(OpenError::Refused { .. })));
+    assert!(matches!(DataFolder::set_aside(path, identity), Err(OpenError::Refused { .. })));
     let Err(OpenError::Refused { reason, .. }) = DataFolder::open(path, identity, MEMORY_BYTES) else { panic!() };
     assert!(read_files(path) == before);
     reason
@@ -21,7 +21,7 @@ fn a_folder_is_locked_while_any_handle_lives() {
     let path = path.path().join("made/on/demand");
     let store = open(&path).store();
     assert!(matches!(try_open(&path), Err(OpenError::InUse(_))));
-    assert!(matches!(DataFolder::discard(&path, &identity()), Err(OpenError::InUse(_))));
+    assert!(matches!(DataFolder::set_aside(&path, &identity()), Err(OpenError::InUse(_))));
     drop(store);
     open(&path);
 }
@@ -47,7 +47,7 @@ fn an_unrelated_folder_is_refused() {
 }
 
 #[test]
-fn a_condemned_folder_is_corrupt_until_it_is_discarded() {
+fn a_condemned_folder_is_corrupt_until_it_is_set_aside() {
     let path = tempfile::tempdir().unwrap();
     let folder = open(path.path());
     assert!(folder.free_bytes().unwrap() > 0);
@@ -56,15 +56,41 @@ fn a_condemned_folder_is_corrupt_until_it_is_discarded() {
     drop(folder);
     std::fs::write(path.path().join("notes"), "an operator's").unwrap();
     assert!(try_open(path.path()).is_err_and(|error| error.is_corrupt() && error.to_string().contains("a bad block")));
-    DataFolder::discard(path.path(), &identity()).unwrap();
+    DataFolder::set_aside(path.path(), &identity()).unwrap();
     assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
     assert!(path.path().join("notes").exists());
 }
 
 #[test]
-fn a_discard_that_was_cut_short_is_finished_by_the_next_open() {
+fn a_creation_that_was_cut_short_is_finished_by_the_next_open() {
     let path = tempfile::tempdir().unwrap();
     open(path.path()).store().write(&numbered_batch(1)).unwrap();
     std::fs::write(path.path().join("tidemark-unfinished"), "").unwrap();
     assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
+}
+
+#[test]
+fn the_first_and_the_latest_damaged_data_are_kept_whole_even_over_a_crash() {
+    let path = tempfile::tempdir().unwrap();
+    let path = path.path();
+    let mut generations = Vec::new();
+    for round in 1..=3 {
+        let folder = open(path);
+        assert_eq!((check_numbered(&folder), folder.has_set_aside()), (Ok((0, 0)), round > 1));
+        (1..=round).for_each(|index| folder.log().write(&[numbered_entry(index)]).unwrap());
+        drop(folder);
+        generations.push(read_files(&path.join("raft-log")));
+        // As if a crash had come between two moves.
+        std::fs::create_dir(path.join("damaged.tmp")).unwrap();
+        std::fs::rename(path.join("store-1"), path.join("damaged.tmp/store-1")).unwrap();
+        assert!(try_open(path).is_err_and(|error| error.is_corrupt()));
+        DataFolder::set_aside(path, &identity()).unwrap();
+    }
+    assert_eq!(path.read_dir().unwrap().count(), 2);
+    assert!(read_files(&path.join("damaged-1/raft-log")) == generations[0]);
+    assert_eq!(check_numbered(&open(&path.join("damaged-2"))), Ok((0, 3)));
+
+    let folder = open(path);
+    folder.delete_set_aside().unwrap();
+    assert!(!folder.has_set_aside());
 }

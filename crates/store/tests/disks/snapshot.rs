@@ -51,3 +51,28 @@ fn a_chunk_that_is_lost_repeated_or_damaged_spoils_only_the_snapshot() {
     }
     assert_eq!(check_numbered(&folder), Ok((1, 0)));
 }
+
+#[test]
+fn damage_that_nobody_has_read_yet_is_not_copied() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    folder.store().write(&rows((0..20_000).map(|number| (key(number), version(1, Some("row")))))).unwrap();
+    folder.store().collect().unwrap();
+    drop(folder);
+    let files = read_files(path.path());
+    let tables = files.iter().filter(|(path, _)| path.extension().is_some_and(|extension| extension == "sst"));
+    let (largest, bytes) = tables.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    // Rows come first in the file, and then their filters.
+    for percent in [5, 30, 55, 80, 90, 95] {
+        let mut damaged = files.clone();
+        damaged.get_mut(largest).unwrap()[bytes.len() * percent / 100] ^= 1;
+        let path = write_files(&damaged);
+        let send = || {
+            let folder = open(path.path());
+            let mut checkpoint = folder.checkpoint()?;
+            while checkpoint.next_chunk()?.is_some() {}
+            Ok(())
+        };
+        assert!(matches!(send(), Err(DiskError::Corrupt(_))), "at {percent}%");
+    }
+}

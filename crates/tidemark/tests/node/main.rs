@@ -1,9 +1,12 @@
 //! `tidemark node` with real processes, sockets and disks: what the simulator cannot reach.
 
+#[cfg(debug_assertions)]
+mod disk_faults;
 mod site;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -73,7 +76,53 @@ async fn a_node_that_finds_damage_starts_again_empty_by_itself() {
     assert!(damage_tables(&site.data_dir(2)) > 0);
     site.start(2, &[]);
     assert_eq!(site.count(2).await, 20);
-    assert!(site.log(2).contains("discarding this node's data"));
+    assert!(site.log(2).contains("setting this node's data aside"));
+    site.logs(2, "the damaged data has been deleted").await;
+    assert!(!site.data_dir(2).join("damaged-1").exists());
+}
+
+#[tokio::test]
+async fn a_site_whose_nodes_all_cry_damage_keeps_its_data_and_does_not_start_afresh() {
+    let mut site = Site::serving(3, &[]).await;
+    site.insert(0, 0..20, 10).await;
+    for node in 0..3 {
+        site.stop(node, Signal::KILL).await;
+        fs::write(site.data_dir(node).join("tidemark-corrupt"), "a false alarm").unwrap();
+    }
+    (0..3).for_each(|node| site.start(node, &[]));
+    for node in 0..3 {
+        site.logs(node, "waits for an operator").await;
+    }
+    for node in 0..3 {
+        assert!(!site.admin(node).is_ready().await);
+        site.stop(node, Signal::KILL).await;
+        let (data_dir, saved) = (site.data_dir(node), site.data_dir(node).with_extension("saved"));
+        fs::rename(data_dir.join("damaged-1"), &saved).unwrap();
+        fs::remove_file(saved.join("tidemark-corrupt")).unwrap();
+        fs::remove_dir_all(&data_dir).unwrap();
+        fs::rename(saved, data_dir).unwrap();
+    }
+    (0..3).for_each(|node| site.start(node, &[]));
+    assert_eq!(site.count(0).await, 20);
+}
+
+#[tokio::test]
+async fn a_leader_with_latent_damage_copies_none_of_it_and_waits_to_be_spared() {
+    let flags = ["--log-kept-mib", "1"];
+    let mut site = Site::serving(3, &flags).await;
+    site.insert(0, 0..40, 100_000).await;
+    for node in 0..3 {
+        site.status_when(node, |status| status.core.log_first > 2).await;
+    }
+    let leader = site.leader().await;
+    let emptied = (leader + 1) % 3;
+    site.stop(emptied, Signal::KILL).await;
+    fs::remove_dir_all(site.data_dir(emptied)).unwrap();
+    assert!(damage_tables(&site.data_dir(leader)) > 0);
+    site.start(emptied, &flags);
+    assert_eq!(site.count(emptied).await, 40);
+    assert!(!site.log(emptied).contains("data aside"));
+    assert_eq!(site.count(leader).await, 40);
 }
 
 #[tokio::test]
@@ -165,10 +214,11 @@ fn damage_tables(folder: &Path) -> usize {
         if path.extension().is_none_or(|extension| extension != "sst") || path.metadata().unwrap().len() == 0 {
             return 0;
         }
-        let mut bytes = fs::read(path).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 0xff;
-        fs::write(path, bytes).unwrap();
+        // In place, since the node may be running.
+        let file = fs::File::options().read(true).write(true).open(path).unwrap();
+        let (middle, mut byte) = (file.metadata().unwrap().len() / 2, [0]);
+        file.read_exact_at(&mut byte, middle).unwrap();
+        file.write_all_at(&[!byte[0]], middle).unwrap();
         1
     };
     fs::read_dir(folder).unwrap().map(|entry| damage(&entry.unwrap().path())).sum()

@@ -85,9 +85,22 @@ impl Site {
             .args(["--memory-mib", "64", "--client-threads", "1"])
             .args(flags)
             .env_remove("RUST_LOG")
+            .env("TIDEMARK_DISK_FAULTS", self.path(&format!("{node}.disk-faults")))
             .stderr(File::create(self.path(&format!("{node}.log"))).unwrap())
             .spawn();
         assert!(self.processes[node].replace(child.unwrap()).is_none());
+    }
+
+    /// Begins or ends one of the faults that the store's `injected` module lists.
+    #[cfg(debug_assertions)]
+    pub fn set_disk_fault(&self, node: usize, fault: &str, is_in_force: bool) {
+        let folder = self.path(&format!("{node}.disk-faults"));
+        fs::create_dir_all(&folder).unwrap();
+        if is_in_force { fs::write(folder.join(fault), "") } else { fs::remove_file(folder.join(fault)) }.unwrap();
+    }
+
+    pub async fn logs(&self, node: usize, words: &str) {
+        eventually(words, async || self.log(node).contains(words).then_some(())).await;
     }
 
     pub async fn stop(&mut self, node: usize, signal: Signal) -> ExitStatus {

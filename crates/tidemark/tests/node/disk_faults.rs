@@ -1,0 +1,77 @@
+//! Failures that are injected where the store meets the kernel. Only debug builds have them.
+
+use rustix::process::Signal;
+use tidemark_core::Role;
+use tokio_postgres::error::SqlState;
+
+use crate::site::{Site, eventually};
+
+#[tokio::test]
+async fn a_failed_sync_stops_the_node_and_nothing_is_acknowledged_after_it() {
+    let flags = ["--log-kept-mib", "1"];
+    let mut site = Site::serving(1, &flags).await;
+    site.insert(0, 0..5, 10).await;
+    site.set_disk_fault(0, "log-sync-fails", true);
+    assert!(site.query(0, "INSERT INTO items VALUES ('A', 99, 'never')").await.is_err());
+    assert_eq!(site.exit_of(0).await.code(), Some(1));
+    assert!(site.log(0).contains("stopping; check the disk"));
+
+    site.set_disk_fault(0, "log-sync-fails", false);
+    site.start(0, &flags);
+    assert_eq!(site.count(0).await, 5);
+    site.set_disk_fault(0, "store-sync-fails", true);
+    // Enough to call for a flush. It may or may not be answered first.
+    let _ = site.query(0, &format!("UPDATE items SET body = '{}'", "x".repeat(100_000))).await;
+    assert_eq!(site.exit_of(0).await.code(), Some(1));
+    assert!(site.log(0).contains("stopping; check the disk"));
+
+    site.set_disk_fault(0, "store-sync-fails", false);
+    site.start(0, &flags);
+    assert_eq!(site.count(0).await, 5);
+}
+
+#[tokio::test]
+async fn full_disks_refuse_writes_and_recover_without_a_restart() {
+    let site = Site::serving(3, &[]).await;
+    site.insert(0, 0..5, 10).await;
+    let leader = site.leader().await;
+    site.set_disk_fault(leader, "full", true);
+    site.status_when(leader, |status| status.disk.full && status.core.role != Role::Leader).await;
+    site.insert((leader + 1) % 3, 5..10, 10).await;
+
+    (0..3).for_each(|node| site.set_disk_fault(node, "full", true));
+    for node in 0..3 {
+        site.status_when(node, |status| status.disk.full).await;
+        let refusal = site.query(node, "INSERT INTO items VALUES ('A', 99, 'never')").await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&SqlState::DISK_FULL));
+        assert_eq!(site.query(node, "SELECT count(*) FROM items WHERE id < 0").await.unwrap().unwrap(), "0");
+    }
+    (0..3).for_each(|node| site.set_disk_fault(node, "full", false));
+    site.insert(leader, 10..15, 10).await;
+    for node in 0..3 {
+        assert_eq!(site.count(node).await, 15);
+    }
+}
+
+#[tokio::test]
+async fn one_snapshot_is_enough_even_if_it_outlasts_the_kept_log() {
+    let flags = ["--log-kept-mib", "2"];
+    let mut site = Site::serving(3, &flags).await;
+    site.stop(2, Signal::KILL).await;
+    std::fs::remove_dir_all(site.data_dir(2)).unwrap();
+    site.insert(0, 0..40, 100_000).await;
+    for node in 0..2 {
+        site.status_when(node, |status| status.core.log_first > 2).await;
+        site.set_disk_fault(node, "snapshot-stalls", true);
+    }
+    site.start(2, &flags);
+    let is_sending = async || (0..2).find(|&node| site.log(node).contains("sending a snapshot"));
+    eventually("a snapshot", is_sending).await;
+    site.insert(0, 40..120, 100_000).await;
+    // The log is trimmed once a second at most, and an idle site makes up to a hundred entries in that time.
+    let written = site.status_when(0, |_| true).await.core.log_last;
+    site.status_when(0, |status| status.core.log_last > written + 200).await;
+    (0..2).for_each(|node| site.set_disk_fault(node, "snapshot-stalls", false));
+    assert_eq!(site.count(2).await, 120);
+    assert_eq!(site.log(2).matches("installed a snapshot").count(), 1);
+}
