@@ -102,7 +102,7 @@ impl<'a> Bench<'a> {
         let cluster = TemporaryCluster::new(cluster_text)?;
         let work = async {
             eprintln!("starting {} sites in {}", self.options.sites.len(), cluster.control().dir.display());
-            cluster.start().await?;
+            cluster.start_with(if self.options.tls { &["--tls"] } else { &[] }).await?;
             self.measure(&cluster.control().endpoints_file()).await
         };
         let results = tokio::select! { biased; stop = interrupted() => stop, results = work => results };

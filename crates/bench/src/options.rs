@@ -16,6 +16,9 @@ pub struct Options {
     /// Drive the running Tidemark or PostgreSQL servers in this endpoints.json, instead of starting a cluster
     #[arg(long, value_name = "FILE")]
     pub endpoints: Option<PathBuf>,
+    /// Start the cluster with TLS, between nodes and for terminals. With --endpoints, the connection strings decide
+    #[arg(long, conflicts_with = "endpoints")]
+    pub tls: bool,
     /// The schema is there already
     #[arg(long, requires = "endpoints")]
     pub no_schema: bool,

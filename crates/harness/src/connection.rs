@@ -12,13 +12,13 @@ use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorFields, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use crate::scram::Scram;
+use crate::socket::{Socket, has_spoken, open_socket};
 use crate::{Address, Login};
 
 pub struct Connection {
-    socket: TcpStream,
+    socket: Socket,
     input: BytesMut,
     output: BytesMut,
 }
@@ -84,8 +84,7 @@ impl Failure {
 
 impl Connection {
     pub async fn open(address: &Address, login: &Login) -> Result<Self, Failure> {
-        let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
-        socket.set_nodelay(true)?;
+        let socket = open_socket(address, login).await?;
         let mut connection = Self { socket, input: BytesMut::new(), output: BytesMut::new() };
         let parameters = [("user", login.user.as_str()), ("database", login.database.as_str())];
         frontend::startup_message(parameters, &mut connection.output)?;
@@ -131,7 +130,7 @@ impl Connection {
 
     /// Whether the server hung up, or began to, while this connection was idle. No system call if it is quiet.
     pub fn is_closed(&self) -> bool {
-        !matches!(self.socket.try_read(&mut [0]), Err(error) if error.kind() == io::ErrorKind::WouldBlock)
+        has_spoken(&self.socket)
     }
 
     async fn authenticate(&mut self, login: &Login) -> Result<(), Failure> {
@@ -190,6 +189,7 @@ impl Connection {
     /// Sends whatever is queued, and returns the next message.
     async fn exchange(&mut self) -> io::Result<Message> {
         self.socket.write_all_buf(&mut self.output).await?;
+        self.socket.flush().await?;
         loop {
             if let Some(message) = Message::parse(&mut self.input)? {
                 return Ok(message);

@@ -82,8 +82,13 @@ impl TemporaryCluster {
 
     /// Returns once every site serves. The nodes stop when this process does, even if it is killed.
     pub async fn start(&self) -> Result<()> {
+        self.start_with(&[]).await
+    }
+
+    /// The same, with more flags for `tidemark up`.
+    pub async fn start_with(&self, more: &[&str]) -> Result<()> {
         let flags = ["--detach", "--stop-with", &std::process::id().to_string()];
-        run(self.control().command("up")?.arg(self.cluster_file()).args(flags)).await.map(drop)
+        run(self.control().command("up")?.arg(self.cluster_file()).args(flags).args(more)).await.map(drop)
     }
 
     /// Stops the nodes and deletes the folder. If they cannot be stopped it stays, since it tells which they are.

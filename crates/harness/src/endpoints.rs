@@ -21,6 +21,9 @@ pub struct Endpoints {
     pub pids: Vec<u32>,
     #[serde(default)]
     pub protocol: Protocol,
+    /// Where the file is.
+    #[serde(skip)]
+    folder: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -58,6 +61,8 @@ pub struct Login {
     pub user: String,
     pub password: String,
     pub database: String,
+    /// The certificates in the file that `sslrootcert` names. With them, TLS is used and the host is checked.
+    pub authority: Option<String>,
 }
 
 /// Servers of which any will do. There is at least one.
@@ -69,13 +74,14 @@ pub struct Target {
 
 impl Endpoints {
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        let read =
+            || anyhow::Ok(Self { folder: path.with_file_name(""), ..serde_json::from_slice(&std::fs::read(path)?)? });
         read().with_context(|| format!("cannot read {}; `tidemark up` writes such a file", path.display()))
     }
 
     /// The servers in a site's connection string, for loading and checking.
     pub fn direct(&self, site: &str) -> Result<Target> {
-        Target::parse(&self.site(site)?.dsn).with_context(|| format!("the dsn of {site} is not usable"))
+        Target::parse(&self.site(site)?.dsn, &self.folder).with_context(|| format!("the dsn of {site} is not usable"))
     }
 
     /// The site's nodes, for terminals. They may lead through a pooler or a delayed link.
@@ -108,9 +114,15 @@ impl Target {
         tokio::time::timeout(CONNECT_TIMEOUT, opening).await.map_err(std::io::Error::from)?
     }
 
-    fn parse(dsn: &str) -> Result<Self> {
-        // The options concern libpq alone.
-        let config: Config = dsn.split_once('?').map_or(dsn, |(start, _)| start).parse()?;
+    /// A relative `sslrootcert` is looked for in `folder`. The other options concern libpq alone.
+    pub fn parse(dsn: &str, folder: &Path) -> Result<Self> {
+        let (start, options) = dsn.split_once('?').unwrap_or((dsn, ""));
+        let config: Config = start.parse()?;
+        let read = |escaped| {
+            let path = folder.join(&*percent_encoding::percent_decode_str(escaped).decode_utf8()?);
+            std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let authority = options.split('&').find_map(|option| option.strip_prefix("sslrootcert=")).map(read);
         let hosts = config.get_hosts().iter().zip(config.get_ports());
         let addresses: Vec<_> = hosts
             .filter_map(|(host, &port)| match host {
@@ -122,7 +134,7 @@ impl Target {
         let user = config.get_user().context("it names no user")?.to_owned();
         let password = String::from_utf8(config.get_password().unwrap_or_default().to_vec())?;
         let database = config.get_dbname().unwrap_or(&user).to_owned();
-        Ok(Self { addresses, login: Login { user, password, database } })
+        Ok(Self { addresses, login: Login { user, password, database, authority: authority.transpose()? } })
     }
 }
 
@@ -132,9 +144,11 @@ mod tests {
 
     #[test]
     fn reads_a_connection_string_with_several_hosts() {
-        let target = Target::parse("postgresql://ann:a%40b@127.0.0.1:1,port.example:2/db?gssencmode=disable").unwrap();
+        let target =
+            Target::parse("postgresql://ann:a%40b@127.0.0.1:1,port.example:2/db?gssencmode=disable", Path::new(""))
+                .unwrap();
         assert_eq!(target.addresses[1], Address { host: "port.example".into(), port: 2 });
         assert_eq!((target.login.password.as_str(), target.login.database.as_str()), ("a@b", "db"));
-        assert!(Target::parse("postgresql:///db").is_err());
+        assert!(Target::parse("postgresql:///db", Path::new("")).is_err());
     }
 }

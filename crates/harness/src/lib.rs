@@ -7,9 +7,11 @@ mod connection;
 mod control;
 mod endpoints;
 mod scram;
+mod socket;
 mod topology;
 
 pub use connection::{Answer, Connection, Failure, Outcome, Row};
 pub use control::{Control, Interrupted, TemporaryCluster, interrupted};
 pub use endpoints::{Address, Endpoints, Login, Protocol, Target};
+pub use socket::{Socket, open_socket};
 pub use topology::{Copies, Topology};

@@ -21,6 +21,10 @@ pub struct NodeArguments {
     #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
     pub secrets: PathBuf,
 
+    /// The folder with this node's certificate, from `tidemark deploy`. All three ports then take only TLS
+    #[arg(long, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+
     /// The memory for caches and write buffers
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     pub memory_mib: u64,
@@ -55,7 +59,7 @@ pub struct NodeArguments {
     #[arg(long = "lost-member", value_name = "NODE")]
     pub lost_members: Vec<String>,
 
-    /// Listen beyond loopback, although traffic is not encrypted
+    /// Listen beyond loopback, without --tls, although anyone on the network can then read and alter all traffic
     #[arg(long)]
     pub allow_unencrypted_network: bool,
 

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use tidemark_base::{NodeId, Placement, Plan};
 use tidemark_plan::{Cluster, NodeAddresses};
 
-use crate::{NodeArguments, Secrets};
+use crate::{Credentials, NodeArguments, Secrets};
 
 pub struct Config {
     pub plan: Arc<Plan>,
@@ -15,6 +15,7 @@ pub struct Config {
     /// Of every node in the plan.
     pub addresses: BTreeMap<NodeId, NodeAddresses>,
     pub secrets: Secrets,
+    pub tls: Option<Arc<Credentials>>,
     pub lost_members: Vec<u8>,
 }
 
@@ -37,7 +38,10 @@ impl Config {
             lost_members.push(lost.member);
         }
         let addresses = addresses(&cluster, placement).with_context(|| path.to_string())?;
-        Ok(Self { node, addresses, secrets: Secrets::load(&arguments.secrets)?, lost_members, plan })
+        let secrets = Secrets::load(&arguments.secrets)?;
+        ensure!(!secrets.node_secret.is_empty(), "{} lacks node_secret", arguments.secrets.display());
+        let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
+        Ok(Self { node, addresses, secrets, tls: tls.transpose()?, lost_members, plan })
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
@@ -90,6 +94,6 @@ impl Config {
         };
         let node = plan.placement.node_named(name).unwrap();
         let secrets = Secrets { node_secret: "shared by the example".into(), ..Secrets::generate() };
-        Self { plan: Arc::new(plan), node, addresses: BTreeMap::new(), secrets, lost_members: Vec::new() }
+        Self { plan: Arc::new(plan), node, addresses: BTreeMap::new(), secrets, tls: None, lost_members: Vec::new() }
     }
 }

@@ -9,7 +9,7 @@
 //! | `client` | The front door, on a runtime of its own. |
 //! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
 //!
-//! Everything reaches the core thread through its mailbox, or through a socket that has proved the node secret.
+//! Everything reaches the core thread through its mailbox, or through a socket that has passed the handshake.
 //! A panic on any thread ends the process, unless it is confined to one client's statement or connection.
 
 mod admin;
@@ -30,9 +30,11 @@ mod process;
 mod queue;
 mod secrets;
 mod start;
+mod tls;
 
 pub use admin::{AdminClient, DiskStatus, NodeStatus, PeerStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use secrets::Secrets;
 pub use start::run;
+pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};

@@ -21,9 +21,9 @@ pub struct Listeners {
 pub struct Port(Socket);
 
 impl Listeners {
-    pub fn bind(addresses: &NodeAddresses, allow_unencrypted_network: bool) -> anyhow::Result<Self> {
+    pub fn bind(addresses: &NodeAddresses, may_leave_loopback: bool) -> anyhow::Result<Self> {
         let bind = |address, whom| {
-            let port = Port::bind(address, allow_unencrypted_network);
+            let port = Port::bind(address, may_leave_loopback);
             port.with_context(|| format!("cannot listen for {whom} on {address}"))
         };
         Ok(Self {
@@ -35,13 +35,13 @@ impl Listeners {
 }
 
 impl Port {
-    fn bind(address: &Address, allow_unencrypted_network: bool) -> anyhow::Result<Self> {
+    fn bind(address: &Address, may_leave_loopback: bool) -> anyhow::Result<Self> {
         let address =
             (address.host.as_str(), address.port).to_socket_addrs()?.next().context("the host has no address")?;
         ensure!(
-            address.ip().is_loopback() || allow_unencrypted_network,
-            "it is not a loopback address, and traffic is not encrypted; if the network is trusted, pass \
-         --allow-unencrypted-network"
+            address.ip().is_loopback() || may_leave_loopback,
+            "it is not a loopback address, and traffic is not encrypted; give --tls with a certificate from \
+             `tidemark deploy`, or if the network is trusted, --allow-unencrypted-network"
         );
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;

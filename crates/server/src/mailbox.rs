@@ -3,7 +3,6 @@
 //! Every event but a submission answers something that the core asked for, or comes from a task that waits for its
 //! reply. So only submissions need a bound.
 
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tidemark_store::StagedSnapshot;
 use tokio::sync::oneshot;
 
 use crate::PeerStatus;
-use crate::peer::LinkFaults;
+use crate::peer::{LinkFaults, Wire};
 use crate::poller::Waker;
 
 const EVENTS_MAX: usize = 1 << 16;
@@ -32,7 +31,7 @@ pub enum Event {
     /// The peer has proved who it is.
     Connected {
         peer: NodeId,
-        stream: TcpStream,
+        stream: Wire,
     },
     DialFailed(NodeId),
     SetFaults {

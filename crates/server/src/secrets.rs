@@ -1,4 +1,4 @@
-//! The secrets file: one credential each for clients, nodes and operators, so that none implies another.
+//! The secrets file: one credential each for clients, nodes, operators and fault injection, so that none implies another.
 
 use std::fmt;
 use std::io::Write;
@@ -15,10 +15,14 @@ use serde::{Deserialize, Serialize};
 pub struct Secrets {
     pub client_user: String,
     pub client_password: String,
-    /// Proves to a node that a peer belongs to the cluster.
+    /// Proves to a node that a peer belongs to the cluster. An operator's file has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub node_secret: String,
-    /// Guards status and fault injection.
+    /// Guards what the admin port tells.
     pub admin_token: String,
+    /// Guards fault injection. Without one, nobody may.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub fault_token: String,
 }
 
 /// An eavesdropper can test guesses of the node secret at leisure, so it must not be short.
@@ -32,21 +36,21 @@ impl Secrets {
             client_password: hex::encode(random_bytes::<12>()),
             node_secret: hex::encode(random_bytes::<32>()),
             admin_token: hex::encode(random_bytes::<32>()),
+            fault_token: hex::encode(random_bytes::<32>()),
         }
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let shown = path.display();
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read the secrets file {shown}"))?;
-        let is_private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-        ensure!(is_private, "other users can read the secrets file; run `chmod 600 {shown}`");
+        let text = read_private(path)?;
         // The parser's full message quotes the line, and so would put a secret in the log.
         let secrets: Self =
             toml::from_str(&text).map_err(|error| anyhow!("the secrets file {shown}: {}", error.message()))?;
         ensure!(!secrets.client_password.is_empty(), "client_password in {shown} is empty");
+        let given = [&secrets.node_secret, &secrets.fault_token].into_iter().filter(|token| !token.is_empty());
         ensure!(
-            secrets.node_secret.len().min(secrets.admin_token.len()) >= TOKEN_LENGTH_MIN,
-            "node_secret and admin_token in {shown} must have at least {TOKEN_LENGTH_MIN} characters"
+            given.chain([&secrets.admin_token]).all(|token| token.len() >= TOKEN_LENGTH_MIN),
+            "node_secret and the tokens in {shown} must have at least {TOKEN_LENGTH_MIN} characters"
         );
         Ok(secrets)
     }
@@ -73,6 +77,14 @@ impl fmt::Debug for Secrets {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_struct("Secrets").field("client_user", &self.client_user).finish_non_exhaustive()
     }
+}
+
+pub(crate) fn read_private(path: &Path) -> anyhow::Result<String> {
+    let shown = path.display();
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
+    let is_private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
+    ensure!(is_private, "other users can read a file with secrets; run `chmod 600 {shown}`");
+    Ok(text)
 }
 
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {

@@ -36,7 +36,8 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
     let mailbox = Arc::new(Mailbox::new(waker));
     let injector = Arc::new(Injector::new(config.clone(), mailbox.clone(), arguments.inject_faults.clone())?);
-    let listeners = Listeners::bind(config.own_addresses(), arguments.allow_unencrypted_network)?;
+    let listeners =
+        Listeners::bind(config.own_addresses(), config.tls.is_some() || arguments.allow_unencrypted_network)?;
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let mut clients = Builder::new_multi_thread();
@@ -96,6 +97,8 @@ impl Parts {
         let front_config = front_config(&arguments, &config);
         let admin = Admin {
             token: config.secrets.admin_token.clone(),
+            fault_token: config.secrets.fault_token.clone(),
+            tls: config.tls.as_ref().map(|tls| tls.public.clone().into()),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),
@@ -151,6 +154,7 @@ fn front_config(arguments: &NodeArguments, config: &Config) -> FrontConfig {
     let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
     let mut front = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
+    front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);
     front
 }

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{demo, down, fault, guard, plan, status, up};
+use crate::commands::{demo, deploy, down, fault, guard, plan, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -36,6 +36,8 @@ enum Command {
     Bench(tidemark_bench::Options),
     /// Record what clients see while faults strike, and judge the record against each promise
     Verify(tidemark_verify::Options),
+    /// Make certificates, secrets and a folder for each node, for real machines. Starts nothing
+    Deploy(deploy::Arguments),
     /// Run one node, for real machines
     Node(tidemark_server::NodeArguments),
     #[command(hide = true)]
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),
+        Command::Deploy(arguments) => deploy::run(arguments),
         Command::Node(arguments) => tidemark_server::run(arguments),
         Command::Guard(arguments) => guard::run(arguments),
     };

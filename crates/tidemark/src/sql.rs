@@ -1,10 +1,12 @@
 //! The little SQL that `up` and `demo` send, as any client would.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use tidemark_harness::{Target, open_socket};
 use tokio_postgres::error::ErrorPosition;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 
 use crate::source::Source;
 
@@ -17,8 +19,19 @@ pub struct Connection(Client);
 
 impl Connection {
     pub async fn open(dsn: &str) -> anyhow::Result<Self> {
-        let connecting = tokio::time::timeout(PATIENCE, tokio_postgres::connect(dsn, NoTls));
-        let (client, connection) = connecting.await.context("cannot connect")?.context("cannot connect")?;
+        let Target { addresses, login } = Target::parse(dsn, Path::new(""))?;
+        let mut config = Config::new();
+        config.user(&login.user).password(&login.password).dbname(&login.database);
+        let mut opened = Err(anyhow!("there is no host"));
+        for address in &addresses {
+            // The socket has settled TLS already.
+            let connect = async { anyhow::Ok(config.connect_raw(open_socket(address, &login).await?, NoTls).await?) };
+            opened = tokio::time::timeout(PATIENCE, connect).await.context("cannot connect")?;
+            if opened.is_ok() {
+                break;
+            }
+        }
+        let (client, connection) = opened.context("cannot connect")?;
         tokio::spawn(connection);
         Ok(Self(client))
     }

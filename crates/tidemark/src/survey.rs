@@ -1,9 +1,11 @@
 //! A cluster's nodes as seen from outside: their names, their addresses and what they say of themselves.
 
+use std::path::PathBuf;
+
 use anyhow::Context;
 use tidemark_core::Role;
 use tidemark_plan::{Cluster, NodeAddresses};
-use tidemark_server::{AdminClient, NodeStatus, Secrets};
+use tidemark_server::{AdminClient, NodeStatus, Secrets, Trust};
 use tokio::task::JoinSet;
 
 /// Every node, in the order of the file.
@@ -11,6 +13,8 @@ pub struct Roster {
     pub cluster: Cluster,
     pub secrets: Secrets,
     pub members: Vec<Member>,
+    /// The certificate of the cluster's authority, if it uses TLS.
+    pub authority_file: Option<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -21,23 +25,29 @@ pub struct Member {
     pub admin: AdminClient,
 }
 
+impl Member {
+    /// By which clients and operators may reach it.
+    pub fn hosts(&self) -> [&str; 2] {
+        [&self.addresses.client.host, &self.addresses.admin.host]
+    }
+}
+
 impl Roster {
-    pub fn new(cluster: Cluster, secrets: Secrets) -> anyhow::Result<Self> {
+    pub fn new(cluster: Cluster, secrets: Secrets, authority_file: Option<PathBuf>) -> anyhow::Result<Self> {
+        let trust = authority_file.as_deref().map(Trust::load).transpose()?;
         let mut members = Vec::new();
         for site in &cluster.sites {
             for member in 0..site.nodes.count() {
                 let addresses = cluster.addresses(&site.name, member);
                 let addresses =
                     addresses.with_context(|| format!("the cluster file lacks {}'s addresses", site.name))?;
-                members.push(Member {
-                    name: format!("{}-{}", site.name, member + 1),
-                    site: site.name.clone(),
-                    addresses: addresses.clone(),
-                    admin: AdminClient::new(&addresses.admin, &secrets.admin_token),
-                });
+                let name = format!("{}-{}", site.name, member + 1);
+                let admin = AdminClient::new(&addresses.admin, &secrets.admin_token);
+                let admin = admin.with_fault_token(&secrets.fault_token).with_tls(trust.as_ref(), &name);
+                members.push(Member { name, site: site.name.clone(), addresses: addresses.clone(), admin });
             }
         }
-        Ok(Self { cluster, secrets, members })
+        Ok(Self { cluster, secrets, members, authority_file })
     }
 
     pub fn members_of(&self, site: &str) -> impl Iterator<Item = &Member> {
@@ -60,7 +70,9 @@ impl Roster {
     pub fn dsn(&self, site: &str) -> String {
         let hosts: Vec<_> = self.members_of(site).map(|member| member.addresses.client.to_string()).collect();
         let Secrets { client_user, client_password, .. } = &self.secrets;
-        format!("postgresql://{}:{}@{}/tidemark", escape(client_user), escape(client_password), hosts.join(","))
+        let tls = |file: &PathBuf| format!("?sslmode=verify-full&sslrootcert={}", escape_path(file));
+        let tls = self.authority_file.as_ref().map(tls).unwrap_or_default();
+        format!("postgresql://{}:{}@{}/tidemark{tls}", escape(client_user), escape(client_password), hosts.join(","))
     }
 }
 
@@ -79,6 +91,10 @@ pub async fn ask_each<'a, T: Send + 'static, Answer: Future<Output = T> + Send +
 /// Among one site's nodes. A deposed leader may not know it yet, so a later term overrules it.
 pub fn leader<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> Option<&'a NodeStatus> {
     statuses.filter(|status| status.core.role == Role::Leader).max_by_key(|status| status.core.term)
+}
+
+fn escape_path(path: &std::path::Path) -> String {
+    path.to_string_lossy().split('/').map(escape).collect::<Vec<_>>().join("/")
 }
 
 fn escape(text: &str) -> String {

@@ -9,19 +9,33 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
-use crate::{Faults, NodeStatus};
+use crate::tls::Stream;
+use crate::{Faults, NodeStatus, Trust};
 
 #[derive(Clone)]
 pub struct AdminClient {
     address: String,
     token: String,
+    fault_token: String,
+    /// With the name of the node that must answer.
+    tls: Option<(Trust, String)>,
     timeout: Duration,
 }
 
 impl AdminClient {
     /// `address` is the node's admin address, as `host:port`. Requests give up after 2 s.
     pub fn new(address: impl ToString, token: &str) -> Self {
-        Self { address: address.to_string(), token: token.into(), timeout: Duration::from_secs(2) }
+        let (address, timeout) = (address.to_string(), Duration::from_secs(2));
+        Self { address, token: token.into(), fault_token: String::new(), tls: None, timeout }
+    }
+
+    pub fn with_fault_token(self, token: &str) -> Self {
+        Self { fault_token: token.into(), ..self }
+    }
+
+    /// With `trust`, no token is sent until the other end has proved that it is `node`.
+    pub fn with_tls(self, trust: Option<&Trust>, node: &str) -> Self {
+        Self { tls: trust.map(|trust| (trust.clone(), node.into())), ..self }
     }
 
     pub fn with_timeout(self, timeout: Duration) -> Self {
@@ -47,11 +61,12 @@ impl AdminClient {
     }
 
     async fn request(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
+        let token = if method == Method::GET { &self.token } else { &self.fault_token };
         let request = Request::builder()
             .method(method)
             .uri(path)
             .header(header::HOST, &self.address)
-            .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::CONNECTION, "close")
             .body(Full::new(Bytes::from(body)))?;
@@ -61,7 +76,12 @@ impl AdminClient {
     }
 
     async fn exchange(&self, request: Request<Full<Bytes>>) -> anyhow::Result<Bytes> {
-        let stream = TcpStream::connect(&self.address).await?;
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        let stream: Box<dyn Stream> = match &self.tls {
+            Some((trust, node)) => Box::new(trust.connect(node, socket).await?),
+            None => Box::new(socket),
+        };
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let answer = async move {
             let response = sender.send_request(request).await?;

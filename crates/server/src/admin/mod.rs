@@ -5,7 +5,8 @@
 //! | `GET /health` | no | 200 while the process runs |
 //! | `GET /ready` | no | 200 once the node answers clients, else 503 |
 //! | `GET /status` | yes | [`NodeStatus`] |
-//! | `GET /faults`, `PUT /faults` | yes | [`crate::Faults`]; a `PUT` returns once they are in force |
+//! | `GET /faults` | yes | [`crate::Faults`] |
+//! | `PUT /faults` | the fault token | returns once they are in force |
 
 mod client;
 mod routes;

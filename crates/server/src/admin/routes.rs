@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
@@ -18,9 +18,11 @@ use tidemark_core::View;
 use tidemark_front::Connections;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
 
 use crate::mailbox::Mailbox;
 use crate::peer::Injector;
+use crate::tls::Stream;
 use crate::{DiskStatus, Faults, NodeStatus};
 
 const CONNECTIONS_MAX: usize = 64;
@@ -28,6 +30,8 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admin {
     pub token: String,
+    pub fault_token: String,
+    pub tls: Option<TlsAcceptor>,
     pub mailbox: Arc<Mailbox>,
     pub injector: Arc<Injector>,
     pub views: watch::Receiver<Option<Arc<View>>>,
@@ -41,6 +45,7 @@ type Rejection = (StatusCode, String);
 
 impl Admin {
     pub async fn serve(self, mut listener: TcpListener) {
+        let tls = self.tls.clone();
         let admin = Arc::new(self);
         let router = Router::new()
             .route("/status", get(status))
@@ -54,8 +59,15 @@ impl Admin {
         loop {
             let permit = connections.clone().acquire_owned().await.expect("the semaphore is never closed");
             let (stream, _) = Listener::accept(&mut listener).await;
-            let mut http = http1::Builder::new();
-            let connection = http.keep_alive(false).serve_connection(TokioIo::new(stream), service.clone());
+            let (tls, service) = (tls.clone(), service.clone());
+            let connection = async move {
+                let stream: Box<dyn Stream> = match tls {
+                    Some(acceptor) => Box::new(acceptor.accept(stream).await?),
+                    None => Box::new(stream),
+                };
+                let mut http = http1::Builder::new();
+                anyhow::Ok(http.keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
+            };
             tokio::spawn(async move {
                 let _ = tokio::time::timeout(REQUEST_TIME_MAX, connection).await;
                 drop(permit);
@@ -67,9 +79,13 @@ impl Admin {
 async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next) -> Result<Response, Rejection> {
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if !token.is_some_and(|token| token.ct_eq(admin.token.as_bytes()).into()) {
-        let advice = "send `Authorization: Bearer` with the admin_token from the secrets file\n";
-        return Err((StatusCode::UNAUTHORIZED, advice.into()));
+    let (name, wanted) = match *request.method() {
+        Method::GET | Method::HEAD => ("admin_token", &admin.token),
+        _ => ("fault_token", &admin.fault_token),
+    };
+    if wanted.is_empty() || !token.is_some_and(|token| token.ct_eq(wanted.as_bytes()).into()) {
+        let advice = format!("send `Authorization: Bearer` with the {name} from the secrets file\n");
+        return Err((StatusCode::UNAUTHORIZED, advice));
     }
     Ok(next.run(request).await)
 }

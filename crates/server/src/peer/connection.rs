@@ -1,25 +1,21 @@
 //! One non-blocking socket, and the bytes on their way in and out.
 
-use std::io::{self, ErrorKind, Write};
-use std::net::TcpStream;
+use std::io;
 
-use rustix::buffer::spare_capacity;
-use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use tidemark_base::NodeId;
 
 use super::frame;
+use super::wire::{READ_BYTES, Wire};
 use crate::poller::Poller;
 
-/// The least room offered to one read.
-const READ_BYTES: usize = 64 << 10;
 /// A buffer that one huge message has stretched beyond this is given back.
 const IDLE_BUFFER_BYTES_MAX: usize = 2 << 20;
 
 pub struct Connection {
     pub peer: NodeId,
     token: u64,
-    stream: TcpStream,
+    wire: Wire,
     /// Starts at the start of a frame.
     input: Vec<u8>,
     /// Whole frames, of which the first `written` bytes have gone.
@@ -30,10 +26,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(peer: NodeId, token: u64, stream: TcpStream, poller: &Poller) -> io::Result<Self> {
-        stream.set_nonblocking(true)?;
-        poller.add(&stream, token)?;
-        Ok(Self { peer, token, stream, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
+    pub fn new(peer: NodeId, token: u64, wire: Wire, poller: &Poller) -> io::Result<Self> {
+        wire.socket.set_nonblocking(true)?;
+        poller.add(&wire.socket, token)?;
+        Ok(Self { peer, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })
     }
 
     /// Where to append frames.
@@ -56,13 +52,7 @@ impl Connection {
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.
     pub fn receive<T: DeserializeOwned>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
         frame::expect_rest(&mut self.input);
-        self.input.reserve(READ_BYTES);
-        let received = match rustix::io::read(&self.stream, spare_capacity(&mut self.input)) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(received) => received,
-            Err(Errno::AGAIN | Errno::INTR) => return Ok(0),
-            Err(error) => return Err(error.into()),
-        };
+        let received = self.wire.receive(&mut self.input)?;
         let mut parsed = 0;
         while let Some((message, size)) = frame::parse(&self.input[parsed..])? {
             deliver(message);
@@ -74,21 +64,18 @@ impl Connection {
 
     /// Writes once, if there is anything to write. Returns the number of bytes.
     pub fn flush(&mut self, poller: &Poller) -> io::Result<usize> {
-        if self.output.is_empty() {
+        if self.output.is_empty() && !self.wire.has_unsent() {
             return Ok(0);
         }
-        let sent = match self.stream.write(&self.output[self.written..]) {
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => 0,
-            sent => sent?,
-        };
-        self.written += sent;
+        let (taken, sent) = self.wire.send(&self.output[self.written..])?;
+        self.written += taken;
         // Moving the rest only when it is the smaller part keeps the cost of a huge message linear.
         if self.written >= self.unsent_bytes() {
             discard_front(&mut self.output, std::mem::take(&mut self.written));
         }
-        let is_full = !self.output.is_empty();
+        let is_full = !self.output.is_empty() || self.wire.has_unsent();
         if is_full != self.is_watched {
-            poller.watch_for_room(&self.stream, self.token, is_full)?;
+            poller.watch_for_room(&self.wire.socket, self.token, is_full)?;
             self.is_watched = is_full;
         }
         Ok(sent)

@@ -2,23 +2,29 @@
 //!
 //! Each sends a greeting of a fixed size, with a fresh nonce. Then each sends an HMAC of its role and both greetings,
 //! so a proof can be neither replayed nor reflected. The dialer goes first: a stranger who dials learns nothing to
-//! test guesses against. This keeps out strangers and misconfigured nodes, but not someone who can alter traffic. That
-//! needs TLS, which would go beneath: any stream will do here.
+//! test guesses against. This keeps out strangers and misconfigured nodes, but not someone who can alter traffic, nor
+//! one node that claims to be another. For those, TLS goes beneath, and the claim must match the certificate.
+
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Buf;
 use ring::{digest, hmac};
-use tidemark_base::{NodeId, SiteId};
+use tidemark_base::{NodeId, Plan, SiteId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 
+use super::Wire;
 use crate::config::Config;
 use crate::secrets::random_bytes;
+use crate::tls::{self, Credentials};
 
 const MAGIC: &[u8; 8] = b"tidemark";
 /// Raise this with any change to the greeting, the frames or the messages in them.
 const VERSION: u16 = 1;
 const GREETING_BYTES: usize = 81;
 const PROOF_BYTES: usize = 32;
+const TLS_FAILED: &str = "TLS failed; both nodes need --tls, with certificates from the same `tidemark deploy`";
 
 /// What the dialer wants the connection for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +39,8 @@ pub struct Handshake {
     placement_digest: digest::Digest,
     /// By site.
     node_counts: Vec<u8>,
+    plan: Arc<Plan>,
+    tls: Option<Arc<Credentials>>,
 }
 
 /// After the magic and the version: the site (2 bytes), the member (1), the purpose (4), the placement's digest (32)
@@ -48,20 +56,46 @@ impl Handshake {
             key: hmac::Key::new(hmac::HMAC_SHA256, config.secrets.node_secret.as_bytes()),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
             node_counts: spec.sites.iter().map(|&(_, count)| count).collect(),
+            plan: config.plan.clone(),
+            tls: config.tls.clone(),
         }
     }
 
-    pub async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<()>
+    pub async fn call(&self, mut socket: TcpStream, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
+        let Some(credentials) = &self.tls else {
+            self.dial(&mut socket, peer, purpose).await?;
+            return Ok(Wire::plain(socket.into_std()?));
+        };
+        let connected = credentials.dialer.connect(&self.plan.placement.node_name(peer), socket).await;
+        let mut stream = connected.context(TLS_FAILED)?;
+        self.dial(&mut stream, peer, purpose).await?;
+        Ok(Wire::encrypted(stream.into())?)
+    }
+
+    pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<(NodeId, Purpose, Wire)> {
+        let Some(credentials) = &self.tls else {
+            let (peer, purpose) = self.accept(&mut socket).await?;
+            return Ok((peer, purpose, Wire::plain(socket.into_std()?)));
+        };
+        let mut stream = credentials.peers.accept(socket).await.context(TLS_FAILED)?;
+        let (peer, purpose) = self.accept(&mut stream).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        tls::check_identity(chain, &self.plan.placement.node_name(peer))?;
+        Ok((peer, purpose, Wire::encrypted(stream.into())?))
+    }
+
+    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<()>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let (ours, theirs) = self.exchange_greetings(stream, purpose).await?;
         ensure!(self.check(&theirs)?.0 == peer, "another node of the cluster listens at its address");
         stream.write_all(hmac::sign(&self.key, &transcript(b"dialer", &ours, &theirs)).as_ref()).await?;
+        stream.flush().await?;
         self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await
     }
 
-    pub async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(NodeId, Purpose)>
+    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(NodeId, Purpose)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
@@ -69,6 +103,7 @@ impl Handshake {
         let claim = self.check(&theirs)?;
         self.check_proof(stream, &transcript(b"dialer", &theirs, &ours)).await?;
         stream.write_all(hmac::sign(&self.key, &transcript(b"listener", &theirs, &ours)).as_ref()).await?;
+        stream.flush().await?;
         Ok(claim)
     }
 
@@ -87,6 +122,7 @@ impl Handshake {
         ];
         let ours: Greeting = fields.concat().try_into().expect("the fields fill a greeting");
         stream.write_all(&ours).await?;
+        stream.flush().await?;
 
         // Another version's greeting may have another size.
         let mut theirs = [0; GREETING_BYTES];

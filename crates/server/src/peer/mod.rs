@@ -14,8 +14,10 @@ mod network;
 mod network_tests;
 mod snapshot;
 mod switchboard;
+mod wire;
 
 pub use injector::Injector;
 pub use link_faults::LinkFaults;
 pub use network::{Arrival, Network};
 pub use switchboard::Switchboard;
+pub use wire::Wire;

@@ -7,7 +7,6 @@
 //! has not heard of them yet.
 
 use std::io::{self, ErrorKind};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +20,7 @@ use tracing::{debug, info, warn};
 
 use super::connection::Connection;
 use super::link::Link;
-use super::{LinkFaults, frame};
+use super::{LinkFaults, Wire, frame};
 use crate::config::Config;
 use crate::poller::Poller;
 use crate::secrets::random_bytes;
@@ -126,7 +125,7 @@ impl Network {
 
     /// Sleeps until a socket is ready, the poller is woken or the time is up, and appends what has arrived.
     pub fn wait<M: DeserializeOwned>(&mut self, timeout: Duration, arrivals: &mut Vec<Arrival<M>>) {
-        let timeout = if self.closed.is_empty() { timeout } else { Duration::ZERO };
+        let timeout = if self.closed.is_empty() && self.ready.is_empty() { timeout } else { Duration::ZERO };
         self.poller.wait(timeout, &mut self.ready).expect("a poller that has worked once goes on working");
         while let Some(token) = self.ready.pop() {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
@@ -142,13 +141,15 @@ impl Network {
     }
 
     /// The newest connection is the one to send on: a peer that has lost power does not close its old one.
-    pub fn connected(&mut self, peer: NodeId, stream: TcpStream) {
+    pub fn connected(&mut self, peer: NodeId, stream: Wire) {
         let token = self.next_token;
         self.next_token += 1;
         match Connection::new(peer, token, stream, &self.poller) {
             Ok(connection) => {
                 debug!(peer = self.config.name_of(peer), "connected");
                 self.connections.insert(token, connection);
+                // TLS may hold frames that came with the handshake, of which the poller knows nothing.
+                self.ready.push(token);
                 if let Some(oldest) = self.links.entry(peer).or_default().connected(token) {
                     self.connections.remove(&oldest);
                 }

@@ -9,11 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_base::{Moment, NodeId};
 
+use super::handshake::{Handshake, Purpose};
 use super::network::QUEUE_BYTES_MAX;
-use super::{Arrival, LinkFaults, Network};
-use crate::Faults;
+use super::{Arrival, LinkFaults, Network, Wire};
 use crate::config::Config;
 use crate::poller::Poller;
+use crate::{Authority, Credentials, Faults};
 
 struct End {
     config: Arc<Config>,
@@ -69,8 +70,8 @@ fn socket_pair() -> (TcpStream, TcpStream) {
 
 fn join(near: &mut End, far: &mut End) {
     let (one, other) = socket_pair();
-    near.network.connected(far.node, one);
-    far.network.connected(near.node, other);
+    near.network.connected(far.node, Wire::plain(one));
+    far.network.connected(near.node, Wire::plain(other));
 }
 
 fn joined(near: &str, far: &str) -> (End, End) {
@@ -193,7 +194,67 @@ fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
 fn nonsense_closes_the_connection() {
     let (mut near, far) = (End::new("A-1"), End::new("A-2"));
     let (one, mut other) = socket_pair();
-    near.network.connected(far.node, one);
+    near.network.connected(far.node, Wire::plain(one));
     other.write_all(b"\x01\0\0\0nonsense").unwrap();
     assert_eq!(near.wait_for_close(), []);
+}
+
+/// The handshake of a node that claims to be `name`, with the certificate that `authority` gave `holder`.
+fn certified(name: &str, holder: &str, authority: &Authority, trusted: &Authority) -> Handshake {
+    let folder = tempfile::tempdir().unwrap();
+    authority.issue(folder.path(), holder, &["127.0.0.1"]).unwrap();
+    let other = tempfile::tempdir().unwrap();
+    trusted.publish(other.path()).unwrap();
+    let both = [&folder, &other].map(|it| std::fs::read(it.path().join(crate::AUTHORITY_FILE)).unwrap()).concat();
+    std::fs::write(folder.path().join(crate::AUTHORITY_FILE), both).unwrap();
+    let tls = Some(Arc::new(Credentials::load(folder.path(), holder).unwrap()));
+    Handshake::new(&Config { tls, ..Config::example(name) })
+}
+
+fn authority() -> Authority {
+    Authority::load_or_generate(tempfile::tempdir().unwrap().path()).unwrap()
+}
+
+/// `dialer` believes that it is calling A-1.
+async fn meet(dialer: &Handshake, listener: &Handshake) -> [anyhow::Result<Wire>; 2] {
+    let [near, far] = <[_; 2]>::from(socket_pair()).map(|socket| {
+        socket.set_nonblocking(true).unwrap();
+        tokio::net::TcpStream::from_std(socket).unwrap()
+    });
+    let (called, answered) =
+        tokio::join!(dialer.call(near, Config::example("A-1").node, Purpose::Messages), listener.answer(far));
+    [called, answered.map(|(_, _, wire)| wire)]
+}
+
+#[tokio::test]
+async fn with_tls_a_node_is_only_who_its_certificate_says_though_it_knows_the_secret() {
+    let (ours, theirs) = (authority(), authority());
+    let node = |name, holder| certified(name, holder, &ours, &ours);
+    let listener = node("A-1", "A-1");
+    assert!(meet(&node("B-1", "B-1"), &listener).await.iter().all(Result::is_ok));
+    let [_, answered] = meet(&node("A-2", "B-1"), &listener).await;
+    assert!(answered.is_err_and(|error| error.to_string().contains("not that of A-2")));
+    assert!(meet(&node("A-2", "A-2"), &node("A-1", "B-1")).await[0].is_err());
+    assert!(meet(&certified("A-2", "A-2", &theirs, &ours), &listener).await[1].is_err());
+    assert!(meet(&Handshake::new(&Config::example("A-2")), &listener).await[1].is_err());
+}
+
+#[tokio::test]
+async fn messages_of_any_size_get_through_tls_and_a_death_is_still_noticed() {
+    let ours = authority();
+    let [called, answered] = meet(&certified("A-2", "A-2", &ours, &ours), &certified("A-1", "A-1", &ours, &ours)).await;
+    let (mut near, mut far) = (End::new("A-2"), End::new("A-1"));
+    near.network.connected(far.node, called.unwrap());
+    far.network.connected(near.node, answered.unwrap());
+    let messages = [0, 1, 16_384, 8 << 20, 5].map(|size| Bytes::from_iter((0..size).map(|at: u32| (at % 251) as u8)));
+    messages.iter().for_each(|message| near.network.send(at(0), far.node, message));
+    let mut arrivals = Vec::new();
+    while arrivals.len() < messages.len() {
+        near.flush(at(0));
+        far.network.wait(Duration::from_millis(1), &mut arrivals);
+    }
+    let dead = near.node;
+    assert!(arrivals == messages.map(|message| Arrival::Message { from: dead, message }));
+    drop(near);
+    assert_eq!(far.wait_for_close(), [Arrival::Closed(dead)]);
 }

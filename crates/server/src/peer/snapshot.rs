@@ -4,7 +4,6 @@
 //! a chunk. The store checks that the copy is whole.
 
 use std::io::Write;
-use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -13,7 +12,7 @@ use tidemark_core::DiskError;
 use tidemark_store::{Chunk, StagedSnapshot};
 use tracing::{info, warn};
 
-use super::{Injector, frame};
+use super::{Injector, Wire, frame};
 use crate::disk::Disk;
 
 /// How long to wait for the other end's disk: the source flushes before its first chunk, and the receiver syncs.
@@ -22,7 +21,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transfer<'a> {
-    pub stream: TcpStream,
+    pub stream: Wire,
     pub peer: NodeId,
     pub disk: &'a Disk,
     pub injector: &'a Injector,
@@ -30,8 +29,8 @@ pub struct Transfer<'a> {
 
 impl Transfer<'_> {
     pub fn send(mut self) -> anyhow::Result<()> {
-        self.stream.set_nonblocking(false)?;
-        self.stream.set_write_timeout(Some(DISK_TIMEOUT))?;
+        self.stream.socket.set_nonblocking(false)?;
+        self.stream.socket.set_write_timeout(Some(DISK_TIMEOUT))?;
         ensure!(self.disk.latent_damage.get().is_none(), "this node's data is damaged");
         self.wait_out_cuts()?;
         let mut checkpoint = self.own(self.disk.folder().checkpoint())?;
@@ -43,6 +42,7 @@ impl Transfer<'_> {
             frame::append(&chunk, &mut buffer);
             self.wait_out_cuts()?;
             self.stream.write_all(&buffer)?;
+            self.stream.flush()?;
             if chunk.is_none() {
                 return Ok(());
             }
@@ -50,7 +50,7 @@ impl Transfer<'_> {
     }
 
     pub fn receive(mut self) -> anyhow::Result<StagedSnapshot> {
-        self.stream.set_nonblocking(false)?;
+        self.stream.socket.set_nonblocking(false)?;
         let mut incoming = self.disk.folder().receive()?;
         let mut timeout = DISK_TIMEOUT;
         while let Some(chunk) = self.next_chunk(timeout)? {
@@ -61,7 +61,7 @@ impl Transfer<'_> {
     }
 
     fn next_chunk(&mut self, timeout: Duration) -> anyhow::Result<Option<Chunk>> {
-        self.stream.set_read_timeout(Some(timeout))?;
+        self.stream.socket.set_read_timeout(Some(timeout))?;
         let chunk = frame::read(&mut self.stream).context("the source stopped sending")?;
         self.wait_out_cuts()?;
         Ok(chunk)

@@ -1,6 +1,5 @@
 //! Dials and accepts connections, and hands each on once the other end has proved who it is.
 
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,9 +13,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use super::Injector;
 use super::handshake::{Handshake, Purpose};
 use super::snapshot::Transfer;
+use super::{Injector, Wire};
 use crate::config::Config;
 use crate::disk::Disk;
 use crate::mailbox::{Event, Mailbox};
@@ -133,32 +132,31 @@ impl Switchboard {
         }
     }
 
-    async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<TcpStream> {
+    async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
         let address = &self.config.addresses[&peer].peer;
         let connect = async {
-            let mut stream = tokio::net::TcpStream::connect((address.host.as_str(), address.port)).await?;
+            let stream = tokio::net::TcpStream::connect((address.host.as_str(), address.port)).await?;
             prepare(&stream)?;
-            self.handshake.dial(&mut stream, peer, purpose).await?;
-            Ok(stream.into_std()?)
+            self.handshake.call(stream, peer, purpose).await
         };
         timeout(self.patience(peer), connect).await.context("it does not answer")?
     }
 
-    async fn answer(self: &Arc<Self>, mut stream: tokio::net::TcpStream) -> anyhow::Result<()> {
+    async fn answer(self: &Arc<Self>, stream: tokio::net::TcpStream) -> anyhow::Result<()> {
         prepare(&stream)?;
-        let accepted = timeout(ACCEPT_TIMEOUT, self.handshake.accept(&mut stream)).await;
-        let (peer, purpose) = accepted.context("it does not say who it is")??;
+        let accepted = timeout(ACCEPT_TIMEOUT, self.handshake.answer(stream)).await;
+        let (peer, purpose, stream) = accepted.context("it does not say who it is")??;
         match purpose {
-            Purpose::Messages => self.hand_to_core(peer, stream.into_std()?),
+            Purpose::Messages => self.hand_to_core(peer, stream),
             Purpose::Snapshot => {
                 let _permit = self.snapshots_sent.try_acquire().context("other snapshots are being sent")?;
-                self.transfer(peer, stream.into_std()?, |transfer| transfer.send()).await
+                self.transfer(peer, stream, |transfer| transfer.send()).await
             }
         }
     }
 
-    fn hand_to_core(&self, peer: NodeId, stream: TcpStream) -> anyhow::Result<()> {
-        SockRef::from(&stream).set_tcp_user_timeout(Some(self.patience(peer)))?;
+    fn hand_to_core(&self, peer: NodeId, stream: Wire) -> anyhow::Result<()> {
+        SockRef::from(&stream.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
         self.mailbox.post(Event::Connected { peer, stream });
         Ok(())
     }
@@ -166,7 +164,7 @@ impl Switchboard {
     async fn transfer<T: Send + 'static>(
         self: &Arc<Self>,
         peer: NodeId,
-        stream: TcpStream,
+        stream: Wire,
         side: fn(Transfer) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let own = self.clone();

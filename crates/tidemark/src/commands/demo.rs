@@ -57,9 +57,18 @@ async fn start(dir: PathBuf) -> anyhow::Result<Running> {
         change_faults(&folder, &folder.roster()?, |faults| faults.cuts.clear()).await?;
     }
     let (cluster, schema) = (Some(Source::freight_cluster()), Some(Source::freight_schema()));
-    Launch { dir, cluster, schema, memory_mib: Some(32), owner_pid: None, keeps_ports: false, patience: 5 * PATIENCE }
-        .start()
-        .await
+    Launch {
+        dir,
+        cluster,
+        schema,
+        memory_mib: Some(32),
+        owner_pid: None,
+        tls: false,
+        keeps_ports: false,
+        patience: 5 * PATIENCE,
+    }
+    .start()
+    .await
 }
 
 struct Tour<'a> {

@@ -11,6 +11,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let folder = Folder::at(&arguments.folder.dir)?;
+    folder.check_local()?;
     match stop_all(&folder, folder.lock().ok().as_ref())? {
         0 if !folder.path.exists() => anyhow::bail!("there is no folder {folder}; give the --dir that `up` was given"),
         0 => say!("Nothing is running in {folder}."),

@@ -73,6 +73,9 @@ struct Target {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let folder = &Folder::at(&arguments.folder.dir)?;
     let roster = &folder.roster()?;
+    if let Fault::Kill(_) | Fault::Start(_) | Fault::Pause(_) | Fault::Resume(_) | Fault::Wipe(_) = arguments.fault {
+        folder.check_local()?;
+    }
     match arguments.fault {
         Fault::Kill(target) => kill(folder, roster, &target.members(roster)?)?,
         Fault::Start(target) => start(folder, roster, &target.members(roster)?).await?,

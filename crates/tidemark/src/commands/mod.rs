@@ -1,6 +1,7 @@
 //! One file for each command: its arguments, and a `run`.
 
 pub mod demo;
+pub mod deploy;
 pub mod down;
 pub mod fault;
 pub mod guard;

@@ -24,7 +24,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
 
-    /// Ask the nodes that this cluster file lists, in place of those in DIR. For real machines
+    /// Ask the nodes that this cluster file lists, in place of those in DIR. For real machines without TLS
     #[arg(long, value_name = "FILE", requires = "secrets")]
     cluster: Option<PathBuf>,
 
@@ -54,13 +54,15 @@ struct Node {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (roster, processes, faults) = match arguments.cluster.zip(arguments.secrets) {
         Some((cluster, secrets)) => {
-            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?)?, None, Faults::default())
+            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?, None)?, None, Faults::default())
         }
         None => {
             let folder = Folder::at(&arguments.folder.dir)?;
             let roster = folder.roster()?;
-            ensure!(folder.state()?.run.is_some(), "the cluster in {folder} is down; run `{}`", folder.command("up"));
-            (roster, Some(Processes::find(&folder)), Faults::load(&folder.faults_file())?)
+            let state = folder.state()?;
+            let is_up = state.is_deployed || state.run.is_some();
+            ensure!(is_up, "the cluster in {folder} is down; run `{}`", folder.command("up"));
+            (roster, (!state.is_deployed).then(|| Processes::find(&folder)), Faults::load(&folder.faults_file())?)
         }
     };
     let sites = survey(&roster, processes.as_ref()).await;

@@ -31,6 +31,10 @@ pub struct Arguments {
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     memory: Option<u64>,
 
+    /// Use TLS between nodes, for clients and for admin requests, as `deploy` does. DIR keeps it from then on
+    #[arg(long, env = "TIDEMARK_TLS")]
+    tls: bool,
+
     /// Find free ports again, rather than resume on those that the cluster had
     #[arg(long)]
     new_ports: bool,
@@ -48,6 +52,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         memory_mib: arguments.memory,
         owner_pid: arguments.stop_with,
         keeps_ports: !arguments.new_ports,
+        tls: arguments.tls,
         patience: Duration::from_secs(arguments.timeout),
     };
     let mut has_served = false;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidemark_server::Secrets;
+use tidemark_server::{AUTHORITY_FILE, Secrets};
 
 use crate::local::Process;
 use crate::output::program;
@@ -42,6 +42,8 @@ pub struct State {
     pub memory_mib: Option<u64>,
     /// The checksum of the schema file that has been applied.
     pub schema: Option<u32>,
+    /// Whether this is the operator's folder that `deploy` wrote, and the nodes are on machines of their own.
+    pub is_deployed: bool,
 }
 
 impl Folder {
@@ -63,6 +65,22 @@ impl Folder {
 
     pub fn secrets_file(&self) -> PathBuf {
         self.path.join("secrets.toml")
+    }
+
+    /// Holds the authority, and a folder for each node.
+    pub fn tls(&self) -> PathBuf {
+        self.path.join("tls")
+    }
+
+    /// `None` for a cluster without TLS.
+    pub fn authority_file(&self) -> Option<PathBuf> {
+        Some(self.tls().join(AUTHORITY_FILE)).filter(|file| file.exists())
+    }
+
+    pub fn check_local(&self) -> anyhow::Result<()> {
+        let advice = "start, stop and signal them there, as with `systemctl`";
+        ensure!(!self.state()?.is_deployed, "the nodes of {self} are on machines of their own; {advice}");
+        Ok(())
     }
 
     pub fn faults_file(&self) -> PathBuf {
@@ -97,7 +115,11 @@ impl Folder {
 
     pub fn roster(&self) -> anyhow::Result<Roster> {
         ensure!(self.has_cluster(), "there is no cluster in {self}; give --dir, or start one: {}", self.command("up"));
-        Roster::new(Source::read(&self.cluster_file())?.cluster()?, Secrets::load(&self.secrets_file())?)
+        Roster::new(
+            Source::read(&self.cluster_file())?.cluster()?,
+            Secrets::load(&self.secrets_file())?,
+            self.authority_file(),
+        )
     }
 
     /// Waits for the lock.

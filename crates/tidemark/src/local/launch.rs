@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tidemark_server::Secrets;
+use tidemark_server::{Authority, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::local::ports::{Reservation, check_free};
@@ -27,6 +27,8 @@ pub struct Launch {
     pub owner_pid: Option<u32>,
     /// Whether a cluster that is resumed must have the ports that it had.
     pub keeps_ports: bool,
+    /// A cluster that has had TLS keeps it.
+    pub tls: bool,
     pub patience: Duration,
 }
 
@@ -63,6 +65,7 @@ impl Launch {
         let (owner, run) = (owner.transpose()?, Process::current()?);
         let given = self.cluster.as_ref().map(Wanted::new).transpose()?;
         let folder = Folder::create(&self.dir)?;
+        folder.check_local()?;
         // Declared first, so that on an error it is dropped last: it needs the lock.
         let mut running;
         let lock = folder.lock()?;
@@ -78,7 +81,14 @@ impl Launch {
             None => Wanted::new(&Source::freight_cluster())?,
         };
         let (cluster, reservation) = wanted.resolve(&folder, self.keeps_ports)?;
-        let roster = Roster::new(cluster, Secrets::load_or_generate(&folder.secrets_file())?)?;
+        let has_tls = self.tls || folder.authority_file().is_some();
+        let authority = has_tls.then(|| Authority::load_or_generate(&folder.tls())).transpose()?;
+        let roster = Roster::new(cluster, Secrets::load_or_generate(&folder.secrets_file())?, folder.authority_file())?;
+        if let Some(authority) = authority {
+            for member in &roster.members {
+                authority.issue(&folder.tls().join(&member.name), &member.name, &member.hosts())?;
+            }
+        }
         roster.members.iter().try_for_each(check_free)?;
 
         let memory_mib = self.memory_mib.or(folder.state()?.memory_mib);

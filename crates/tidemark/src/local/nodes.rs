@@ -53,6 +53,9 @@ impl Child {
         command.arg("--data-dir").arg(folder.nodes().join(name));
         command.arg("--secrets").arg(folder.secrets_file()).arg("--inject-faults").arg(folder.faults_file());
         command.args(["--memory-mib", &memory_mib.to_string()]);
+        if folder.authority_file().is_some() {
+            command.arg("--tls").arg(folder.tls().join(name));
+        }
         Self::spawn(folder, name, command)
     }
 

@@ -30,6 +30,16 @@ impl Wanted {
         Ok(Self { name: source.name.clone(), cluster, placement })
     }
 
+    /// With the order fixed.
+    pub fn into_cluster(self) -> Cluster {
+        self.cluster
+    }
+
+    /// Whether data that was made under `old` can still be used.
+    pub fn has_placement_of(&self, old: &Cluster) -> bool {
+        *plan(old).plan.placement.spec() == self.placement
+    }
+
     /// Drops the addresses that the file lists.
     pub fn without_addresses(mut self) -> Self {
         self.cluster.sites.iter_mut().for_each(|site| site.nodes = Nodes::Count(site.nodes.count()));

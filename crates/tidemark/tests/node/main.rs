@@ -183,6 +183,8 @@ async fn admin_requests_need_the_token_and_faults_need_the_flag() {
     assert!(stranger.is_ready().await);
     assert!(format!("{:#}", stranger.status().await.unwrap_err()).contains("401"));
     assert!(format!("{:#}", stranger.set_faults(&Faults::default()).await.unwrap_err()).contains("401"));
+    let watcher = site.admin(0).with_fault_token(&site.secrets.admin_token);
+    assert!(format!("{:#}", watcher.set_faults(&Faults::default()).await.unwrap_err()).contains("401"));
     let refusal = site.admin(0).set_faults(&Faults::default()).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("--inject-faults"));
 }

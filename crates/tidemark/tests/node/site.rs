@@ -20,7 +20,7 @@ pub struct Site {
     folder: TempDir,
     host: Ipv4Addr,
     first_port: u16,
-    secrets: Secrets,
+    pub secrets: Secrets,
     processes: Vec<Option<Child>>,
 }
 
@@ -69,7 +69,7 @@ impl Site {
     }
 
     pub fn admin(&self, node: usize) -> AdminClient {
-        self.admin_with(node, &self.secrets.admin_token)
+        self.admin_with(node, &self.secrets.admin_token).with_fault_token(&self.secrets.fault_token)
     }
 
     /// All that the node has logged since the test last started it.

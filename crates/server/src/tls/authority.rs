@@ -1,0 +1,82 @@
+//! A cluster's own certificate authority. No node needs its key.
+
+use std::io::Write;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+
+use super::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, identity};
+use crate::secrets::read_private;
+
+const AUTHORITY_KEY_FILE: &str = "authority.key";
+const AUTHORITY_YEARS: u64 = 20;
+const NODE_YEARS: u64 = 3;
+
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: String,
+}
+
+impl Authority {
+    /// The one in `folder`, which is made if there is none.
+    pub fn load_or_generate(folder: &Path) -> anyhow::Result<Self> {
+        let (certificate_file, key_file) = (folder.join(AUTHORITY_FILE), folder.join(AUTHORITY_KEY_FILE));
+        let mut parameters = parameters("Tidemark cluster authority", Vec::new(), AUTHORITY_YEARS)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        if !certificate_file.exists() {
+            let key = KeyPair::generate()?;
+            write_private(&key_file, &key.serialize_pem())?;
+            write_private(&certificate_file, &parameters.self_signed(&key)?.pem())?;
+        }
+        let issuer = Issuer::new(parameters, KeyPair::from_pem(&read_private(&key_file)?)?);
+        Ok(Self { issuer, certificate: std::fs::read_to_string(certificate_file)? })
+    }
+
+    /// Writes the authority's certificate alone, for those who only call nodes.
+    pub fn publish(&self, folder: &Path) -> anyhow::Result<()> {
+        write_private(&folder.join(AUTHORITY_FILE), &self.certificate)
+    }
+
+    /// Writes a fresh key, and all else that `node` needs. Clients may reach it by any of `hosts`.
+    pub fn issue(&self, folder: &Path, node: &str, hosts: &[&str]) -> anyhow::Result<()> {
+        let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity(node)]).collect();
+        names.dedup();
+        let mut parameters = parameters(node, names, NODE_YEARS)?;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
+        write_private(&folder.join(CERTIFICATE_FILE), &parameters.signed_by(&key, &self.issuer)?.pem())?;
+        self.publish(folder)
+    }
+}
+
+/// Valid from long ago, so that a clock that is behind does no harm.
+fn parameters(subject: &str, names: Vec<String>, years: u64) -> anyhow::Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, subject);
+    let lifetime = std::time::Duration::from_secs(years * 365 * 24 * 3600);
+    parameters.not_after = (SystemTime::now() + lifetime).into();
+    Ok(parameters)
+}
+
+/// Replaces the file at once. Only its owner may read it.
+fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        let folder = path.parent().context("it has no folder")?;
+        std::fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_data()?;
+        anyhow::Ok(file.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

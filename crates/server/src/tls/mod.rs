@@ -1,0 +1,129 @@
+//! TLS for all three of a node's ports, from one certificate that the cluster's own [`Authority`] has signed.
+//!
+//! The certificate names the node's hosts, for clients, and the node itself, for peers and operators. The second name
+//! is what counts among nodes, so one that takes over another's address does not become it.
+
+mod authority;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+pub use authority::Authority;
+use ring::digest;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::client::{Resumption, verify_server_name};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+
+use crate::secrets::read_private;
+
+pub const AUTHORITY_FILE: &str = "authority.pem";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+
+/// A node's certificate and key, ready for each use.
+pub struct Credentials {
+    /// For clients and operators, who prove themselves with a password or a token.
+    pub public: Arc<ServerConfig>,
+    /// For other nodes, which must show a certificate too.
+    pub peers: TlsAcceptor,
+    pub dialer: Trust,
+}
+
+/// What it takes to know a node when calling it.
+#[derive(Clone)]
+pub struct Trust(TlsConnector);
+
+/// A connection with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+impl Credentials {
+    /// Reads a folder that [`Authority::issue`] wrote, and checks that it is `node`'s.
+    pub fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
+        let load = || {
+            let roots = Arc::new(roots(&folder.join(AUTHORITY_FILE))?);
+            let chain = vec![CertificateDer::from_pem_file(folder.join(CERTIFICATE_FILE)).context(CERTIFICATE_FILE)?];
+            let key = PrivateKeyDer::from_pem_slice(read_private(&folder.join(KEY_FILE))?.as_bytes())?;
+            check_identity(&chain, node)?;
+            let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+            let now = UnixTime::now();
+            verifier.verify_client_cert(&chain[0], &[], now).context("run `tidemark deploy` again to renew it")?;
+
+            let listening = |verifier| {
+                let config = ServerConfig::builder_with_provider(provider())
+                    .with_safe_default_protocol_versions()?
+                    .with_client_cert_verifier(verifier);
+                let mut config = config.with_single_cert(chain.clone(), key.clone_key())?;
+                // Connections last long, so resuming them would save nothing.
+                config.send_tls13_tickets = 0;
+                anyhow::Ok(Arc::new(config))
+            };
+            let (public, peers) = (listening(WebPkiClientVerifier::no_client_auth())?, listening(verifier)?.into());
+            let dialer = calling().with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+            anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer) })
+        };
+        load().with_context(|| format!("cannot use the certificate in {}", folder.display()))
+    }
+}
+
+impl Trust {
+    /// For a caller that has no certificate of its own.
+    pub fn load(authority_file: &Path) -> anyhow::Result<Self> {
+        Ok(Self::new(calling().with_root_certificates(roots(authority_file)?).with_no_client_auth()))
+    }
+
+    /// Fails unless the other end holds `node`'s key.
+    pub async fn connect(&self, node: &str, socket: TcpStream) -> std::io::Result<client::TlsStream<TcpStream>> {
+        self.0.connect(server_name(node), socket).await
+    }
+
+    fn new(mut config: ClientConfig) -> Self {
+        config.resumption = Resumption::disabled();
+        Self(Arc::new(config).into())
+    }
+}
+
+/// Checks only the name. The handshake has checked the signatures.
+pub fn check_identity(chain: &[CertificateDer], node: &str) -> anyhow::Result<()> {
+    let certificate = ParsedCertificate::try_from(chain.first().context("it has no certificate")?)?;
+    ensure!(verify_server_name(&certificate, &server_name(node)).is_ok(), "its certificate is not that of {node}");
+    Ok(())
+}
+
+/// A digest, because a DNS name is shorter than a node's may be, and blind to case.
+fn identity(node: &str) -> String {
+    format!("{}.node.tidemark.invalid", hex::encode(&digest::digest(&digest::SHA256, node.as_bytes()).as_ref()[..16]))
+}
+
+fn server_name(node: &str) -> ServerName<'static> {
+    identity(node).try_into().expect("hex digits make a DNS name")
+}
+
+/// The file may hold several, while one authority replaces another.
+fn roots(path: &Path) -> anyhow::Result<RootCertStore> {
+    let read = || {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(path)? {
+            roots.add(certificate?)?;
+        }
+        anyhow::Ok(roots)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn calling() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    let builder = ClientConfig::builder_with_provider(provider());
+    builder.with_safe_default_protocol_versions().expect("ring has ciphers for them")
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without more C tools")]
+fn provider() -> Arc<crypto::CryptoProvider> {
+    Arc::new(crypto::ring::default_provider())
+}

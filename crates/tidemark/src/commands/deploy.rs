@@ -1,0 +1,154 @@
+//! `tidemark deploy`. Run again on the same folder, it keeps the authority, the secrets and the placement.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tidemark_plan::Cluster;
+use tidemark_server::{AUTHORITY_FILE, Authority, Secrets};
+
+use crate::local::{Folder, Wanted};
+use crate::output::say;
+use crate::source::Source;
+use crate::survey::{Member, Roster};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster file. It must list every node's addresses
+    cluster: PathBuf,
+
+    /// The folder to write. Give the same again to renew the certificates, or after a change of address
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+
+    /// Where each node keeps its data, on its own machine. The node's name is added
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/tidemark")]
+    data_dir: PathBuf,
+
+    /// Each node's memory budget
+    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u64).range(16..1 << 30))]
+    memory: u64,
+
+    /// For trials: nodes add the cluster file's delays to their links, and obey `tidemark fault`
+    #[arg(long)]
+    inject_faults: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (out, shown) = (&arguments.out, arguments.out.display());
+    let home = out.join("authority");
+    let is_empty = fs::read_dir(out).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty || home.exists(), "{shown} holds other files, or has lost `authority`; give a new folder");
+    let cluster = resolve(&Source::read(&arguments.cluster)?, &home.join("cluster.toml"))?;
+    // Nothing is written for a file that lacks addresses.
+    Roster::new(cluster.clone(), Secrets::generate(), None)?;
+
+    create_private(&home)?;
+    let authority = Authority::load_or_generate(&home)?;
+    let mut secrets = Secrets::load_or_generate(&home.join("secrets.toml"))?;
+    if !arguments.inject_faults {
+        secrets.fault_token.clear();
+    }
+    fs::write(home.join("cluster.toml"), cluster.to_toml())?;
+    let roster = Roster::new(cluster, secrets, None)?;
+    for member in &roster.members {
+        let folder = out.join("nodes").join(&member.name);
+        let written = write_node(&folder, &arguments, &authority, &roster, member);
+        written.with_context(|| format!("cannot write {}", folder.display()))?;
+    }
+    let count = roster.members.len();
+    write_operator(&out.join("operator"), &authority, roster)?;
+
+    say!("Wrote {shown}, for {count} nodes:\n");
+    say!("  nodes/NAME  Copy each to its own machine alone, and run the `start` in it. docs/deploying.md has a unit.");
+    say!("  operator    The --dir for `status`, `fault` and `load`. Its endpoints.json has the connection strings.");
+    say!("  authority   Signs certificates. Keep it safe, and off the nodes.");
+    Ok(())
+}
+
+/// Keeps the order of an earlier deployment, since the data depends on it.
+fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
+    if !earlier_file.exists() {
+        return Ok(Wanted::new(source)?.into_cluster());
+    }
+    let (earlier, mut cluster) = (Source::read(earlier_file)?.cluster()?, source.cluster()?);
+    let advice = "changes the sites, their order, the groups or the copies, so the nodes would refuse their data; \
+                  for a new cluster, give a new folder";
+    let is_known = |site: &tidemark_plan::Site| earlier.site(&site.name).is_some();
+    ensure!(
+        cluster.sites.len() == earlier.sites.len() && cluster.sites.iter().all(is_known),
+        "{} {advice}",
+        source.name
+    );
+    cluster.order = cluster.order.or(earlier.order.clone());
+    let wanted = Wanted::new(&Source { name: source.name.clone(), text: cluster.to_toml() })?;
+    ensure!(wanted.has_placement_of(&earlier), "{} {advice}", source.name);
+    Ok(wanted.into_cluster())
+}
+
+fn write_node(
+    folder: &Path,
+    arguments: &Arguments,
+    authority: &Authority,
+    roster: &Roster,
+    member: &Member,
+) -> anyhow::Result<()> {
+    create_private(folder)?;
+    fs::write(folder.join("cluster.toml"), roster.cluster.to_toml())?;
+    replace_secrets(&folder.join("secrets.toml"), &roster.secrets)?;
+    authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
+
+    let (name, memory) = (&member.name, arguments.memory);
+    let data = format!("'{}'", arguments.data_dir.join(name).to_string_lossy().replace('\'', "'\\''"));
+    let faults = if arguments.inject_faults { r#" --inject-faults "$data.faults.json""# } else { "" };
+    let script = format!(
+        r#"#!/bin/sh
+# Runs {name}. More flags for `tidemark node` may follow. TIDEMARK names the program, if it is not on the path.
+set -eu
+here=$(dirname "$0")
+data={data}
+exec "${{TIDEMARK:-tidemark}}" node "$here/cluster.toml" --name={name} --secrets "$here/secrets.toml" \
+    --tls "$here/tls" --data-dir "$data" --memory-mib {memory}{faults} "$@"
+"#
+    );
+    fs::write(folder.join("start"), script)?;
+    Ok(fs::set_permissions(folder.join("start"), Permissions::from_mode(0o755))?)
+}
+
+/// It has the form of a folder from `up`, so that the same commands work on it, and it may be moved.
+fn write_operator(path: &Path, authority: &Authority, roster: Roster) -> anyhow::Result<()> {
+    create_private(path)?;
+    let folder = Folder::at(path)?;
+    let lock = folder.lock()?;
+    folder.change_state(&lock, |state| state.is_deployed = true)?;
+    folder.replace(&lock, &folder.cluster_file(), &roster.cluster.to_toml())?;
+    replace_secrets(&folder.secrets_file(), &Secrets { node_secret: String::new(), ..roster.secrets.clone() })?;
+    authority.publish(&folder.tls())?;
+
+    let roster = Roster { authority_file: Some(Path::new("tls").join(AUTHORITY_FILE)), ..roster };
+    let node = |member: &Member| {
+        let (client, admin) = (&member.addresses.client, member.addresses.admin.to_string());
+        json!({ "name": member.name, "host": client.host, "port": client.port, "admin": admin })
+    };
+    let sites = roster.cluster.sites.iter().map(|site| {
+        let nodes: Vec<_> = roster.members_of(&site.name).map(node).collect();
+        (site.name.clone(), json!({ "dsn": roster.dsn(&site.name), "nodes": nodes }))
+    });
+    let endpoints = json!({ "sites": serde_json::Map::from_iter(sites) });
+    folder.replace(&lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
+}
+
+fn create_private(path: &Path) -> anyhow::Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot make the folder {}", path.display()))
+}
+
+/// For a copy. The original is in `authority`.
+fn replace_secrets(path: &Path, secrets: &Secrets) -> anyhow::Result<()> {
+    if path.exists() {
+        fs::remove_file(path)?;
+    }
+    secrets.save(path)
+}

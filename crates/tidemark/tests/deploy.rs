@@ -1,0 +1,118 @@
+//! TLS from end to end: a cluster from `deploy`, started as an operator would, and one from `up --tls`.
+
+mod support;
+
+use std::net::Ipv4Addr;
+use std::process::{Child, Command};
+
+use serde_json::Value;
+use support::{Cluster, NOTES, THREE_SITES, eventually, up};
+use tidemark_harness::{Endpoints, Failure, Target};
+use tidemark_server::{AdminClient, Secrets};
+
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
+    // A loopback address of this process's own.
+    let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
+    let sites = format!("A = ['{host}:21001', '{host}:21002', '{host}:21003']\nB = ['{host}:21004']");
+    let file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 40 }}\n[copies.notes]\nA = ['B']\n");
+    let cluster = Cluster::new(&file, "");
+    let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64 --inject-faults";
+    cluster.run(deploy);
+    let start = |name: &str| {
+        let mut command = Command::new(cluster.path(&format!("out/nodes/{name}/start")));
+        command.env("TIDEMARK", env!("CARGO_BIN_EXE_tidemark")).current_dir(cluster.path(""));
+        Node(command.args(["--log-kept-mib", "1"]).env("RUST_LOG", "error").spawn().unwrap())
+    };
+    let mut nodes = Vec::from(["B-1", "A-1", "A-2", "A-3"].map(start));
+    std::fs::rename(cluster.path("out/operator"), cluster.path("data")).unwrap();
+    let endpoints = Endpoints::read(&cluster.path("data/endpoints.json")).unwrap();
+    let [a, b] = ["A", "B"].map(|site| endpoints.direct(site).unwrap());
+    await_value(&a, &format!("SET tidemark.request_id = 'schema'; {NOTES} SELECT 1"), "1");
+    for id in 0..30 {
+        let insert = format!("INSERT INTO notes VALUES ('A', {id}, '{}') ON CONFLICT DO NOTHING", "x".repeat(100_000));
+        await_value(&a, &format!("{insert}; SELECT 1"), "1");
+    }
+    await_value(&b, "SELECT count(*) FROM notes", "30");
+
+    let mut plain = a.clone();
+    plain.login.authority = None;
+    assert!(value(&plain, "SELECT 1").unwrap_err().to_string().contains("requires TLS"));
+    let secrets = Secrets::load(&cluster.path("data/secrets.toml")).unwrap();
+    assert!(secrets.node_secret.is_empty());
+    assert!(block_on(AdminClient::new(format!("{host}:23001"), &secrets.admin_token).status()).is_err());
+
+    let stream = |status: &Value| {
+        let nodes = status["sites"]["A"]["nodes"].as_array().unwrap();
+        nodes.iter().map(|node| node["streams"][0].clone()).find(Value::is_object).unwrap_or_default()
+    };
+    eventually(|| stream(&cluster.status()), |stream| stream["round_trip_ms"].as_f64().is_some_and(|ms| ms >= 40.0));
+    cluster.run("fault partition A B");
+    eventually(|| stream(&cluster.status()), |stream| stream["reachable"] == false);
+    cluster.run("fault heal");
+    eventually(|| stream(&cluster.status()), |stream| stream["reachable"] == true);
+    cluster.check_fails("fault kill A-1", "machines of their own");
+
+    // With an empty disk and a renewed certificate, it must copy a snapshot from nodes that have the old ones.
+    for name in ["A-1", "A-2"] {
+        eventually(|| cluster.node_status(name), |status| status["log_first"].as_u64() > Some(2));
+    }
+    drop(nodes.pop());
+    std::fs::remove_dir_all(cluster.path("disk/A-3")).unwrap();
+    cluster.run(deploy);
+    nodes.push(start("A-3"));
+    await_value(&Target { addresses: a.addresses[2..].to_vec(), ..a }, "SELECT count(*) FROM notes", "30");
+
+    cluster.write("cluster.toml", &file.replace("notes", "others"));
+    cluster.check_fails(deploy, "would refuse their data");
+}
+
+#[test]
+fn a_node_refuses_the_certificate_of_another_and_deploy_a_file_without_addresses() {
+    let cluster = Cluster::new(THREE_SITES, "");
+    cluster.check_fails("deploy cluster.toml --out out", "addresses");
+    assert!(!cluster.path("out").exists());
+    cluster.write("cluster.toml", "[sites]\nA = ['one.example:5601', 'two.example:5601', '[::1]:5601']\n");
+    cluster.run("deploy cluster.toml --out out");
+    let node = "node cluster.toml --name A-1 --data-dir disk --secrets out/nodes/A-1/secrets.toml";
+    cluster.check_fails(&format!("{node} --tls out/nodes/A-2/tls"), "not that of A-1");
+}
+
+#[test]
+fn a_local_cluster_keeps_tls_when_it_is_resumed() {
+    let cluster = Cluster::new(THREE_SITES, NOTES);
+    cluster.run(&format!("{} --tls", up()));
+    cluster.run("down");
+    cluster.run(&up());
+    assert!(cluster.dsn("A").contains("sslmode=verify-full"));
+    let endpoints = Endpoints::read(&cluster.path("data/endpoints.json")).unwrap();
+    await_value(
+        &endpoints.direct("C").unwrap(),
+        "INSERT INTO notes VALUES ('C', 1, '') ON CONFLICT DO NOTHING; SELECT 1",
+        "1",
+    );
+    await_value(&endpoints.direct("A").unwrap(), "SELECT count(*) FROM notes", "1");
+}
+
+/// The first value of the last statement.
+fn value(target: &Target, sql: &str) -> Result<String, Failure> {
+    let answer = block_on(async { target.connect(0).await?.query(sql).await })?;
+    Ok(answer.outcomes.last().and_then(|outcome| outcome.value()).unwrap_or_default().into())
+}
+
+#[track_caller]
+fn await_value(target: &Target, sql: &str, expected: &str) {
+    let _ = eventually(|| value(target, sql), |answer| answer.as_ref().is_ok_and(|value| value == expected));
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
+}
