@@ -63,8 +63,8 @@ then caught 5 of the other 11. These six survive, so the seeds say nothing about
 
 ## How much has run
 
-About 75,000 seeds over several commits, nearly all with row fences alone; about 14,000 of them since the standing fences
-came. Bugs were still turning up at about one in 10,000 seeds, so 100,000 on one commit is still owed.
+About 85,000 seeds over several commits, most with row fences alone: 23,000 since the standing fences came, and 13,000,
+all green, since the last fix. Bugs were still turning up at about one in 10,000 seeds, so 100,000 on one commit is still owed.
 
 ## What it cannot see
 
