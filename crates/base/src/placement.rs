@@ -41,6 +41,18 @@ pub struct Holding {
     pub audience: Vec<SiteId>,
 }
 
+impl Mode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Own => "own",
+            Self::Group => "group",
+            Self::Lazy => "lazy",
+            Self::Eager => "eager",
+            Self::Report => "report",
+        }
+    }
+}
+
 impl Holding {
     pub fn is_writable(&self) -> bool {
         matches!(self.mode, Mode::Own | Mode::Group)

@@ -9,6 +9,7 @@ mod backend;
 mod config;
 mod copy;
 mod errors;
+mod index_builder;
 mod listener;
 mod memory;
 mod panics;

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::index_builder::build_indexes;
 use crate::memory::Memory;
 use crate::protocol::login::{Gate, Greeting};
 use crate::protocol::{Hangup, Socket};
@@ -61,6 +62,9 @@ pub async fn serve(
         shedding: Arc::default(),
         limits: config.limits,
     });
+    // It ends when the set is dropped.
+    let mut background = JoinSet::new();
+    background.spawn(build_indexes(front.backend.clone()));
     let mut connections = JoinSet::new();
     tokio::pin!(shutdown);
     loop {

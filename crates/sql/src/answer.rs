@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
 /// What is known of a statement without running it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Description {
     /// None is `Unknown`.
     pub parameters: Vec<Type>,
@@ -54,6 +54,10 @@ pub enum Tag {
     CreateFunction,
     DropFunction,
     Do,
+    AlterTable,
+    CreateIndex,
+    DropIndex,
+    Explain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,6 +95,10 @@ impl fmt::Display for Tag {
             Self::DropTable => formatter.write_str("DROP TABLE"),
             Self::CreateFunction => formatter.write_str("CREATE FUNCTION"),
             Self::DropFunction => formatter.write_str("DROP FUNCTION"),
+            Self::AlterTable => formatter.write_str("ALTER TABLE"),
+            Self::CreateIndex => formatter.write_str("CREATE INDEX"),
+            Self::DropIndex => formatter.write_str("DROP INDEX"),
+            Self::Explain => formatter.write_str("EXPLAIN"),
             Self::Do => formatter.write_str("DO"),
         }
     }

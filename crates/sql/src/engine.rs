@@ -16,7 +16,7 @@ use tidemark_value::{Context, Type, Value};
 use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{fail, sqlstate};
-use crate::plan::{Callee, Plan, Routine};
+use crate::plan::{Action, Callee, Plan, Routine};
 use crate::{Answer, Description, Error, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
@@ -122,7 +122,9 @@ impl Engine {
         let mut dependencies = unit.dependencies;
         dependencies.sort_unstable();
         dependencies.dedup();
-        (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
+        if !matches!(action, Action::Explain(_)) {
+            (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
+        }
         let (description, frame_slots, bytes) = (Arc::new(description), unit.frame_slots, unit.bytes);
         Ok(Plan { description, action, frame_slots, links, routines, dependencies, bytes })
     }

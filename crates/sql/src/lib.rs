@@ -8,7 +8,7 @@
 //! - `syntax` turns text into a tree of only what is supported, and refuses the rest.
 //! - `compile` resolves that against the `catalog`, and chooses which keys to read.
 //! - `plan` is the result, which the [`Engine`] caches.
-//! - `run` executes it; `ddl` executes changes to the catalog.
+//! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table.
 
 mod answer;
 mod catalog;
@@ -17,6 +17,7 @@ mod compile;
 mod ddl;
 mod engine;
 mod error;
+mod indexing;
 mod naming;
 mod plan;
 mod run;
@@ -26,5 +27,6 @@ pub use answer::{Answer, Column, Description, Notice, Severity, Tag};
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use engine::Engine;
 pub use error::Error;
+pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, table_name};
 pub use syntax::split;

@@ -24,10 +24,14 @@ pub fn describe_key(key: &[u8], access: &mut dyn Access) -> String {
     {
         values.push(value.to_string());
     }
-    format!("{} ({})", table_name(fragment, access), values.join(", "))
+    let table = find_table(fragment, access);
+    match table.iter().flat_map(|table| &table.indexes).find(|index| index.id == fragment.table) {
+        Some(index) => format!("{} (index {}: {})", table_name(fragment, access), index.name, values.join(", ")),
+        None => format!("{} ({})", table_name(fragment, access), values.join(", ")),
+    }
 }
 
-/// The name of a fragment's table, for a message. It does the best it can, and never fails.
+/// The name of a fragment's table, or of the table that it indexes, for a message. It does the best it can, and never fails.
 pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
     match (fragment.table.layout, access.placement().layout_name(fragment.table.layout)) {
         (_, Some(name)) => name.to_owned(),
@@ -40,5 +44,7 @@ pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
 }
 
 fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {
-    Catalog::new(access).tables().ok()?.into_iter().find(|table| table.id == fragment.table)
+    let has =
+        |table: &Arc<Table>| table.id == fragment.table || table.indexes.iter().any(|index| index.id == fragment.table);
+    Catalog::new(access).tables().ok()?.into_iter().find(has)
 }

@@ -1,7 +1,8 @@
 //! How a row becomes a key and a value, and back.
 //!
 //! The key is the fragment, which stands for the owner column, then the other primary-key columns in an encoding that
-//! sorts as they do. The value is the table's `stored` columns.
+//! sorts as they do. The value is the table's `stored` columns. A column that is added goes at the end, so a
+//! value says by its length which columns it was written with, whenever and wherever it is read.
 
 use tidemark_base::{Fragment, Placement};
 use tidemark_value::{Value, key, row};
@@ -10,7 +11,7 @@ use super::Table;
 use crate::error::{Checked, fail, sqlstate};
 
 /// Keys are copied into fences and read sets. PostgreSQL's own limit is about 2,700 bytes, after compression.
-const KEY_BYTES_MAX: usize = 8191;
+pub const KEY_BYTES_MAX: usize = 8191;
 
 impl Table {
     /// Appends the key of `row`, whose key columns are not NULL.
@@ -53,7 +54,9 @@ impl Table {
     pub fn decode_value(&self, encoded: &[u8], wanted: impl Iterator<Item = bool>, row: &mut [Value]) -> Checked<()> {
         let mut reader = row::Reader::new(encoded);
         for (&column, wanted) in self.stored.iter().zip(wanted) {
-            if wanted {
+            if wanted && reader.is_empty() {
+                row[column] = self.absent.get(column).cloned().unwrap_or_default();
+            } else if wanted {
                 row[column] = reader.read()?;
             } else {
                 reader.skip()?;

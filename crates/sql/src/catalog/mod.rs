@@ -3,26 +3,29 @@
 //! A key is a byte for the kind of object, the name, and a zero byte, which no name contains. A statement's plan is
 //! valid exactly as long as each key that it looked up, found or not, is unchanged.
 
+mod index;
 mod layout;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use index::{Index, IndexEntry};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
-use tidemark_value::{Modifier, Type};
+use tidemark_value::{Modifier, Type, Value, row};
 
 use crate::error::{Checked, Error, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::tree::{Name, TypeName};
 
 const TABLE: u8 = b't';
 const FUNCTIONS: u8 = b'f';
+const INDEX: u8 = b'i';
 const LAST_SERIAL: u8 = b's';
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
     pub name: String,
     pub id: TableId,
@@ -34,9 +37,14 @@ pub struct Table {
     pub stored: Vec<usize>,
     /// Each constraint's name and source, by name, which is the order in which PostgreSQL checks them.
     pub checks: Vec<(String, String)>,
+    #[serde(skip)]
+    pub indexes: Vec<Index>,
+    /// For each column, its value in the rows that were written before it was added. NULL past the end.
+    #[serde(skip)]
+    pub absent: Vec<Value>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableColumn {
     pub name: String,
     pub of: Type,
@@ -93,6 +101,10 @@ enum Entry {
     /// All the functions of one name.
     FunctionsV1(Vec<Function>),
     LastSerialV1(u32),
+    /// With its indexes, and `absent` as a row.
+    TableV2(Box<Table>, Vec<Index>, Vec<u8>),
+    /// The name of an index's table. Indexes and tables share one set of names.
+    IndexV1(String),
 }
 
 impl<'run> Catalog<'run> {
@@ -101,11 +113,21 @@ impl<'run> Catalog<'run> {
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>, Error> {
-        match self.read(key(TABLE, name))? {
+        Ok(self.read(key(TABLE, name))?.map(Entry::into_table).transpose()?)
+    }
+
+    /// The table that has this index.
+    pub fn indexed_table(&mut self, index: &str) -> Result<Option<Arc<Table>>, Error> {
+        match self.read(key(INDEX, index))? {
             None => Ok(None),
-            Some(Entry::TableV1(table)) => Ok(Some(table)),
+            Some(Entry::IndexV1(table)) => self.table(&table),
             Some(_) => Err(unreadable().into()),
         }
+    }
+
+    /// Whether a table or an index has this name.
+    pub fn is_taken(&mut self, name: &str) -> Result<bool, Error> {
+        Ok(self.read(key(TABLE, name))?.is_some() || self.read(key(INDEX, name))?.is_some())
     }
 
     pub fn existing_table(&mut self, name: &Name) -> Result<Arc<Table>, Error> {
@@ -128,8 +150,7 @@ impl<'run> Catalog<'run> {
         loop {
             let page = self.access.scan(&span, Direction::Forward, PAGE)?;
             for (key, row) in &page {
-                let Entry::TableV1(table) = decode(&row.value)? else { return Err(unreadable().into()) };
-                tables.push(table);
+                tables.push(decode(&row.value)?.into_table()?);
                 span.start = Span::after(key);
             }
             if page.len() < PAGE {
@@ -146,11 +167,24 @@ impl<'run> Catalog<'run> {
         }
     }
 
-    pub fn put_table(&mut self, table: Arc<Table>) -> Result<(), Stop> {
-        self.write(key(TABLE, &table.name), &Entry::TableV1(table))
+    pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
+        let (indexes, mut absent) = (std::mem::take(&mut table.indexes), Vec::new());
+        table.absent.iter().for_each(|value| row::encode(value, &mut absent));
+        self.write(key(TABLE, &table.name), &Entry::TableV2(Box::new(table), indexes, absent))
+    }
+
+    /// Takes the name. The index itself is part of its table's entry.
+    pub fn put_index(&mut self, index: &Index, table: &Table) -> Result<(), Stop> {
+        self.write(key(INDEX, &index.name), &Entry::IndexV1(table.name.clone()))
+    }
+
+    pub fn drop_index(&mut self, index: &Index) -> Result<(), Stop> {
+        self.access.delete(key(INDEX, &index.name))?;
+        self.access.drop_table(index.id)
     }
 
     pub fn drop_table(&mut self, table: &Table) -> Result<(), Stop> {
+        table.indexes.iter().try_for_each(|index| self.drop_index(index))?;
         self.access.delete(key(TABLE, &table.name))?;
         self.access.drop_table(table.id)
     }
@@ -185,6 +219,22 @@ impl<'run> Catalog<'run> {
     fn write(&mut self, key: Bytes, entry: &Entry) -> Result<(), Stop> {
         let value = postcard::to_stdvec(entry).expect("an entry is plain data");
         self.access.put(key, value.into()).map(drop)
+    }
+}
+
+impl Entry {
+    fn into_table(self) -> Checked<Arc<Table>> {
+        match self {
+            Self::TableV1(table) => Ok(table),
+            Self::TableV2(table, indexes, encoded) => {
+                let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
+                while !reader.is_empty() {
+                    absent.push(reader.read()?);
+                }
+                Ok(Arc::new(Table { indexes, absent, ..*table }))
+            }
+            _ => Err(unreadable()),
+        }
     }
 }
 
@@ -240,6 +290,7 @@ pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
 pub fn describe_entry(rest: &[u8]) -> String {
     match rest {
         [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
+        [INDEX, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
         _ => "the schema".to_owned(),
     }

@@ -22,6 +22,16 @@ const CHANGES_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::
 const CHANGES: [(&str, Type); 5] =
     [("seq", Type::Int8), ("position", Type::Text), ("op", Type::Text), ("key", Type::Json), ("new_row", Type::Json)];
 
+const INDEXES: [(&str, Type); 5] = [
+    ("index_name", Type::Text),
+    ("table_name", Type::Text),
+    ("owner", Type::Text),
+    ("state", Type::Text),
+    ("duplicate", Type::Text),
+];
+const BUILD_INDEX_ARGUMENTS: [Type; 3] = [Type::Text, Type::Text, Type::Int8];
+const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
+
 /// A generator, its arguments and its columns.
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
 
@@ -31,6 +41,10 @@ impl Compiler<'_> {
             tree::Source::Table(name) if is_ours(name, "copies") => {
                 let source = Source::Function { generator: Generator::Copies, arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, columns(&COPIES)))
+            }
+            tree::Source::Table(name) if is_ours(name, "indexes") => {
+                let source = Source::Function { generator: Generator::Indexes, arguments: vec![], ordinality: false };
+                (source, self.relation(&name.name, columns(&INDEXES)))
             }
             tree::Source::Table(name) => {
                 let table = self.catalog.existing_table(name)?;
@@ -100,6 +114,11 @@ impl Compiler<'_> {
         if is_ours(name, "changes") {
             let arguments = self.convert_arguments(arguments, &CHANGES_ARGUMENTS, missing)?;
             return Ok((Generator::Changes, arguments, columns(&CHANGES)));
+        }
+        if is_ours(name, "build_index") {
+            self.unit.writes = true;
+            let arguments = self.convert_arguments(arguments, &BUILD_INDEX_ARGUMENTS, missing)?;
+            return Ok((Generator::BuildIndex, arguments, columns(&BUILD_INDEX)));
         }
         match name.name.as_str() {
             "generate_series" if is_builtin_schema(name) => Ok(self.series(label, arguments, missing)?),

@@ -15,6 +15,7 @@ pub struct Joined {
     pub source: Source,
     pub row: Range<Slot>,
     pub optional: bool,
+    pub for_update: bool,
     pub on: Option<Expr>,
     /// The columns that the source itself reads, if it is lateral.
     pub reads: Vec<Slot>,
@@ -36,7 +37,14 @@ impl Compiler<'_> {
         let (mut sources, mut names) = (Vec::new(), Names::default());
         if let Some(from) = &written.from {
             let (source, relation) = self.from(from)?;
-            sources.push(Joined { source, row: relation.slots(), optional: false, on: None, reads: vec![] });
+            sources.push(Joined {
+                source,
+                row: relation.slots(),
+                optional: false,
+                for_update: written.locks_rows,
+                on: None,
+                reads: vec![],
+            });
             names.add(relation)?;
         }
         for join in &written.joins {
@@ -45,14 +53,14 @@ impl Compiler<'_> {
                     unsupported("FOR UPDATE on the nullable side of an outer join", "Use an inner join.").into()
                 );
             }
-            sources.push(self.joined(join, &mut names)?);
+            sources.push(self.joined(join, written.locks_rows, &mut names)?);
         }
         let Names { relations, merged, listed, .. } = names;
         *self.scope() = Scope { merged, listed, ..Scope::new(relations, "WHERE") };
         Ok(sources)
     }
 
-    fn joined(&mut self, join: &Join, names: &mut Names) -> Bound<Joined> {
+    fn joined(&mut self, join: &Join, for_update: bool, names: &mut Names) -> Bound<Joined> {
         *self.scope() = names.scope(if join.lateral { 0 } else { names.relations.len() }, "FROM");
         let first_reference = self.references.len();
         let (source, relation) = self.from(&join.from)?;
@@ -78,7 +86,7 @@ impl Compiler<'_> {
                 Some(self.using(&shared, [&left, &right], join.kind, names)?)
             }
         };
-        Ok(Joined { source, row, optional: join.kind == JoinKind::Left, on, reads })
+        Ok(Joined { source, row, optional: join.kind == JoinKind::Left, for_update, on, reads })
     }
 
     /// One of each pair of columns stands for both, and is listed first.

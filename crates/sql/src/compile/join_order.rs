@@ -84,7 +84,7 @@ impl Waiting {
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.
     fn place(self, due: Vec<Term>, before: Sources, rows: &Rows, references: &[Slot]) -> Input {
-        let Joined { mut source, row, optional, .. } = self.joined;
+        let Joined { mut source, row, optional, for_update, .. } = self.joined;
         let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
         let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
         let rereads = match &source {
@@ -105,7 +105,7 @@ impl Waiting {
         if let Source::Table(scan) = &mut source {
             plan_input(scan, &mut filter, references);
         }
-        Input { source, row, filter, hashing, optional, after: all_of(after) }
+        Input { source, row, filter, hashing, optional, for_update, after: all_of(after) }
     }
 }
 

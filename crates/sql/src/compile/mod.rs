@@ -4,6 +4,7 @@
 //! calls, but not their bodies, which the engine links in afterwards. So recursion needs no care here.
 
 mod aggregate;
+mod arbiter;
 mod call;
 mod expr;
 mod from;
@@ -24,7 +25,7 @@ use tidemark_value::{Cast, CastContext, Modifier, Type, Value};
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 use variable::Variable;
-pub use write::check_table;
+pub use write::{check_table, compile_added_column};
 
 use crate::catalog::Catalog;
 use crate::error::{Checked, Error, fail, sqlstate, too_complex};
@@ -91,11 +92,17 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     spend_on_parsing(text, access)?;
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
+    if let Statement::Data(_) | Statement::Explain(_) = statement {
+        let mut types = declared.to_vec();
+        types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
+        compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
+    }
     let (action, columns) = match statement {
+        Statement::Explain(data) => {
+            let column = Column { name: "QUERY PLAN".to_owned(), of: Type::Text, modifier: Modifier::None };
+            (Action::Explain(compiler.data(&data, &[])?.0), Some(vec![column]))
+        }
         Statement::Data(data) => {
-            let mut types = declared.to_vec();
-            types.resize(declared.len().max(parameter_count(text)), Type::Unknown);
-            compiler.parameters = types.into_iter().map(|of| (compiler.allocate(1), of)).collect();
             let (plan, columns) = compiler.data(&data, &[])?;
             match data {
                 tree::Data::Insert(insert) if insert.rows == InsertRows::Parameters => (Action::Copy(plan), None),

@@ -40,42 +40,57 @@ pub struct Precision {
     bounded: bool,
 }
 
+/// A key to sort by, with whether it descends and whether its NULLs come first.
+type Ordered<'expr> = (&'expr Expr, bool, bool);
+
 /// `references` are the query's uses of columns.
 pub fn plan_select(select: &mut Select, references: &[Slot]) {
     let Source::Table(scan) = &mut select.source else { return };
-    let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
-    scan.decode_only(references, &absorbed);
-
-    match &mut select.grouping {
+    // The orders that would each let it stop early: that of the result, or one for each `min` and `max`.
+    let orders: Vec<Vec<Ordered>> = match &select.grouping {
         None if !select.sort.is_empty() && !select.distinct => {
-            let keys: Vec<_> = select.sort.iter().map(|key| (&select.outputs[key.index], key.descending)).collect();
-            if let Some((direction, each_range)) = plan_order(scan, &freedom, &keys) {
-                (select.direction, select.stops_early, scan.limits_each_range) = (direction, true, each_range);
-                select.sort.retain(|_| each_range);
-            }
+            vec![select.sort.iter().map(|key| (&select.outputs[key.index], key.descending, key.nulls_first)).collect()]
         }
         Some(grouping) if grouping.keys.is_empty() => {
-            let end = |call: &crate::plan::AggregateCall| match (call.name.as_str(), &call.arguments[..], &call.filter)
-            {
-                (name @ ("min" | "max"), [argument], None) => plan_order(scan, &freedom, &[(argument, name == "max")]),
-                _ => None,
-            };
-            for (direction, each_range) in
-                grouping.aggregates.iter().map(end).collect::<Option<Vec<_>>>().unwrap_or_default()
-            {
-                scan.limits_each_range |= each_range;
-                if !grouping.ends.contains(&direction) {
-                    grouping.ends.push(direction);
-                }
-            }
+            let ends =
+                grouping.aggregates.iter().map(|call| match (call.name.as_str(), &call.arguments[..], &call.filter) {
+                    (name @ ("min" | "max"), [argument], None) => Some(vec![(argument, name == "max", false)]),
+                    _ => None,
+                });
+            ends.collect::<Option<_>>().unwrap_or_default()
         }
-        _ => {}
+        _ => vec![],
+    };
+    let follow = |scan: &Scan, freedom: &[Freedom]| {
+        orders.iter().map(|keys| plan_order(scan, freedom, keys)).collect::<Option<Vec<_>>>().unwrap_or_default()
+    };
+    let may_stop = !orders.is_empty() && (select.limit.is_some() || select.grouping.is_some());
+    choose_index(scan, select.filter.as_ref(), |scan| {
+        may_stop && {
+            let mut trial = scan.clone();
+            let (freedom, _) = plan_keys(&mut trial, &mut select.filter.clone());
+            !follow(&trial, &freedom).is_empty()
+        }
+    });
+    let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
+    scan.decode_only(references, &absorbed);
+    for (direction, each_range) in follow(scan, &freedom) {
+        scan.limits_each_range |= each_range;
+        match &mut select.grouping {
+            None => {
+                (select.direction, select.stops_early) = (direction, true);
+                select.sort.retain(|_| each_range);
+            }
+            Some(grouping) if !grouping.ends.contains(&direction) => grouping.ends.push(direction),
+            Some(_) => {}
+        }
     }
 }
 
 /// A scan of whole rows for a statement that writes them, and what is left of its condition.
 pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Scan, Option<Expr>) {
     let mut scan = Scan::whole(table, row);
+    choose_index(&mut scan, filter.as_ref(), |_| false);
     plan_keys(&mut scan, &mut filter);
     // A compare-and-set that has lost does not evaluate its condition, so that must have no effects.
     let terms = filter.iter().filter(|filter| filter.is_steady(&|_| false)).flat_map(terms_of);
@@ -85,18 +100,15 @@ pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Sc
 
 /// Narrows the scan of one input of a join.
 pub fn plan_input(scan: &mut Scan, filter: &mut Option<Expr>, references: &[Slot]) {
+    choose_index(scan, filter.as_ref(), |_| false);
     plan_keys(scan, filter);
     // The terms of a join are copied about, so no column counts as absorbed.
     scan.decode_only(references, &[]);
 }
 
+/// The best that the primary key or any index can do with `terms`.
 pub fn precision(scan: &Scan, terms: Vec<&Expr>) -> Precision {
-    let of = |terms: &Vec<&Expr>| {
-        let (Probe { owner, columns, bounds }, _) = probe(scan, terms);
-        let unique = columns.len() + 1 == scan.table.key.len();
-        Precision { names_owner: owner.is_some(), unique, columns: columns.len(), bounded: !bounds.is_empty() }
-    };
-    alternatives(scan, terms).iter().map(of).min().unwrap_or_default()
+    ways(scan).map(|way| way.precision(terms.clone())).max().unwrap_or_default()
 }
 
 impl Precision {
@@ -117,6 +129,7 @@ impl Scan {
     /// Every column of every row held here.
     pub fn whole(table: Arc<Table>, row: Slot) -> Self {
         Self {
+            index: None,
             guard: None,
             probes: vec![Probe { owner: None, columns: vec![], bounds: vec![] }],
             owner_filter: None,
@@ -127,6 +140,18 @@ impl Scan {
             table,
             row,
         }
+    }
+
+    fn precision(&self, terms: Vec<&Expr>) -> Precision {
+        let unique_width = self.index().filter(|index| index.is_unique()).map_or(self.key().len(), |index| index.width);
+        let of = |terms: &Vec<&Expr>| {
+            let (Probe { owner, columns, bounds }, _) = probe(self, terms);
+            let unique = columns.len() + 1 >= unique_width;
+            // Nothing is better than one row, so the way to it with the least work wins the tie.
+            let (columns, bounded) = if unique { (0, false) } else { (columns.len(), !bounds.is_empty()) };
+            Precision { names_owner: owner.is_some(), unique, columns, bounded }
+        };
+        alternatives(self, terms).iter().map(of).min().unwrap_or_default()
     }
 
     /// Leaves out the columns to which every reference was `absorbed` by the seek.
@@ -155,7 +180,7 @@ impl Scan {
     /// Which key column `expr` is.
     fn key_position(&self, expr: &Expr) -> Option<usize> {
         let slot = expr.as_slot()?;
-        self.table.key.iter().position(|column| self.row + column == slot)
+        self.key().iter().position(|column| self.row + column == slot)
     }
 
     fn constraint<'expr>(&self, term: &'expr Expr) -> Option<(usize, Constraint<'expr>)> {
@@ -178,6 +203,21 @@ impl Scan {
     }
 }
 
+/// Whole scans of the same table: by each index, the newest first, and then by the primary key.
+fn ways(scan: &Scan) -> impl Iterator<Item = Scan> {
+    let indexes = (0..scan.table.indexes.len()).rev().map(Some).chain([None]);
+    indexes.map(|index| Scan { index, ..Scan::whole(scan.table.clone(), scan.row) })
+}
+
+/// Takes the way that reads the fewest rows, then one that `stops_early`, then the primary key, which is read directly.
+fn choose_index(scan: &mut Scan, filter: Option<&Expr>, stops_early: impl Fn(&Scan) -> bool) {
+    if !scan.table.indexes.is_empty() {
+        let terms = filter.map_or(vec![], terms_of);
+        let best = ways(scan).max_by_key(|way| (way.precision(terms.clone()), stops_early(way)));
+        scan.index = best.and_then(|way| way.index);
+    }
+}
+
 /// Narrows the scan, and takes out of the filter what it then need not test. Returns each key column's freedom, and
 /// the columns that the terms taken out referred to.
 fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<Slot>) {
@@ -193,7 +233,7 @@ fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<S
     // With one alternative, its terms are the condition's own, in order.
     let exact = if probes.len() == 1 { exact.remove(0) } else { vec![] };
 
-    let mut freedom = vec![Freedom::Many; scan.table.key.len()];
+    let mut freedom = vec![Freedom::Many; scan.key().len()];
     if let [only] = &probes[..] {
         freedom[..=only.columns.len()].fill(Freedom::OnePerRange);
     }
@@ -204,7 +244,7 @@ fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<S
             freedom[position] = Freedom::One;
         }
         match constraint {
-            Some((position, _)) if exact.contains(&index) => absorbed.push(scan.row + scan.table.key[position]),
+            Some((position, _)) if exact.contains(&index) => absorbed.push(scan.row + scan.key()[position]),
             _ => rest.push(term),
         }
     }
@@ -267,21 +307,23 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
     (Probe { owner, columns, bounds }, exact)
 }
 
-/// The direction in which the scan gives its rows sorted by `keys`, each with whether it descends, and whether that is
-/// so only within each range.
-fn plan_order(scan: &Scan, freedom: &[Freedom], keys: &[(&Expr, bool)]) -> Option<(Direction, bool)> {
+/// The direction in which the scan gives its rows sorted by `keys`, and whether that is so only
+/// within each range.
+fn plan_order(scan: &Scan, freedom: &[Freedom], keys: &[Ordered]) -> Option<(Direction, bool)> {
     let follows = |fixed: &[Freedom]| {
         let is_fixed = |position: usize| fixed.contains(&freedom[position]);
         let mut free = (0..freedom.len()).filter(|&position| !is_fixed(position)).peekable();
         let mut direction = None;
-        for &(expr, descending) in keys {
+        for &(expr, descending, nulls_first) in keys {
             // Once the whole key is used, there are no ties left to break.
             let Some(&next) = free.peek() else { break };
             let position = scan.key_position(expr)?;
             if is_fixed(position) {
                 continue;
             }
-            if position != next || *direction.get_or_insert(descending) != descending {
+            // Keys put NULL last.
+            let nulls_fit = nulls_first == descending || scan.table.columns[scan.key()[position]].not_null;
+            if position != next || !nulls_fit || *direction.get_or_insert(descending) != descending {
                 return None;
             }
             free.next();

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use tidemark_base::Access;
 use tidemark_value::{CastContext, Type};
 
+use super::arbiter::arbiters;
 use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Bound, Compiler, Restriction, Typed};
 use crate::Column;
 use crate::catalog::{Table, TableColumn, VERSION};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
+use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
-use crate::syntax::tree::{self, Arbiter, Expr as Written, InsertRows};
+use crate::syntax::tree::{self, Expr as Written, InsertRows};
 
 /// Checks a new table's defaults and constraints. Returns, for each constraint, the columns that it reads.
 pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec<usize>>> {
@@ -45,6 +46,27 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec
     table.checks.iter().map(read).collect()
 }
 
+/// What the last column of `table` is in older rows, then whether that satisfies each check from `first_check` on; and
+/// the slots that these need.
+pub fn compile_added_column(
+    table: &Arc<Table>,
+    first_check: usize,
+    access: &mut dyn Access,
+) -> Bound<(Vec<Expr>, usize)> {
+    let mut compiler = Compiler::new(access);
+    let (relation, added) = (compiler.table_relation(table, None)?, table.columns.len() - 1);
+    let slot = relation.first + added;
+    let mut exprs = vec![Expr::Let(slot, Box::new([compiler.default(&table.columns[added])?, Expr::Slot(slot)]))];
+    for (_, source) in &table.checks[first_check..] {
+        exprs.push(compiler.check(&relation, source)?);
+    }
+    if compiler.volatile_calls > 0 || !compiler.unit.callees.is_empty() {
+        let what = "a volatile or user's function in the DEFAULT or CHECK of a new column";
+        return Err(unsupported(what, "All older rows get one value. Add the column, then UPDATE at each site.").into());
+    }
+    Ok((exprs, compiler.unit.frame_slots))
+}
+
 impl Compiler<'_> {
     pub fn insert(&mut self, written: &tree::Insert) -> Bound<(Write, Vec<Column>)> {
         let table = self.catalog.existing_table(&written.target.table)?;
@@ -61,8 +83,14 @@ impl Compiler<'_> {
             columns.extend(0..table.columns.len());
         }
         let targets: Vec<_> = columns.iter().map(|&column| &table.columns[column]).collect();
-        let mut insert =
-            Insert { query: None, columns: vec![], rows: vec![], defaults: vec![], conflict: Conflict::Fail };
+        let mut insert = Insert {
+            query: None,
+            columns: vec![],
+            rows: vec![],
+            defaults: vec![],
+            conflict: Conflict::Fail,
+            arbiters: Arbiters::default(),
+        };
         let width = self.insert_rows(&written.rows, &targets, &mut insert)?;
         if width > columns.len() {
             return Err(syntax_error("INSERT has more expressions than target columns").into());
@@ -77,6 +105,7 @@ impl Compiler<'_> {
         insert.columns = columns;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         if let Some(on_conflict) = &written.on_conflict {
+            insert.arbiters = arbiters(&table, on_conflict.arbiter.as_ref())?;
             insert.conflict = self.conflict(&table, &relation, on_conflict)?;
         }
         self.finish_write(table, relation, WriteKind::Insert(insert), &written.target)
@@ -142,25 +171,6 @@ impl Compiler<'_> {
     }
 
     fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Bound<Conflict> {
-        match &written.arbiter {
-            Some(Arbiter::Constraint(name)) if *name != table.key_name => {
-                return Err(fail(
-                    sqlstate::UNDEFINED_OBJECT,
-                    format!("constraint \"{name}\" for table \"{}\" does not exist", table.name),
-                )
-                .into());
-            }
-            Some(Arbiter::Columns(names)) => {
-                let named = names.iter().map(|name| writable_column(table, name)).collect::<Checked<Vec<_>>>()?;
-                if !named.iter().all(|column| table.key.contains(column))
-                    || !table.key.iter().all(|column| named.contains(column))
-                {
-                    let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-                    return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
-                }
-            }
-            _ => {}
-        }
         let Some(change) = &written.update else { return Ok(Conflict::Skip) };
         let mut excluded = self.table_relation(table, Some("excluded"))?;
         // A row that was never written has no version.
@@ -183,8 +193,9 @@ impl Compiler<'_> {
             assignments.push((column, self.column_value(value, &table.columns[column])?));
         }
         self.scopes.pop();
-        let moves = assignments.iter().any(|(column, _)| table.key.contains(column));
-        Ok(Change { filter, assignments, moves })
+        let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
+        let indexes = (0..table.indexes.len()).filter(|&index| assigns(&table.indexes[index].key)).collect();
+        Ok(Change { filter, moves: assigns(&table.key), indexes, assignments })
     }
 
     fn finish_write(
@@ -245,7 +256,7 @@ impl Compiler<'_> {
     }
 }
 
-fn writable_column(table: &Table, name: &str) -> Checked<usize> {
+pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
     table.column(name).ok_or_else(|| match name {
         VERSION => unsupported(format!("assigning to {VERSION}"), "Each change to a row raises it by one."),
         _ => {

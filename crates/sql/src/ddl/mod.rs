@@ -3,40 +3,31 @@
 //! A write to the catalog needs a fence at every site, so a statement writes only the keys of the objects that it
 //! names, and the counter of table ids.
 
+mod alter;
 mod function;
+mod index;
 mod table;
 
 use tidemark_base::Access;
+use tidemark_value::{Context, SqlState};
 
 use crate::catalog::{Catalog, is_public};
 use crate::error::{Checked, Error, SqlError, fail, sqlstate};
 use crate::syntax::tree::{Name, Schema};
 use crate::{Notice, Severity, Tag};
 
-pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice>) -> Result<Tag, Error> {
+pub fn run(
+    statement: &Schema,
+    context: &mut Context,
+    access: &mut dyn Access,
+    notices: &mut Vec<Notice>,
+) -> Result<Tag, Error> {
     let catalog = &mut Catalog::new(access);
-    // With IF [NOT] EXISTS, an error becomes a notice.
-    let mut excuse = |excused: bool, mut error: SqlError| {
-        if !excused {
-            return Err(error);
-        }
-        error.message.push_str(", skipping");
-        if error.code != sqlstate::DUPLICATE_TABLE {
-            error.code = sqlstate::SUCCESSFUL_COMPLETION;
-        }
-        notices.push(Notice { severity: Severity::Notice, fields: error });
-        Ok(())
-    };
     match statement {
         Schema::CreateTable(written) => {
-            match catalog.table(own_name(&written.name)?)? {
-                None => table::create(written, catalog)?,
-                Some(table) => {
-                    excuse(
-                        written.if_not_exists,
-                        fail(sqlstate::DUPLICATE_TABLE, format!("relation \"{}\" already exists", table.name)),
-                    )?;
-                }
+            match catalog.is_taken(own_name(&written.name)?)? {
+                false => table::create(written, catalog)?,
+                true => excuse(written.if_not_exists, already_exists(&written.name.name), notices)?,
             }
             Ok(Tag::CreateTable)
         }
@@ -44,27 +35,76 @@ pub fn run(statement: &Schema, access: &mut dyn Access, notices: &mut Vec<Notice
             for name in names {
                 match catalog.table(own_name(name)?)? {
                     Some(table) => catalog.drop_table(&table)?,
-                    None => excuse(
-                        *if_exists,
-                        fail(sqlstate::UNDEFINED_TABLE, format!("table \"{}\" does not exist", name.name)),
-                    )?,
+                    None if catalog.is_taken(&name.name)? => return Err(is_not("a table", name).into()),
+                    None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "table", &name.name), notices)?,
                 }
             }
             Ok(Tag::DropTable)
+        }
+        Schema::AlterTable { name, if_exists, alterations } => {
+            match catalog.table(own_name(name)?)? {
+                Some(table) => alter::alter((*table).clone(), alterations, context, catalog, notices)?,
+                None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name), notices)?,
+            }
+            Ok(Tag::AlterTable)
+        }
+        Schema::CreateIndex { table, if_not_exists, index } => {
+            let mut table = (*catalog.existing_table(table)?).clone();
+            match &index.name {
+                Some(name) if *if_not_exists && catalog.is_taken(name)? => excuse(true, already_exists(name), notices)?,
+                _ => {
+                    index::add_later(&mut table, index, catalog, notices)?;
+                    catalog.put_table(table)?;
+                }
+            }
+            Ok(Tag::CreateIndex)
+        }
+        Schema::DropIndexes { names, if_exists } => {
+            for name in names {
+                match catalog.indexed_table(own_name(name)?)? {
+                    Some(table) => index::drop((*table).clone(), &name.name, catalog)?,
+                    None if catalog.is_taken(&name.name)? => return Err(is_not("an index", name).into()),
+                    None => excuse(*if_exists, missing(sqlstate::UNDEFINED_OBJECT, "index", &name.name), notices)?,
+                }
+            }
+            Ok(Tag::DropIndex)
         }
         Schema::CreateFunction(written) => function::create(written, catalog).map(|()| Tag::CreateFunction),
         Schema::DropFunctions { functions, if_exists } => {
             for (name, types) in functions {
                 if !function::drop(own_name(name)?, types.as_deref(), catalog)? {
-                    excuse(
-                        *if_exists,
-                        fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
-                    )?;
+                    let error = fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name));
+                    excuse(*if_exists, error, notices)?;
                 }
             }
             Ok(Tag::DropFunction)
         }
     }
+}
+
+/// With IF [NOT] EXISTS, an error becomes a notice.
+fn excuse(excused: bool, mut error: SqlError, notices: &mut Vec<Notice>) -> Checked<()> {
+    if !excused {
+        return Err(error);
+    }
+    error.message.push_str(", skipping");
+    if error.code != sqlstate::DUPLICATE_TABLE && error.code != sqlstate::DUPLICATE_COLUMN {
+        error.code = sqlstate::SUCCESSFUL_COMPLETION;
+    }
+    notices.push(Notice { severity: Severity::Notice, fields: error });
+    Ok(())
+}
+
+fn already_exists(name: &str) -> SqlError {
+    fail(sqlstate::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
+fn missing(code: SqlState, kind: &str, name: &str) -> SqlError {
+    fail(code, format!("{kind} \"{name}\" does not exist"))
+}
+
+fn is_not(kind: &str, name: &Name) -> SqlError {
+    fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is not {kind}", name.name))
 }
 
 /// The name of an object in the one schema that users have.

@@ -7,47 +7,53 @@ use tidemark_value::{Type, key};
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
 use crate::error::{Checked, Error, fail, sqlstate, unsupported};
-use crate::syntax::tree::CreateTable;
+use crate::syntax::tree::{ColumnDefinition, CreateTable};
 
-const KEY_COLUMNS_MAX: usize = 32;
+pub const KEY_COLUMNS_MAX: usize = 32;
 const OWNER_HINT: &str = "Every table needs a primary key whose first column is text, and names a site or a group.";
 
 pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error> {
     let name = written.name.name.clone();
-    let mut columns = columns(written)?;
+    let mut columns = Vec::new();
+    for written in &written.columns {
+        columns.push(column(written, &columns)?);
+    }
     let (key_name, key) = primary_key(written, &columns)?;
     key.iter().for_each(|&column| columns[column].not_null = true);
     let stored =
         (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
     let checks =
         written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
-    let table = Arc::new(Table { id: catalog.new_table_id(&name)?, name, columns, key, key_name, stored, checks });
-    let checked_columns = check_table(&table, catalog.access)?;
-    let mut table = Arc::into_inner(table).expect("checking keeps no reference");
+    let id = catalog.new_table_id(&name)?;
+    let mut table = Table { id, name, columns, key, key_name, stored, checks, indexes: vec![], absent: vec![] };
+    let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
     name_checks(&mut table, &checked_columns)?;
-    Ok(catalog.put_table(Arc::new(table))?)
+    for unique in &written.uniques {
+        let same = |columns: &[usize]| table.column_names(columns) == unique.columns;
+        // As in PostgreSQL, saying the same thing twice makes one index.
+        if unique.name.is_some() || !same(&table.key) && !table.indexes.iter().any(|index| same(&index.columns)) {
+            super::index::add(&mut table, unique, true, catalog)?;
+        }
+    }
+    Ok(catalog.put_table(table)?)
 }
 
-fn columns(written: &CreateTable) -> Checked<Vec<TableColumn>> {
-    let mut columns: Vec<TableColumn> = Vec::new();
-    for column in &written.columns {
-        let name = column.name.clone();
-        if name == VERSION {
-            return Err(fail(
-                sqlstate::DUPLICATE_COLUMN,
-                format!("column name \"{name}\" conflicts with a system column name"),
-            ));
-        }
-        if columns.iter().any(|earlier| earlier.name == name) {
-            return Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
-        }
-        let (of, modifier) = resolve_type(&column.type_name)?;
-        if of == Type::Void {
-            return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
-        }
-        columns.push(TableColumn { name, of, modifier, not_null: column.not_null, default: column.default.clone() });
+pub fn column(written: &ColumnDefinition, earlier: &[TableColumn]) -> Checked<TableColumn> {
+    let name = written.name.clone();
+    if name == VERSION {
+        return Err(fail(
+            sqlstate::DUPLICATE_COLUMN,
+            format!("column name \"{name}\" conflicts with a system column name"),
+        ));
     }
-    Ok(columns)
+    if earlier.iter().any(|earlier| earlier.name == name) {
+        return Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
+    }
+    let (of, modifier) = resolve_type(&written.type_name)?;
+    if of == Type::Void {
+        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
+    }
+    Ok(TableColumn { name, of, modifier, not_null: written.not_null, default: written.default.clone() })
 }
 
 fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(String, Vec<usize>)> {
@@ -91,7 +97,7 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
 }
 
 /// Names the nameless constraints as PostgreSQL does, and puts them all in order.
-fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
+pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
     for (index, columns) in checked_columns.iter().enumerate() {
         let is_taken = |name: &String| table.checks[..index].iter().any(|(taken, _)| taken == name);
         let given = &table.checks[index].0;

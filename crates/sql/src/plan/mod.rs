@@ -16,7 +16,7 @@ pub use query::{
     AggregateCall, Bound, Choice, Generator, Grouping, Hashing, Input, Probe, Scan, Select, SortKey, Source,
 };
 pub use routine::{Head, Raise, Routine, Rows, Step, Target};
-pub use write::{Change, Conflict, Insert, Write, WriteKind};
+pub use write::{Arbiters, Change, Conflict, Insert, Write, WriteKind};
 
 use crate::Description;
 use crate::catalog::Dependency;
@@ -42,6 +42,7 @@ pub enum Action {
     Data(Data),
     /// An insert of one row of parameters.
     Copy(Data),
+    Explain(Data),
     Schema(Schema),
     Do(Vec<Step>),
 }

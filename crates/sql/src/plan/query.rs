@@ -10,7 +10,7 @@ use tidemark_base::Direction;
 use tidemark_value::{Aggregate, Function};
 
 use super::{Comparison, Expr, Slot};
-use crate::catalog::Table;
+use crate::catalog::{Index, Table};
 
 pub struct Select {
     pub source: Source,
@@ -62,6 +62,7 @@ pub struct Input {
     pub hashing: Option<Hashing>,
     /// Whether a combination that matches no row goes on with NULLs.
     pub optional: bool,
+    pub for_update: bool,
     /// Tested on all that goes on, those NULLs included.
     pub after: Option<Expr>,
 }
@@ -84,13 +85,18 @@ pub enum Generator {
     Single,
     Copies,
     Changes,
+    Indexes,
+    BuildIndex,
     /// A user's function, by its index among the callees.
     Routine(usize),
 }
 
-/// Reads rows of a table in key order.
+/// Reads rows of a table in the order of its primary key or of an index, which is then what "key" means below.
+#[derive(Clone)]
 pub struct Scan {
     pub table: Arc<Table>,
+    /// Among the table's.
+    pub index: Option<usize>,
     /// The slot of the first column. `_version` follows the last.
     pub row: Slot,
     /// The part of the condition that depends on no row. Unless it holds, nothing is read.
@@ -109,11 +115,22 @@ pub struct Scan {
 }
 
 impl Scan {
+    #[inline]
+    pub fn index(&self) -> Option<&Index> {
+        self.index.map(|index| &self.table.indexes[index])
+    }
+
+    /// The columns that it seeks by. The first is the owner.
+    #[inline]
+    pub fn key(&self) -> &[usize] {
+        self.index().map_or(&self.table.key, |index| &index.key)
+    }
+
     /// The owner and the other key columns, if it can match only the one key that they give.
     #[inline]
     pub fn whole_key(&self) -> Option<(&Expr, &[Choice])> {
         let [Probe { owner: Some(Choice::One(owner)), columns, .. }] = &self.probes[..] else { return None };
-        let is_whole = columns.len() + 1 == self.table.key.len();
+        let is_whole = self.index.is_none() && columns.len() + 1 == self.table.key.len();
         (is_whole && columns.iter().all(|column| matches!(column, Choice::One(_)))).then_some((owner, columns))
     }
 
@@ -128,6 +145,7 @@ impl Scan {
 }
 
 /// A set of keys.
+#[derive(Clone)]
 pub struct Probe {
     /// None means every owner held here.
     pub owner: Option<Choice>,
@@ -137,12 +155,14 @@ pub struct Probe {
     pub bounds: Vec<Bound>,
 }
 
+#[derive(Clone)]
 pub enum Choice {
     One(Expr),
     /// The expression is an array.
     AnyOf(Expr),
 }
 
+#[derive(Clone)]
 pub enum Bound {
     Compare(Comparison, Expr),
     /// A `LIKE` pattern, of which only the text before the first wildcard is used.

@@ -31,6 +31,14 @@ pub struct Insert {
     /// The other columns.
     pub defaults: Vec<(usize, Expr)>,
     pub conflict: Conflict,
+    pub arbiters: Arbiters,
+}
+
+/// The constraints that `ON CONFLICT` applies to. Breaking any other is an error.
+#[derive(Default)]
+pub struct Arbiters {
+    pub primary_key: bool,
+    pub indexes: Vec<usize>,
 }
 
 pub enum Conflict {
@@ -45,4 +53,6 @@ pub struct Change {
     pub assignments: Vec<(usize, Expr)>,
     /// Whether a key column is assigned.
     pub moves: bool,
+    /// The indexes in which the row may move.
+    pub indexes: Vec<usize>,
 }

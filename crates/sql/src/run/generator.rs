@@ -1,6 +1,6 @@
 //! Functions and views in `FROM`.
 
-use tidemark_base::{Change, Changes, Fragment, Mode, Operation};
+use tidemark_base::{Change, Changes, Fragment, Operation};
 use tidemark_value::{Function, Interval, Numeric, SqlError, Type, Value, json};
 
 use super::expr::Values;
@@ -13,7 +13,7 @@ use crate::syntax::tree::Name;
 const CHANGES_PAGE: u64 = 512;
 
 /// Takes a row, and says whether more are wanted.
-type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Ran<bool>;
+pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Ran<bool>;
 
 impl<'run> Machine<'run> {
     pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Ran {
@@ -32,9 +32,13 @@ impl<'run> Machine<'run> {
             (Generator::Single, _) => offer(self, &mut values).map(drop),
             (Generator::Unnest, arrays) => self.unnest(arrays, offer),
             (Generator::Copies, _) => self.copies(offer),
+            (Generator::Indexes, _) => self.indexes(offer),
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
+            (Generator::BuildIndex, [Value::Text(index), owner, Value::Int(rows)]) => {
+                self.build_index(index, owner, *rows, offer)
+            }
             (Generator::Changes, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
                 let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {
                     return Err(SqlError::invalid_parameter("after_seq and max_rows must not be negative").into());
@@ -80,17 +84,10 @@ impl<'run> Machine<'run> {
         for table in Catalog::new(self.access).tables()? {
             for owner in self.access.placement().owners() {
                 let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
-                let mode = match state.mode {
-                    Mode::Own => "own",
-                    Mode::Group => "group",
-                    Mode::Lazy => "lazy",
-                    Mode::Eager => "eager",
-                    Mode::Report => "report",
-                };
                 let mut row = [
                     Value::text(&table.name),
                     Value::text(self.access.placement().owner_name(owner)),
-                    Value::text(mode),
+                    Value::text(state.mode.as_str()),
                     Value::text(state.complete_through.to_string()),
                     Value::Int(i64::try_from(state.lag_ms).unwrap_or(i64::MAX)),
                 ];

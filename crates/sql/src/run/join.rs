@@ -81,7 +81,12 @@ impl<'run> Machine<'run> {
         self.scan(
             &Reading { scan, filter, direction: Direction::Forward, writing: false },
             wanted,
-            &mut |machine, _| follow(machine, left).inspect(|count| left -= count),
+            &mut |machine, key| {
+                if input.for_update {
+                    machine.access.note_for_update(key);
+                }
+                follow(machine, left).inspect(|count| left -= count)
+            },
         )
     }
 

@@ -3,9 +3,12 @@
 //! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
 //! that is collected is counted by a [`Held`], and calls go only so deep.
 
+mod explain;
 mod expr;
 mod generator;
 mod group;
+mod index;
+mod index_upkeep;
 mod join;
 mod memory;
 mod routine;
@@ -15,17 +18,18 @@ mod select;
 mod write;
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Stop, TableId};
 use tidemark_value::{Context, Value};
 
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held};
 
 use crate::error::{Error, fail, sqlstate};
-use crate::plan::{Action, Data, Plan, Slot, WriteKind};
-use crate::{Answer, Notice, Tag, ddl};
+use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
+use crate::{Answer, Description, Notice, Tag, ddl};
 
 type Ran<T = ()> = Result<T, Error>;
 
@@ -60,6 +64,8 @@ struct Machine<'run> {
     memory: &'run Cell<usize>,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
+    /// The indexed tables that statements under way are changing.
+    changing: Vec<TableId>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
@@ -74,24 +80,7 @@ pub fn run(
     access: &mut dyn Access,
 ) -> Ran<Answer> {
     let memory = Cell::new(0);
-    let mut slots =
-        Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
-    slots.resize(plan.frame_slots, Value::Null);
-    let mut machine = Machine {
-        plan,
-        access,
-        context,
-        slots,
-        frame: 0,
-        links: &plan.links,
-        call_depth: 0,
-        owed: 0,
-        memory: &memory,
-        scratch: Vec::with_capacity(128),
-        notices: Vec::new(),
-        notices_held: Held::new(&memory),
-        compared: None,
-    };
+    let mut machine = Machine::new(plan, context, access, &memory);
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
     for parameters in parameter_sets {
@@ -109,7 +98,45 @@ pub fn run(
     Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices: machine.notices, won })
 }
 
+/// The values of expressions that call no user's function.
+pub fn evaluate(exprs: &[Expr], frame_slots: usize, context: &mut Context, access: &mut dyn Access) -> Ran<Vec<Value>> {
+    let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
+    let plan =
+        Plan { description, action, frame_slots, links: vec![], routines: vec![], dependencies: vec![], bytes: 0 };
+    let memory = Cell::new(0);
+    let mut machine = Machine::new(&plan, context, access, &memory);
+    exprs.iter().map(|expr| machine.value(expr)).collect()
+}
+
 impl<'run> Machine<'run> {
+    #[inline]
+    fn new(
+        plan: &'run Plan,
+        context: &'run mut Context,
+        access: &'run mut dyn Access,
+        memory: &'run Cell<usize>,
+    ) -> Self {
+        let mut slots =
+            Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
+        slots.resize(plan.frame_slots, Value::Null);
+        Self {
+            plan,
+            access,
+            context,
+            slots,
+            frame: 0,
+            links: &plan.links,
+            call_depth: 0,
+            owed: 0,
+            memory,
+            scratch: Vec::with_capacity(128),
+            changing: Vec::new(),
+            notices: Vec::new(),
+            notices_held: Held::new(memory),
+            compared: None,
+        }
+    }
+
     fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Ran<Tag> {
         let action = &self.plan.action;
         match action {
@@ -125,7 +152,8 @@ impl<'run> Machine<'run> {
                     },
                 })
             }
-            Action::Schema(statement) => ddl::run(statement, self.access, &mut self.notices),
+            Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
+            Action::Schema(statement) => ddl::run(statement, self.context, self.access, &mut self.notices),
             Action::Do(steps) => self.steps(steps, &mut Buffer::new(self.memory)).map(|_| Tag::Do),
         }
     }
@@ -134,7 +162,8 @@ impl<'run> Machine<'run> {
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
         match data {
             Data::Select(select) => self.select(select, wanted, sink),
-            Data::Write(write) => self.write(write, sink),
+            Data::Write(write) if write.table.indexes.is_empty() => self.write(write, sink),
+            Data::Write(write) => self.write_indexed(write, sink),
         }
     }
 

@@ -64,14 +64,14 @@ impl<'run> Machine<'run> {
         if reading.direction == Direction::Backward {
             pieces.reverse();
         }
+        if let Some(index) = reading.scan.index() {
+            return self.read_index(reading, index, &pieces, wanted, visit);
+        }
         let mut left = wanted;
         for piece in &pieces {
             let visited = match &piece.end {
                 None => self.read_key(reading, &piece.start, visit)?,
-                Some(end) => {
-                    let span = Span { start: Bytes::copy_from_slice(&piece.start), end: Bytes::copy_from_slice(end) };
-                    self.read_range(reading, span, left, visit)?
-                }
+                Some(_) => self.read_range(reading, piece.span(), left, visit)?,
             };
             if !reading.scan.limits_each_range {
                 left = left.saturating_sub(visited);
@@ -83,14 +83,21 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Ran<u64> {
+    pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Ran<u64> {
         match self.access.get(key).map_err(|stop| refusal(stop, reading.writing))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
         }
     }
 
-    fn read_range(&mut self, reading: &Reading, mut span: Span, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran<u64> {
+    /// `span` is of the table's rows, or of the entries of the scan's index.
+    pub fn read_range(
+        &mut self,
+        reading: &Reading,
+        mut span: Span,
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Ran<u64> {
         let (mut visited, mut read) = (0, 0);
         while visited < wanted && !span.is_empty() {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
@@ -100,7 +107,10 @@ impl<'run> Machine<'run> {
                 self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
             read += page.len() as u64;
             for (key, row) in &page {
-                visited += self.offer(reading, key, row, visit)?;
+                visited += match reading.scan.index {
+                    None => self.offer(reading, key, row, visit)?,
+                    Some(_) => self.read_key(reading, &reading.scan.table.indexed_row(key, &row.value), visit)?,
+                };
                 if visited >= wanted {
                     return Ok(visited);
                 }
@@ -138,4 +148,8 @@ pub fn refusal(stop: Stop, writing: bool) -> Stop {
         Stop::NotHeld(fragment) if writing => Stop::NotOwned(fragment),
         other => other,
     }
+}
+
+pub fn refused(error: Error, writing: bool) -> Error {
+    if let Error::Stop(stop) = error { refusal(stop, writing).into() } else { error }
 }

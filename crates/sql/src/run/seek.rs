@@ -1,5 +1,6 @@
 //! From a scan's probes to the keys and ranges that it must read: in order, and with no overlap.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, OwnerId, Span};
 use tidemark_value::{Value, key};
@@ -18,6 +19,13 @@ pub struct Piece {
 
 pub type Pieces = SmallVec<[Piece; 4]>;
 type Prefixes = SmallVec<[Key; 4]>;
+
+impl Piece {
+    pub fn span(&self) -> Span {
+        let end = self.end.as_ref().map_or_else(|| Span::after(&self.start), |end| Bytes::copy_from_slice(end));
+        Span { start: Bytes::copy_from_slice(&self.start), end }
+    }
+}
 
 impl Machine<'_> {
     /// The key of a scan that can match only one, given in full. None if that cannot be a key.
@@ -43,10 +51,10 @@ impl Machine<'_> {
     pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Ran {
         for probe in &scan.probes {
             let prefixes = self.prefixes(scan, probe, held)?;
-            if probe.columns.len() + 1 == scan.table.key.len() {
+            if scan.index.is_none() && probe.columns.len() + 1 == scan.table.key.len() {
                 pieces.extend(prefixes.into_iter().map(|start| Piece { start, end: None }));
             } else {
-                self.ranges(probe, prefixes, pieces, held)?;
+                self.ranges(scan, probe, prefixes, pieces, held)?;
             }
         }
         self.spend(pieces.len() * 4)?;
@@ -86,7 +94,7 @@ impl Machine<'_> {
         Ok(prefixes)
     }
 
-    fn ranges(&mut self, probe: &Probe, prefixes: Prefixes, pieces: &mut Pieces, held: &mut Held) -> Ran {
+    fn ranges(&mut self, scan: &Scan, probe: &Probe, prefixes: Prefixes, pieces: &mut Pieces, held: &mut Held) -> Ran {
         let mut ranges: SmallVec<[(Key, Key); 4]> =
             prefixes.iter().map(|start| (start.clone(), after(start))).collect();
         for bound in &probe.bounds {
@@ -113,13 +121,21 @@ impl Machine<'_> {
                 narrow(range, comparison, extended(prefix, &self.scratch));
             }
         }
+        // An index has NULLs after all other values, and they are within no bound.
+        if scan.index.is_some() && !probe.bounds.is_empty() {
+            let null = self.encoded(&Value::Null);
+            prefixes
+                .iter()
+                .zip(&mut ranges)
+                .for_each(|(prefix, range)| narrow(range, Comparison::Less, extended(prefix, null)));
+        }
         let open = ranges.into_iter().filter(|(start, end)| start < end);
         pieces.extend(open.map(|(start, end)| Piece { start, end: Some(end) }));
         Ok(())
     }
 
     /// Whether the filter might pass rows of `owner`. If it fails on that name, the rows are left to show it.
-    fn may_own(&mut self, scan: &Scan, owner: OwnerId) -> Ran<bool> {
+    pub fn may_own(&mut self, scan: &Scan, owner: OwnerId) -> Ran<bool> {
         self.set(scan.row + scan.table.key[0], Value::text(self.access.placement().owner_name(owner)));
         match self.passes(scan.owner_filter.as_ref()) {
             Err(Error::Sql(_)) => Ok(true),
@@ -152,8 +168,9 @@ fn choices<'value>(choice: &Choice, value: &'value Value) -> &'value [Value] {
     }
 }
 
+#[inline]
 fn fragment_key(scan: &Scan, owner: OwnerId) -> Key {
-    Key::from_slice(&Fragment { table: scan.table.id, owner }.prefix())
+    Key::from_slice(&Fragment { table: scan.index().map_or(scan.table.id, |index| index.id), owner }.prefix())
 }
 
 fn extended(prefix: &[u8], rest: &[u8]) -> Key {

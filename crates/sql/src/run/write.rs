@@ -11,6 +11,7 @@ use tidemark_base::{Direction, Fragment, Row, Stop};
 use tidemark_value::{SqlError, Value};
 
 use super::expr::Values;
+use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Ran, Sink};
 use crate::error::{Error, fail, sqlstate};
@@ -22,6 +23,9 @@ struct Pending {
     value: Bytes,
     /// Its key before, if that was another.
     moved_from: Option<Bytes>,
+    /// The index entries that it no longer has, and those that it newly has.
+    stale: Entries,
+    entries: Entries,
 }
 
 impl<'run> Machine<'run> {
@@ -80,18 +84,20 @@ impl<'run> Machine<'run> {
         }
         self.check(write)?;
         let key = self.encode_key(write)?;
-        let pending = match (self.occupant(&key)?, &insert.conflict) {
-            (None, _) => Pending { value: self.encode_value(write), key, moved_from: None },
-            (Some(_), Conflict::Fail) => return Err(self.duplicate(write)),
-            (Some(_), Conflict::Skip) => return Ok(0),
-            (Some(_), Conflict::Update(..)) if written.as_ref().is_some_and(|written| written.contains(&key)) => {
+        let mut entries = self.entries(write, &key, 0..write.table.indexes.len());
+        let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
+            (None, _) => Pending { value: self.encode_value(write), key, moved_from: None, stale: vec![], entries },
+            (Some(_), Conflict::Fail | Conflict::Skip) => return Ok(0),
+            (Some((key, _)), Conflict::Update(..))
+                if written.as_ref().is_some_and(|written| written.contains(&key)) =>
+            {
                 return Err(fail(
                     sqlstate::CARDINALITY_VIOLATION,
                     "ON CONFLICT DO UPDATE command cannot affect row a second time",
                 )
                 .into());
             }
-            (Some(old), Conflict::Update(excluded, change)) => {
+            (Some((key, old)), Conflict::Update(excluded, change)) => {
                 for column in 0..write.table.columns.len() {
                     self.slots.swap(self.frame + write.row + column, self.frame + excluded + column);
                 }
@@ -100,16 +106,39 @@ impl<'run> Machine<'run> {
                 if !self.passes(change.filter.as_ref())? {
                     return Ok(0);
                 }
-                self.changed(write, change, &key)?
+                let mut pending = self.changed(write, change, &key)?;
+                self.leave(&mut pending)?;
+                pending
             }
         };
-        if let Some(old_key) = &pending.moved_from {
-            self.access.delete(old_key.clone())?;
-        }
         if let Some(written) = written {
             written.insert(pending.key.clone());
         }
-        self.put(write, pending, sink).map(|()| 1)
+        if let Some((key, entries)) = self.put(write, pending, sink)? {
+            self.require_unique(write, &key, &entries)?;
+        }
+        Ok(1)
+    }
+
+    /// The row that `ON CONFLICT` is to deal with, if there is one, and its key.
+    #[inline]
+    fn conflict(
+        &mut self,
+        write: &Write,
+        insert: &Insert,
+        key: &Bytes,
+        entries: &mut Entries,
+    ) -> Ran<Option<(Bytes, Row)>> {
+        let occupant = self.occupant(key)?;
+        if insert.arbiters.primary_key && occupant.is_some() {
+            return Ok(occupant.map(|row| (key.clone(), row)));
+        }
+        if !insert.arbiters.indexes.is_empty()
+            && let Some(rival) = self.arbitrate(write, &insert.arbiters, entries)?
+        {
+            return Ok(self.occupant(&rival)?.map(|row| (rival, row)));
+        }
+        occupant.map_or(Ok(None), |_| Err(self.duplicate(write, &write.table.key_name, &write.table.key)))
     }
 
     fn update(&mut self, write: &Write, scan: &Scan, change: &Change, sink: Sink<'_, 'run>) -> Ran<u64> {
@@ -117,37 +146,41 @@ impl<'run> Machine<'run> {
         let reading = Reading { scan, filter: change.filter.as_ref(), direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
             let pending = machine.changed(write, change, key)?;
-            held.add(size_of::<Pending>() + key.len() + pending.key.len() + pending.value.len())?;
+            let entries = footprint(&pending.stale) + footprint(&pending.entries);
+            held.add(size_of::<Pending>() + key.len() + pending.key.len() + pending.value.len() + entries)?;
             all.push(pending);
             Ok(1)
         })?;
-        // Rows that move all leave before any arrives, so that the outcome does not depend on their order.
-        for old_key in all.iter().filter_map(|pending| pending.moved_from.clone()) {
-            self.access.delete(old_key)?;
-        }
-        let count = all.len() as u64;
+        // Rows that move all leave before any arrives, and UNIQUE is checked when all have, so that the outcome does
+        // not depend on their order.
+        all.iter_mut().try_for_each(|pending| self.leave(pending))?;
+        let (count, mut unchecked) = (all.len() as u64, Vec::new());
         for pending in all {
             if pending.moved_from.is_some() || !write.returning.is_empty() {
                 self.load(write, &pending.key, &pending.value)?;
             }
-            self.put(write, pending, sink)?;
+            if let Some(indexed) = self.put(write, pending, sink)? {
+                unchecked.push(indexed);
+            }
         }
+        unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))?;
         Ok(count)
     }
 
     fn delete(&mut self, write: &Write, scan: &Scan, filter: Option<&Expr>, sink: Sink<'_, 'run>) -> Ran<u64> {
-        let (mut keys, mut held) = (SmallVec::<[Bytes; 1]>::new(), Held::new(self.memory));
-        self.scan(
-            &Reading { scan, filter, direction: Direction::Forward, writing: true },
-            ALL,
-            &mut |machine, key| {
-                held.add(size_of::<Bytes>() + key.len())?;
-                keys.push(Bytes::copy_from_slice(key));
-                machine.returning(write, sink).map(|()| 1)
-            },
-        )?;
-        let count = keys.len() as u64;
-        keys.into_iter().try_for_each(|key| self.access.delete(key))?;
+        let (mut rows, mut held) = (SmallVec::<[(Bytes, Entries); 1]>::new(), Held::new(self.memory));
+        let reading = Reading { scan, filter, direction: Direction::Forward, writing: true };
+        self.scan(&reading, ALL, &mut |machine, key| {
+            let entries = machine.entries(write, key, 0..write.table.indexes.len());
+            held.add(size_of::<(Bytes, Entries)>() + key.len() + footprint(&entries))?;
+            rows.push((Bytes::copy_from_slice(key), entries));
+            machine.returning(write, sink).map(|()| 1)
+        })?;
+        let count = rows.len() as u64;
+        for (key, entries) in rows {
+            self.access.delete(key)?;
+            self.remove_entries(entries)?;
+        }
         Ok(count)
     }
 
@@ -157,23 +190,41 @@ impl<'run> Machine<'run> {
         for (_, expr) in &change.assignments {
             values.push(self.value(expr)?);
         }
+        let old_entries = self.entries(write, old_key, change.indexes.iter().copied());
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
         }
         self.check(write)?;
         let key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
-        Ok(Pending { key, value: self.encode_value(write), moved_from })
+        let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied()));
+        Ok(Pending { key, value: self.encode_value(write), moved_from, stale, entries })
     }
 
-    /// Writes a row. If it has moved or is to be returned, it must also be in the slots.
-    fn put(&mut self, write: &Write, Pending { key, value, moved_from }: Pending, sink: Sink<'_, 'run>) -> Ran {
-        if moved_from.is_some() && self.occupant(&key)?.is_some() {
-            return Err(self.duplicate(write));
+    /// Removes what a changed row leaves behind.
+    #[inline]
+    fn leave(&mut self, pending: &mut Pending) -> Ran {
+        if let Some(old_key) = &pending.moved_from {
+            self.access.delete(old_key.clone())?;
         }
+        if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(std::mem::take(&mut pending.stale)) }
+    }
+
+    /// Writes a row. If it has moved or is to be returned, it must also be in the slots. If it has new entries, they
+    /// come back with its key, for the caller to check that they are unique.
+    #[inline]
+    fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Ran<Option<(Bytes, Entries)>> {
+        let Pending { key, value, moved_from, entries, .. } = pending;
+        if moved_from.is_some() && self.occupant(&key)?.is_some() {
+            return Err(self.duplicate(write, &write.table.key_name, &write.table.key));
+        }
+        let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
         let version = self.access.put(key, value)?;
+        if let Some((key, entries)) = &indexed {
+            self.add_entries(write, key, entries)?;
+        }
         self.set(write.row + write.table.columns.len(), version.cast_signed());
-        self.returning(write, sink)
+        self.returning(write, sink).map(|()| indexed)
     }
 
     fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran {
@@ -214,11 +265,11 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn row(&self, write: &Write) -> &[Value] {
+    pub fn row(&self, write: &Write) -> &[Value] {
         &self.slots[self.frame + write.row..][..write.table.columns.len()]
     }
 
-    fn load(&mut self, write: &Write, key: &[u8], value: &[u8]) -> Ran {
+    pub fn load(&mut self, write: &Write, key: &[u8], value: &[u8]) -> Ran {
         Ok(write.table.decode(key, value, self.access.placement(), &mut self.slots[self.frame + write.row..])?)
     }
 
@@ -242,17 +293,11 @@ impl<'run> Machine<'run> {
     }
 
     #[cold]
-    fn duplicate(&self, write: &Write) -> Error {
-        let table = &write.table;
-        let names: Vec<_> = table.key.iter().map(|&column| table.columns[column].name.as_str()).collect();
-        let values: Vec<_> = table.key.iter().map(|&column| self.row(write)[column].to_string()).collect();
-        fail(
-            sqlstate::UNIQUE_VIOLATION,
-            format!("duplicate key value violates unique constraint \"{}\"", table.key_name),
-        )
-        .with_detail(format!("Key ({})=({}) already exists.", names.join(", "), values.join(", ")))
-        .with_table(&table.name)
-        .with_constraint(&table.key_name)
-        .into()
+    pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
+        fail(sqlstate::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{constraint}\""))
+            .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
+            .with_table(&write.table.name)
+            .with_constraint(constraint)
+            .into()
     }
 }

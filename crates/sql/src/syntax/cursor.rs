@@ -10,7 +10,7 @@ use super::tokens::{NESTING_MAX, longest_path, tokenize};
 use super::tree::{Name, TypeName};
 use crate::error::{Checked, SqlError, syntax_error, too_complex, unsupported};
 
-const NAME_BYTES_MAX: usize = 63;
+pub const NAME_BYTES_MAX: usize = 63;
 
 pub struct Cursor<'text> {
     text: &'text str,

@@ -2,15 +2,18 @@
 
 use sqlparser::tokenizer::Token;
 
+use super::alter::{create_index, unique};
 use super::cursor::{Cursor, is_word};
 use super::session::plain_value;
 use super::statement::expression;
-use super::tree::{Argument, ColumnDefinition, CreateFunction, CreateTable, Schema, TypeName};
+use super::tree::{Argument, ColumnDefinition, CreateFunction, CreateTable, IndexKind, Schema, TypeName};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
 
-const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, NOT NULL, DEFAULT and CHECK.";
-const OTHER_CONSTRAINTS: &[&str] = &[
-    "unique",
+pub const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, UNIQUE, NOT NULL, DEFAULT and CHECK.";
+pub const OTHER_CONSTRAINTS: &[&str] = &[
+    "nulls",
+    "with",
+    "using index",
     "references",
     "foreign key",
     "generated",
@@ -20,7 +23,7 @@ const OTHER_CONSTRAINTS: &[&str] = &[
     "include",
     "no inherit",
 ];
-const COLUMNS_MAX: usize = 1600;
+pub const COLUMNS_MAX: usize = 1600;
 
 /// What follows the word `CREATE`.
 pub fn create(cursor: &mut Cursor) -> Checked<Schema> {
@@ -29,6 +32,8 @@ pub fn create(cursor: &mut Cursor) -> Checked<Schema> {
         function(cursor, or_replace).map(Schema::CreateFunction)
     } else if !or_replace && cursor.eat("table") {
         table(cursor).map(Schema::CreateTable)
+    } else if !or_replace && let Some(words) = cursor.eat_any(&["index", "unique index"]) {
+        create_index(cursor, if words == "index" { IndexKind::Plain } else { IndexKind::Unique })
     } else {
         Err(other_object(cursor, "CREATE"))
     }
@@ -36,10 +41,14 @@ pub fn create(cursor: &mut Cursor) -> Checked<Schema> {
 
 /// What follows the word `DROP`.
 pub fn drop(cursor: &mut Cursor) -> Checked<Schema> {
-    let Some(object) = cursor.eat_any(&["table", "function"]) else { return Err(other_object(cursor, "DROP")) };
+    let Some(object) = cursor.eat_any(&["table", "function", "index concurrently", "index"]) else {
+        return Err(other_object(cursor, "DROP"));
+    };
     let if_exists = cursor.eat("if exists");
     let statement = if object == "table" {
         Schema::DropTables { names: cursor.list(Cursor::name)?, if_exists }
+    } else if object != "function" {
+        Schema::DropIndexes { names: cursor.list(Cursor::name)?, if_exists }
     } else {
         let functions = cursor.list(|cursor| {
             let name = cursor.name()?;
@@ -67,11 +76,12 @@ pub fn anonymous_block(cursor: &mut Cursor) -> Checked<String> {
     Ok(body)
 }
 
-fn other_object(cursor: &Cursor, verb: &str) -> SqlError {
+pub fn other_object(cursor: &Cursor, verb: &str) -> SqlError {
     match cursor.peek(0) {
-        Token::Word(word) => {
-            unsupported(format!("{verb} {:.63}", word.value.to_uppercase()), "The schema has tables and functions.")
-        }
+        Token::Word(word) => unsupported(
+            format!("{verb} {:.63}", word.value.to_uppercase()),
+            "The schema has tables, indexes and functions.",
+        ),
         _ => cursor.unexpected(),
     }
 }
@@ -79,7 +89,7 @@ fn other_object(cursor: &Cursor, verb: &str) -> SqlError {
 fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
     let if_not_exists = cursor.eat("if not exists");
     let name = cursor.name()?;
-    let mut table = CreateTable { name, if_not_exists, columns: vec![], primary_keys: vec![], checks: vec![] };
+    let mut table = CreateTable { if_not_exists, ..CreateTable::empty(name) };
     cursor.refuse_any(&["as", "of", "partition"], "List the columns.")?;
     cursor.bracketed(|cursor| {
         if table.columns.len().max(table.checks.len()) >= COLUMNS_MAX {
@@ -89,9 +99,11 @@ fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
             ));
         }
         let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
-        cursor.refuse_any(&["unique", "foreign key", "exclude using", "like"], CONSTRAINTS_HINT)?;
+        cursor.refuse_any(&["foreign key", "exclude using", "like"], CONSTRAINTS_HINT)?;
         if cursor.eat("primary key") {
             table.primary_keys.push((name, cursor.bracketed(Cursor::identifier)?));
+        } else if cursor.eat("unique") {
+            table.uniques.push(unique(cursor, name, None)?);
         } else if cursor.eat("check") {
             table.checks.push((name, check(cursor)?));
         } else if name.is_some() {
@@ -105,16 +117,17 @@ fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
     Ok(table)
 }
 
-fn column(cursor: &mut Cursor, table: &mut CreateTable) -> Checked<()> {
+pub fn column(cursor: &mut Cursor, table: &mut CreateTable) -> Checked<()> {
     let name = cursor.identifier()?;
     let mut column = ColumnDefinition { name, type_name: cursor.type_name()?, not_null: false, default: None };
     let mut nullable = false;
     loop {
         let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
-        match cursor.eat_any(&["not null", "null", "primary key", "check", "default"]) {
+        match cursor.eat_any(&["not null", "null", "primary key", "unique", "check", "default"]) {
             Some("not null") => column.not_null = true,
             Some("null") => nullable = true,
             Some("primary key") => table.primary_keys.push((name, vec![column.name.clone()])),
+            Some("unique") => table.uniques.push(unique(cursor, name, Some(&column.name))?),
             Some("check") if table.checks.len() < COLUMNS_MAX => table.checks.push((name, check(cursor)?)),
             Some("default") if column.default.is_none() => column.default = Some(default(cursor)?),
             Some(_) => return Err(syntax_error(format!("too many constraints on column \"{}\"", column.name))),

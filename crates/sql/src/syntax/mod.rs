@@ -4,6 +4,7 @@
 //! once, and every clause that we do not handle is refused. Session commands, DDL and PL/pgSQL are read from its
 //! tokens by hand. Every tree that leaves this module is at most [`DEPTH_MAX`] deep, so later passes may recurse.
 
+mod alter;
 mod copy;
 mod cursor;
 mod ddl;
@@ -19,6 +20,8 @@ mod statement;
 mod tokens;
 pub mod tree;
 
+pub use cursor::NAME_BYTES_MAX;
+pub use ddl::COLUMNS_MAX;
 pub use procedure::parse_block;
 pub use session::split;
 pub use statement::{parse_expression, parse_statement};

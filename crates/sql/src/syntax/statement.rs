@@ -4,11 +4,12 @@ use sqlparser::ast;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
-use super::cursor::{Cursor, identifier};
+use super::cursor::{Cursor, identifier, is_word};
 use super::expression::{Lowering, name, refuse_foreign};
+use super::session::plain_value;
 use super::tree::{Arbiter, Change, Data, Delete, Expr, From, Insert, InsertRows, OnConflict, Source, Statement};
 use super::tree::{Target, Update};
-use super::{copy, ddl};
+use super::{alter, copy, ddl};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 
 /// How the statements start that PostgreSQL has and the engine does not.
@@ -27,6 +28,10 @@ pub fn parse_statement(text: &str) -> Checked<Statement> {
             ddl::create(cursor).map(Statement::Schema)
         } else if cursor.eat("drop") {
             ddl::drop(cursor).map(Statement::Schema)
+        } else if cursor.eat("alter") {
+            alter::alter(cursor).map(Statement::Schema)
+        } else if cursor.eat("explain") {
+            explain(cursor).map(Statement::Explain)
         } else if cursor.eat("do") {
             ddl::anonymous_block(cursor).map(Statement::Do)
         } else if cursor.eat("copy") {
@@ -60,6 +65,25 @@ pub fn data(cursor: &mut Cursor) -> Checked<Data> {
         ast::Statement::Delete(delete) => Ok(Data::Delete(Box::new(lowering.delete(delete)?))),
         _ => Err(syntax_error("syntax error: not a statement")),
     }
+}
+
+/// What follows the word `EXPLAIN`. There are no costs, and nothing more for `VERBOSE` to add.
+fn explain(cursor: &mut Cursor) -> Checked<Data> {
+    let hint = "EXPLAIN shows the plan as text, without running it.";
+    cursor.refuse_any(&["analyze", "analyse"], hint)?;
+    let is_option = |token| !["select", "values"].iter().any(|word| is_word(token, word)) && token != &Token::LParen;
+    if !cursor.eat("verbose") && cursor.peek(0) == &Token::LParen && is_option(cursor.peek(1)) {
+        cursor.bracketed(|cursor| {
+            let option = cursor.identifier()?;
+            let value =
+                (!matches!(cursor.peek(0), Token::Comma | Token::RParen)).then(|| plain_value(cursor)).transpose()?;
+            match (option.as_str(), value.as_deref()) {
+                ("costs" | "verbose", _) | ("format", Some("text")) | (_, Some("off" | "false")) => Ok(()),
+                _ => Err(unsupported(format!("the EXPLAIN option {option}"), hint)),
+            }
+        })?;
+    }
+    data(cursor)
 }
 
 impl Lowering {
@@ -111,7 +135,7 @@ impl Lowering {
             Some(ast::ConflictTarget::Columns { columns, predicate: None }) => {
                 Some(Arbiter::Columns(columns.into_iter().map(identifier).collect::<Checked<_>>()?))
             }
-            Some(_) => return Err(unsupported("ON CONFLICT with a predicate", "Name the primary key's columns.")),
+            Some(_) => return Err(unsupported("ON CONFLICT with a predicate", "Name only the columns.")),
         };
         let update = match action {
             ast::OnConflictAction::DoNothing => None,

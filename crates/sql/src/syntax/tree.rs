@@ -4,6 +4,7 @@
 pub enum Statement {
     Data(Data),
     Schema(Schema),
+    Explain(Data),
     /// A `DO` block's source.
     Do(String),
 }
@@ -252,6 +253,20 @@ pub enum Schema {
         names: Vec<Name>,
         if_exists: bool,
     },
+    AlterTable {
+        name: Name,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    CreateIndex {
+        table: Name,
+        if_not_exists: bool,
+        index: IndexDefinition,
+    },
+    DropIndexes {
+        names: Vec<Name>,
+        if_exists: bool,
+    },
     CreateFunction(CreateFunction),
     /// Each function may come with its argument types.
     DropFunctions {
@@ -269,6 +284,30 @@ pub struct CreateTable {
     /// Each with its constraint's name, if it was given one. More than one is an error.
     pub primary_keys: Vec<(Option<String>, Vec<String>)>,
     pub checks: Vec<(Option<String>, String)>,
+    pub uniques: Vec<IndexDefinition>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Alteration {
+    AddColumn { column: ColumnDefinition, if_not_exists: bool, checks: Vec<(Option<String>, String)> },
+    AddUnique(IndexDefinition),
+    DropConstraint { name: String, if_exists: bool },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct IndexDefinition {
+    pub name: Option<String>,
+    pub columns: Vec<String>,
+    pub kind: IndexKind,
+}
+
+/// Part of the catalog's form on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    /// It came from a `UNIQUE` constraint, and goes only with that.
+    Constraint,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -330,6 +369,12 @@ impl Expr {
             filter: None,
             order_by: vec![],
         }))
+    }
+}
+
+impl CreateTable {
+    pub fn empty(name: Name) -> Self {
+        Self { name, if_not_exists: false, columns: vec![], primary_keys: vec![], checks: vec![], uniques: vec![] }
     }
 }
 

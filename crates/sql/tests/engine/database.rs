@@ -1,7 +1,7 @@
 //! An engine on rows in memory, used as a client would use it.
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Answer, Engine, Error, split};
+use tidemark_sql::{Answer, Engine, Error, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -29,6 +29,26 @@ impl Database {
         self.memory.site = self.memory.placement().site_named(site).unwrap();
         self.run(query).unwrap();
         self.memory.site = self.memory.placement().site_named(HOME).unwrap();
+    }
+
+    /// Does what each site's nodes do in the background, for at most `steps` of each index and owner.
+    pub fn build_indexes(&mut self, steps: usize) {
+        let home = self.memory.site;
+        for site in self.memory.placement().sites() {
+            self.memory.site = site;
+            for (index, owner) in unbuilt_indexes(&mut self.memory).unwrap() {
+                let step =
+                    |rows: &str| format!("SELECT rows_built FROM tidemark.build_index('{index}', '{owner}', {rows})");
+                let mut rows = self.answer(&step("-1"));
+                for _ in 0..steps {
+                    rows = self.answer(&step(&rows));
+                    if rows.is_empty() {
+                        break;
+                    }
+                }
+            }
+        }
+        self.memory.site = home;
     }
 
     /// The rows, as `a,b;c,d`, or the SQLSTATE.

@@ -1,9 +1,12 @@
 //! The engine, on rows in memory and against a real PostgreSQL.
 
 mod database;
+mod explain;
 mod freight;
+mod indexes;
 mod interface;
 mod limits;
 mod memory;
+mod random;
 mod reads;
 mod scripts;

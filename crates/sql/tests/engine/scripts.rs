@@ -79,7 +79,7 @@ impl DB for Database {
     }
 }
 
-struct Connection(Client);
+pub struct Connection(pub Client);
 
 impl DB for Connection {
     type Error = postgres::Error;
@@ -106,14 +106,14 @@ impl DB for Connection {
 }
 
 /// A PostgreSQL of its own, which listens only on a socket in its folder.
-struct Server {
+pub struct Server {
     folder: TempDir,
     /// PostgreSQL refuses to run as root.
     as_postgres: bool,
 }
 
 impl Server {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let server = Self { as_postgres: folder.path().metadata().unwrap().uid() == 0, folder };
         if server.as_postgres {
@@ -131,7 +131,7 @@ impl Server {
         server
     }
 
-    fn connect(&self) -> Connection {
+    pub fn connect(&self) -> Connection {
         Connection(Client::configure().host_path(self.folder.path()).user("postgres").connect(NoTls).unwrap())
     }
 

@@ -1,0 +1,101 @@
+//! An index, and how a row becomes its entry.
+//!
+//! To the protocol an index is one more table, with the layout of the table that it indexes. So its entries have the
+//! same writers and holders as their rows, and are fenced, replicated and versioned as those are.
+//!
+//! An entry's key is the fragment, the indexed columns, and whichever primary-key columns those leave out. Its value is
+//! the row's key without the fragment. A unique index is no different, so it can hold duplicates that predate it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Fragment, OwnerId, Span, TableId};
+use tidemark_value::{SqlError, Value, key};
+
+use super::Table;
+use super::layout::KEY_BYTES_MAX;
+use crate::error::{fail, sqlstate};
+use crate::syntax::tree::IndexKind;
+
+/// Sorts after every entry of a fragment, as no column's encoding starts with it.
+const PROGRESS_KEY: [u8; 1] = [u8::MAX];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Index {
+    pub name: String,
+    pub id: TableId,
+    pub kind: IndexKind,
+    /// As they were declared.
+    pub columns: Vec<usize>,
+    /// The order of the entries: the owner, then the columns of an entry's key.
+    pub key: Vec<usize>,
+    /// How many of `key` are the owner or were declared.
+    pub width: usize,
+    /// Whether it was made with its table, so that no row has ever lacked an entry.
+    pub always_built: bool,
+}
+
+/// Where one row is in one index.
+#[derive(Clone, PartialEq, Eq)]
+pub struct IndexEntry {
+    pub key: Bytes,
+    /// How many bytes of `key` no other entry may start with. None if the index is not unique, or a column is NULL.
+    pub unique_bytes: Option<usize>,
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {
+        let (declared, rest) = self.key.split_at(self.width);
+        let mut key = Fragment { table: self.id, owner }.prefix().to_vec();
+        declared[1..].iter().for_each(|&column| key::encode(&row[column], &mut key));
+        let is_bound = self.is_unique() && !declared.iter().any(|&column| row[column].is_null());
+        let unique_bytes = is_bound.then_some(key.len());
+        rest.iter().for_each(|&column| key::encode(&row[column], &mut key));
+        IndexEntry { key: key.into(), unique_bytes }
+    }
+
+    /// Where an owner records how much of its part is built.
+    pub fn progress_key(&self, owner: OwnerId) -> Bytes {
+        Fragment { table: self.id, owner }.key(&PROGRESS_KEY)
+    }
+
+    /// The part of `span` that holds entries.
+    pub fn entries_in(&self, span: Span) -> Span {
+        Span { end: self.progress_key(span.fragment().owner).min(span.end), ..span }
+    }
+
+    pub fn too_long(&self) -> SqlError {
+        let message = format!("an entry exceeds the maximum of {KEY_BYTES_MAX} bytes for index \"{}\"", self.name);
+        fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_constraint(&self.name)
+    }
+}
+
+impl IndexEntry {
+    pub fn fits(&self) -> bool {
+        self.key.len() <= KEY_BYTES_MAX
+    }
+
+    pub fn value(row_key: &Bytes) -> Bytes {
+        row_key.slice(Fragment::BYTES..)
+    }
+}
+
+impl Table {
+    /// The key of the row that an entry stands for.
+    pub fn indexed_row(&self, entry_key: &[u8], entry_value: &[u8]) -> Bytes {
+        Fragment { table: self.id, owner: Fragment::of(entry_key).owner }.key(entry_value)
+    }
+
+    /// `(a, b)=(1, 2)`, for a message.
+    pub fn describe_values(&self, columns: &[usize], row: &[Value]) -> String {
+        let values: Vec<_> = columns.iter().map(|&column| row[column].to_string()).collect();
+        format!("({})=({})", self.column_names(columns).join(", "), values.join(", "))
+    }
+
+    pub fn column_names(&self, columns: &[usize]) -> Vec<&str> {
+        columns.iter().map(|&column| self.columns[column].name.as_str()).collect()
+    }
+}

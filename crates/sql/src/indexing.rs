@@ -1,0 +1,171 @@
+//! Fills an index that was added to a table with rows, and stands in for it meanwhile.
+//!
+//! The site that runs `CREATE INDEX` cannot write other owners' entries. But from that position on, every write
+//! everywhere keeps its own row's entry right. So all that is missing are the entries of older rows, and each owner
+//! adds those in small transactions of its own, recording its [`Progress`] in a row of the index's fragment.
+//!
+//! Until that row says so, nobody trusts the owner's entries: [`entries_by_scan`] works them out from the table. Every
+//! answer is therefore the same at each stage, and each stage is an ordinary serializable read.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
+use tidemark_value::Value;
+
+use crate::catalog::{Catalog, Index, IndexEntry, Table};
+use crate::error::{Error, fail, sqlstate};
+
+/// The rows of one step, and of one page of a scan. Bookings wait for the site's thread while a step runs.
+const STEP_ROWS: usize = 256;
+
+/// How far one owner has built one index. This is a disk format.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub stage: Stage,
+    pub rows: u64,
+    /// The keys still to do. Rows that come to lie beyond are newer than the index, so the end does not run away.
+    left: Option<Span>,
+    /// The first values of a unique index that were found in two rows.
+    pub duplicate: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Building,
+    Built,
+    /// An older row has an entry that is too long, so scans stand in for good.
+    Failed,
+}
+
+/// The name of each index and owner that this site should go on building. A group's part falls to its first member,
+/// without which no member can write anyway. Unique indexes come first, as writers pay for them until they are built.
+pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>, Error> {
+    let (placement, site) = (access.placement(), access.site());
+    let owners: Vec<_> = placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
+    let mut unbuilt = Vec::new();
+    for table in Catalog::new(access).tables()? {
+        for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
+            if progress(index, owner, access)?.stage == Stage::Building {
+                let at = if index.is_unique() { 0 } else { unbuilt.len() };
+                unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
+            }
+        }
+    }
+    Ok(unbuilt)
+}
+
+pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<Progress, Error> {
+    if index.always_built {
+        return Ok(Progress { stage: Stage::Built, ..Progress::default() });
+    }
+    let row = access.get(&index.progress_key(owner))?;
+    let stored = row.map(|row| postcard::from_bytes(&row.value)).transpose();
+    Ok(stored.map_err(|_| fail(sqlstate::DATA_CORRUPTED, "an index's progress cannot be read"))?.unwrap_or_default())
+}
+
+/// Takes the next step, if `progress`, which must be what is stored, is not at its end.
+pub fn build(
+    table: &Table,
+    index: &Index,
+    owner: OwnerId,
+    progress: &mut Progress,
+    access: &mut dyn Access,
+) -> Result<(), Error> {
+    if progress.stage != Stage::Building {
+        return Ok(());
+    }
+    let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
+    let page = access.scan(&left, Direction::Forward, STEP_ROWS)?;
+    let mut row = vec![Value::Null; table.columns.len()];
+    for (key, stored) in &page {
+        access.spend(4 + row.len() as u32)?;
+        table.decode(key, &stored.value, access.placement(), &mut row)?;
+        let entry = index.entry(owner, &row);
+        if !entry.fits() {
+            progress.stage = Stage::Failed;
+            break;
+        }
+        if progress.duplicate.is_none() && rival_in_index(table, index, &entry, Some(key), access)?.is_some() {
+            progress.duplicate = Some(table.describe_values(&index.columns, &row));
+        }
+        access.put(entry.key, IndexEntry::value(key))?;
+    }
+    if let Some((last, _)) = page.get(STEP_ROWS - 1) {
+        if progress.rows == 0 {
+            let highest = access.scan(&left, Direction::Backward, 1)?;
+            left.end = Span::after(highest.first().map_or(last, |(key, _)| key));
+        }
+        progress.left = Some(Span { start: Span::after(last), ..left }).filter(|left| !left.is_empty());
+    }
+    if progress.left.is_none() && progress.stage == Stage::Building {
+        progress.stage = Stage::Built;
+    }
+    progress.rows += page.len() as u64;
+    access.put(index.progress_key(owner), postcard::to_stdvec(progress).expect("it is plain data").into())?;
+    Ok(())
+}
+
+/// The key of a row, other than that at `own_key`, that has the same values as `entry` in a unique index.
+pub fn rival(
+    table: &Table,
+    index: &Index,
+    entry: &IndexEntry,
+    own_key: Option<&[u8]>,
+    access: &mut dyn Access,
+) -> Result<Option<Bytes>, Error> {
+    let Some(length) = entry.unique_bytes else { return Ok(None) };
+    let owner = Fragment::of(&entry.key).owner;
+    let mut progress = progress(index, owner, access)?;
+    // One step finishes a small table, so a load that follows at once on CREATE INDEX does not scan for each row.
+    if progress.rows == 0 {
+        build(table, index, owner, &mut progress, access)?;
+    }
+    if progress.stage == Stage::Built {
+        return rival_in_index(table, index, entry, own_key, access);
+    }
+    let mut found = None;
+    entries_by_scan(table, index, owner, access, |other, key, _| {
+        found = (Some(&key[..]) != own_key && other.key.starts_with(&entry.key[..length])).then(|| key.clone());
+        Ok(found.is_none())
+    })?;
+    Ok(found)
+}
+
+/// Gives `take` the entry, the key and the values of each of an owner's rows, for as long as it wants more.
+pub fn entries_by_scan(
+    table: &Table,
+    index: &Index,
+    owner: OwnerId,
+    access: &mut dyn Access,
+    mut take: impl FnMut(IndexEntry, &Bytes, &[Value]) -> Result<bool, Error>,
+) -> Result<(), Error> {
+    let mut span = Fragment { table: table.id, owner }.span();
+    let mut row = vec![Value::Null; table.columns.len()];
+    while !span.is_empty() {
+        let page = access.scan(&span, Direction::Forward, STEP_ROWS)?;
+        for (key, stored) in &page {
+            access.spend(2 + row.len() as u32 / 2)?;
+            table.decode(key, &stored.value, access.placement(), &mut row)?;
+            if !take(index.entry(owner, &row), key, &row)? {
+                return Ok(());
+            }
+        }
+        let Some((last, _)) = page.get(STEP_ROWS - 1) else { break };
+        span.start = Span::after(last);
+    }
+    Ok(())
+}
+
+/// Reading the range, empty or not, is what orders two sites that want the same values for a group's rows.
+fn rival_in_index(
+    table: &Table,
+    index: &Index,
+    entry: &IndexEntry,
+    own_key: Option<&[u8]>,
+    access: &mut dyn Access,
+) -> Result<Option<Bytes>, Error> {
+    let Some(length) = entry.unique_bytes else { return Ok(None) };
+    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?;
+    Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
+}

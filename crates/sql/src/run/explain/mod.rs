@@ -1,0 +1,253 @@
+//! `EXPLAIN`: a plan in words, down into the functions that it calls, since that is where a booking's work is.
+//!
+//! It reads no row. Besides seek or scan, it shows what decides whom a transaction waits for: see [`owners`].
+
+mod owners;
+
+use tidemark_base::Direction;
+use tidemark_value::Value;
+
+use super::{Buffer, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN};
+use crate::plan::{Change, Choice, Conflict, Data, Expr, Generator, Head, Input, Probe, Scan, Select, Source, Step};
+use crate::plan::{Write, WriteKind};
+
+struct Explainer<'explain, 'run, 'rows> {
+    machine: &'explain mut Machine<'run>,
+    lines: &'explain mut Buffer<'rows>,
+    depth: usize,
+    /// Of the statement or function being shown.
+    links: &'run [usize],
+    /// The slots below this have their values now: the statement's parameters, and nothing in a function.
+    known_slots: usize,
+    /// For each of the plan's routines, whether it has been shown.
+    shown: Vec<bool>,
+}
+
+impl Machine<'_> {
+    #[cold]
+    pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Ran {
+        let (links, known_slots, shown) =
+            (self.links, self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
+        Explainer { machine: self, lines, depth: 0, links, known_slots, shown }.data(data)
+    }
+}
+
+impl Explainer<'_, '_, '_> {
+    fn data(&mut self, data: &Data) -> Ran {
+        match data {
+            Data::Select(select) if self.depth == 0 && matches!(select.source, Source::Nothing) => {
+                self.node("Result", |this| this.select(select))
+            }
+            Data::Select(select) => self.select(select),
+            Data::Write(write) => self.write(write),
+        }
+    }
+
+    fn select(&mut self, select: &Select) -> Ran {
+        let stages = [
+            (select.limit.is_some(), "Limit"),
+            (!select.sort.is_empty(), "Sort"),
+            (select.distinct, "Distinct"),
+            (select.grouping.is_some(), "Aggregate"),
+        ];
+        let stages: Vec<_> = stages.iter().filter(|(applies, _)| *applies).map(|(_, stage)| *stage).collect();
+        self.nodes(&stages, |this| {
+            this.source(&select.source, select.direction, select.filter.as_ref(), "")?;
+            if let Some(grouping) = &select.grouping {
+                this.exprs(grouping.keys.iter().map(|(key, _)| key).chain(&grouping.having))?;
+                this.exprs(grouping.aggregates.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)))?;
+            }
+            this.exprs(select.outputs.iter().chain(&select.limit).chain(&select.offset))
+        })
+    }
+
+    /// `role` starts the title.
+    fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Ran {
+        let title = match source {
+            Source::Nothing => return self.exprs(filter),
+            Source::Table(scan) => scan_title(scan, direction),
+            Source::Select(_) => "Subquery".to_owned(),
+            Source::Values(_) => "Values".to_owned(),
+            Source::Function { .. } => "Function Scan".to_owned(),
+            Source::Join(_) => "Join".to_owned(),
+        };
+        self.node(&format!("{role}{title}"), |this| {
+            match source {
+                Source::Nothing => {}
+                Source::Table(scan) => this.scan(scan, filter)?,
+                Source::Select(select) => this.select(select)?,
+                Source::Values(rows) => this.exprs(rows.iter().flatten())?,
+                Source::Function { generator: Generator::Routine(callee), arguments, .. } => {
+                    this.call(*callee, arguments)?
+                }
+                Source::Function { arguments, .. } => this.exprs(arguments)?,
+                Source::Join(inputs) => {
+                    inputs.iter().enumerate().try_for_each(|(at, input)| this.input(input, at == 0))?
+                }
+            }
+            this.exprs(filter)
+        })
+    }
+
+    fn input(&mut self, input: &Input, is_first: bool) -> Ran {
+        let role = match (&input.hashing, input.optional) {
+            _ if is_first => "",
+            (None, false) => "For each row: ",
+            (None, true) => "For each row, left: ",
+            (Some(_), false) => "Hashed: ",
+            (Some(_), true) => "Hashed, left: ",
+        };
+        self.source(&input.source, Direction::Forward, input.filter.as_ref(), role)?;
+        self.exprs(input.hashing.iter().flat_map(|hashing| hashing.keys.iter().flatten().chain(&hashing.rest)))?;
+        self.exprs(&input.after)
+    }
+
+    fn scan(&mut self, scan: &Scan, filter: Option<&Expr>) -> Ran {
+        if let Some(probe) = scan.probes.iter().min_by_key(|probe| reach(probe)).filter(|probe| reach(probe) > 0) {
+            let mut columns = scan.table.column_names(&scan.key()[1..=reach(probe)]).join(", ");
+            columns.push_str(if probe.bounds.is_empty() { "" } else { " (range)" });
+            self.detail(format!("By: {columns}"))?;
+        }
+        self.reads(scan)?;
+        if filter.is_some() {
+            self.detail("Filter: tests each row".to_owned())?;
+        }
+        if let Some(probe) = scan.probes.first() {
+            self.exprs(probe.owner.iter().chain(&probe.columns).map(|(Choice::One(expr) | Choice::AnyOf(expr))| expr))?;
+        }
+        self.exprs(&scan.guard)
+    }
+
+    fn write(&mut self, write: &Write) -> Ran {
+        let all = || (0..write.table.indexes.len()).collect();
+        let (verb, indexes): (_, Vec<_>) = match &write.kind {
+            WriteKind::Insert(_) => ("Insert", all()),
+            WriteKind::Update(_, change) => ("Update", change.indexes.clone()),
+            WriteKind::Delete(..) => ("Delete", all()),
+        };
+        self.node(&format!("{verb} on {}", write.table.name), |this| {
+            this.writes(write)?;
+            if !indexes.is_empty() {
+                let names: Vec<_> = indexes.iter().map(|&at| write.table.indexes[at].name.as_str()).collect();
+                this.detail(format!("Maintains: {}", names.join(", ")))?;
+            }
+            let mut rows = |scan: &Scan, filter: Option<&Expr>| {
+                this.node(&scan_title(scan, Direction::Forward), |this| {
+                    this.scan(scan, filter).and_then(|()| this.exprs(filter))
+                })
+            };
+            match &write.kind {
+                WriteKind::Delete(scan, filter) => rows(scan, filter.as_ref())?,
+                WriteKind::Update(scan, change) => {
+                    rows(scan, change.filter.as_ref()).and_then(|()| this.exprs(assigned(change)))?
+                }
+                WriteKind::Insert(insert) => {
+                    insert.query.iter().try_for_each(|(select, _)| this.select(select))?;
+                    this.exprs(insert.rows.iter().flatten().chain(insert.defaults.iter().map(|(_, expr)| expr)))?;
+                    if let Conflict::Update(_, change) = &insert.conflict {
+                        this.exprs(assigned(change).chain(&change.filter))?;
+                    }
+                }
+            }
+            this.exprs(write.checks.iter().chain(&write.returning))
+        })
+    }
+
+    /// Shows the subqueries and calls in expressions.
+    fn exprs<'plan>(&mut self, exprs: impl IntoIterator<Item = &'plan Expr>) -> Ran {
+        exprs.into_iter().try_for_each(|expr| self.expr(expr))
+    }
+
+    fn expr(&mut self, expr: &Expr) -> Ran {
+        self.machine.spend(1)?;
+        match expr {
+            Expr::Subquery(subquery) if subquery.memo.is_some() => {
+                self.node("Subquery, once", |this| this.select(&subquery.select))
+            }
+            Expr::Subquery(subquery) => self.node("Subquery, for each row", |this| this.select(&subquery.select)),
+            Expr::Call { callee, arguments, .. } => self.call(*callee, arguments),
+            _ => self.exprs(expr.children()),
+        }
+    }
+
+    fn call(&mut self, callee: usize, arguments: &[Expr]) -> Ran {
+        self.exprs(arguments)?;
+        let at = self.links[callee];
+        let (routine, links) = &self.machine.plan.routines[at];
+        if std::mem::replace(&mut self.shown[at], true) {
+            return self.node(&format!("Call of {}, as above", routine.title), |_| Ok(()));
+        }
+        // The function's slots are only written, to try owners' names, and must not be the statement's parameters.
+        let frame = std::mem::replace(&mut self.machine.frame, self.machine.slots.len());
+        self.machine.slots.resize(self.machine.frame + routine.unit.frame_slots, Value::Null);
+        let caller = (std::mem::replace(&mut self.links, links), std::mem::take(&mut self.known_slots));
+        self.node(&format!("Call of {}", routine.title), |this| this.steps(&routine.body))?;
+        self.machine.slots.truncate(std::mem::replace(&mut self.machine.frame, frame));
+        (self.links, self.known_slots) = caller;
+        Ok(())
+    }
+
+    /// All that the steps may do, whichever branches they take.
+    fn steps(&mut self, steps: &[Step]) -> Ran {
+        steps.iter().try_for_each(|step| match step {
+            Step::Assign(_, expr) => self.expr(expr),
+            Step::AssignElement(_, exprs) => self.exprs(exprs),
+            Step::Run { rows, .. } => self.data(&rows.statement),
+            Step::If { arms, otherwise } => {
+                arms.iter().try_for_each(|(condition, body)| self.expr(condition).and_then(|()| self.steps(body)))?;
+                self.steps(otherwise)
+            }
+            Step::Block { body, .. } => self.steps(body),
+            Step::Loop { head, body, .. } => {
+                match &**head {
+                    Head::While(expr) | Head::Elements { array: expr, .. } => self.expr(expr)?,
+                    Head::Integers { bounds, .. } => self.exprs(bounds)?,
+                    Head::Rows(rows) => self.data(&rows.statement)?,
+                }
+                self.node("Loop", |this| this.steps(body))
+            }
+            Step::Raise(raise) => self.exprs(&raise.arguments),
+            Step::Exit(_) | Step::Continue(_) | Step::Return | Step::Emit(_) | Step::Fail(_) => Ok(()),
+        })
+    }
+
+    fn node(&mut self, title: &str, inside: impl FnOnce(&mut Self) -> Ran) -> Ran {
+        self.nodes(&[title], inside)
+    }
+
+    /// Each title inside the one before.
+    fn nodes(&mut self, titles: &[&str], inside: impl FnOnce(&mut Self) -> Ran) -> Ran {
+        for title in titles {
+            self.detail(if self.depth == 0 { (*title).to_owned() } else { format!("->  {title}") })?;
+            self.depth += 1;
+        }
+        stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || inside(self))?;
+        self.depth -= titles.len();
+        Ok(())
+    }
+
+    fn detail(&mut self, text: String) -> Ran {
+        let indent = " ".repeat((6 * self.depth).saturating_sub(4));
+        self.machine.spend(16 + indent.len())?;
+        self.lines.push(&mut [Value::text(indent + &text)])
+    }
+}
+
+fn scan_title(scan: &Scan, direction: Direction) -> String {
+    let seeks = scan.probes.iter().all(|probe| reach(probe) > 0 || scan.key().len() == 1);
+    let verb = if seeks { "Seek" } else { "Scan" };
+    let backward = if direction == Direction::Backward { " Backward" } else { "" };
+    match scan.index() {
+        Some(index) => format!("Index {verb}{backward} using {} on {}", index.name, scan.table.name),
+        None => format!("{verb}{backward} on {}", scan.table.name),
+    }
+}
+
+/// How many key columns after the owner a probe says something about.
+fn reach(probe: &Probe) -> usize {
+    probe.columns.len() + usize::from(!probe.bounds.is_empty())
+}
+
+fn assigned(change: &Change) -> impl Iterator<Item = &Expr> {
+    change.assignments.iter().map(|(_, expr)| expr)
+}

@@ -1,0 +1,138 @@
+//! Reads rows through an index, and shows and advances the building of indexes.
+//!
+//! The rows and their order do not depend on how far an index is built, so a replay never differs because of it.
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Fragment, OwnerId, Span};
+use tidemark_value::Value;
+
+use super::generator::Offer;
+use super::scan::{Reading, VisitKey, refused};
+use super::seek::Piece;
+use super::{Held, Machine, Ran};
+use crate::catalog::{Catalog, Index};
+use crate::indexing::{self, Stage};
+
+impl<'run> Machine<'run> {
+    /// Visits the first `wanted` rows whose entries are in `pieces`, which are in the order of the reading.
+    pub fn read_index(
+        &mut self,
+        reading: &Reading,
+        index: &Index,
+        pieces: &[Piece],
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Ran {
+        let owner_of = |piece: &Piece| Fragment::of(&piece.start).owner;
+        let mut left = wanted;
+        for pieces in pieces.chunk_by(|one, next| owner_of(one) == owner_of(next)) {
+            let (owner, mut held) = (owner_of(&pieces[0]), Held::new(self.memory));
+            let spans: Vec<_> = pieces.iter().map(|piece| index.entries_in(piece.span())).collect();
+            let progress =
+                indexing::progress(index, owner, self.access).map_err(|error| refused(error, reading.writing))?;
+            let scanned = match progress.stage {
+                Stage::Built => None,
+                Stage::Building | Stage::Failed => {
+                    Some(self.scan_for_entries(reading, index, owner, &spans, &mut held)?)
+                }
+            };
+            for (at, span) in spans.into_iter().enumerate() {
+                let visited = match &scanned {
+                    None => self.read_range(reading, span, left, visit)?,
+                    Some(entries) => self.read_listed(reading, &entries[at], left, visit)?,
+                };
+                if !reading.scan.limits_each_range {
+                    left = left.saturating_sub(visited);
+                }
+                if left == 0 {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows of `tidemark.indexes`.
+    pub fn indexes(&mut self, offer: Offer<'_, 'run>) -> Ran {
+        for table in Catalog::new(self.access).tables()? {
+            for index in &table.indexes {
+                for owner in self.access.owners(index.id) {
+                    let progress = indexing::progress(index, owner, self.access)?;
+                    let state = match progress.stage {
+                        Stage::Building => "building",
+                        Stage::Built => "ready",
+                        Stage::Failed => "failed",
+                    };
+                    let [name, table, owner, state] =
+                        [&index.name, &table.name, self.access.placement().owner_name(owner), state].map(Value::text);
+                    if !offer(self, &mut [name, table, owner, state, progress.duplicate.into()])? {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `tidemark.build_index`. It takes a step only if the caller knows how many rows are built, so that of several
+    /// nodes that try, one goes on. It gives no row once there is nothing left to do.
+    pub fn build_index(&mut self, name: &str, owner: &Value, rows_built: i64, offer: Offer<'_, 'run>) -> Ran {
+        let table = Catalog::new(self.access).indexed_table(name)?;
+        let index = table.iter().flat_map(|table| &table.indexes).find(|index| index.name == name);
+        let (Some(table), Some(index), Some(owner)) = (&table, index, self.owner_named(owner)) else { return Ok(()) };
+        self.require_unchanging(table)?;
+        let mut progress = indexing::progress(index, owner, self.access)?;
+        let advanced = progress.rows.cast_signed() == rows_built;
+        if advanced {
+            indexing::build(table, index, owner, &mut progress, self.access)?;
+        }
+        if progress.stage == Stage::Building {
+            offer(self, &mut [progress.rows.cast_signed().into(), advanced.into()])?;
+        }
+        Ok(())
+    }
+
+    /// For each of `spans`, the entries that belong in it, each with its row's key, in the order of the reading.
+    fn scan_for_entries(
+        &mut self,
+        reading: &Reading,
+        index: &Index,
+        owner: OwnerId,
+        spans: &[Span],
+        held: &mut Held,
+    ) -> Ran<Vec<Vec<(Bytes, Bytes)>>> {
+        let backward = reading.direction == Direction::Backward;
+        let mut found = vec![Vec::new(); spans.len()];
+        indexing::entries_by_scan(&reading.scan.table, index, owner, self.access, |entry, key, _| {
+            let at =
+                spans.partition_point(|span| if backward { span.start > entry.key } else { span.end <= entry.key });
+            if spans.get(at).is_some_and(|span| span.contains(&entry.key)) {
+                held.add(2 * size_of::<Bytes>() + entry.key.len() + key.len())?;
+                found[at].push((entry.key, Bytes::copy_from_slice(key)));
+            }
+            Ok(true)
+        })?;
+        for entries in &mut found {
+            self.spend(entries.len() * 16)?;
+            entries.sort_unstable_by(|one, other| if backward { other.cmp(one) } else { one.cmp(other) });
+        }
+        Ok(found)
+    }
+
+    fn read_listed(
+        &mut self,
+        reading: &Reading,
+        entries: &[(Bytes, Bytes)],
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Ran<u64> {
+        let mut visited = 0;
+        for (_, key) in entries {
+            visited += self.read_key(reading, key, visit)?;
+            if visited >= wanted {
+                break;
+            }
+        }
+        Ok(visited)
+    }
+}

@@ -1,0 +1,104 @@
+//! Keeps index entries in step with the rows that a statement writes, in the same transaction, and enforces `UNIQUE`.
+//!
+//! Uniqueness is only ever checked while rows and entries agree, because the check may read either.
+
+use bytes::Bytes;
+use tidemark_base::Fragment;
+
+use super::scan::refused;
+use super::{Machine, Ran, Sink};
+use crate::catalog::{IndexEntry, Table};
+use crate::error::{Checked, unsupported};
+use crate::indexing;
+use crate::plan::{Arbiters, Conflict, Insert, Write, WriteKind};
+
+/// A row's entries, each after the number of its index.
+pub type Entries = Vec<(usize, IndexEntry)>;
+
+impl<'run> Machine<'run> {
+    /// A statement works out which entries to remove before it writes. If a function that it calls changed the same
+    /// rows in between, those would be the wrong entries, and the index would be wrong for good.
+    #[inline(never)]
+    pub fn write_indexed(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
+        self.require_unchanging(&write.table)?;
+        if let WriteKind::Insert(Insert { conflict: Conflict::Fail | Conflict::Skip, .. }) = write.kind {
+            return self.write(write, sink);
+        }
+        self.changing.push(write.table.id);
+        let written = self.write(write, sink);
+        self.changing.pop();
+        written
+    }
+
+    pub fn require_unchanging(&self, table: &Table) -> Checked<()> {
+        if self.changing.contains(&table.id) {
+            let what = format!("writing indexed table {} from inside a statement that changes its rows", table.name);
+            return Err(unsupported(what, "Call the function in a statement of its own."));
+        }
+        Ok(())
+    }
+
+    /// The entries in `indexes` of the row in the slots, whose key is `key`.
+    #[inline]
+    pub fn entries(&mut self, write: &Write, key: &[u8], indexes: impl ExactSizeIterator<Item = usize>) -> Entries {
+        if indexes.len() == 0 {
+            return Entries::new();
+        }
+        self.owed += 16 * indexes.len();
+        indexes.map(|at| (at, write.table.indexes[at].entry(Fragment::of(key).owner, self.row(write)))).collect()
+    }
+
+    pub fn remove_entries(&mut self, entries: Entries) -> Ran {
+        for (_, entry) in entries.into_iter().filter(|(_, entry)| entry.fits()) {
+            self.access.delete(entry.key)?;
+        }
+        Ok(())
+    }
+
+    pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Ran {
+        for (at, entry) in entries {
+            if !entry.fits() {
+                return Err(write.table.indexes[*at].too_long().into());
+            }
+            self.access.put(entry.key.clone(), IndexEntry::value(key))?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another row has the values of the one that was written at `key`.
+    pub fn require_unique(&mut self, write: &Write, key: &[u8], entries: &Entries) -> Ran {
+        for (at, entry) in entries {
+            let index = &write.table.indexes[*at];
+            if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
+                if let Some(row) = self.access.get(key)? {
+                    self.load(write, key, &row.value)?;
+                }
+                return Err(self.duplicate(write, &index.name, &index.columns));
+            }
+        }
+        Ok(())
+    }
+
+    /// The key of a row that conflicts with `entries` in one of the arbiters. The entries that pass need no more checks.
+    pub fn arbitrate(&mut self, write: &Write, arbiters: &Arbiters, entries: &mut Entries) -> Ran<Option<Bytes>> {
+        for (at, entry) in entries.iter_mut().filter(|(at, _)| arbiters.indexes.contains(at)) {
+            let rival = indexing::rival(&write.table, &write.table.indexes[*at], entry, None, self.access);
+            if let Some(rival) = rival.map_err(|error| refused(error, true))? {
+                return Ok(Some(rival));
+            }
+            entry.unique_bytes = None;
+        }
+        Ok(None)
+    }
+}
+
+/// Leaves out the entries that a change leaves where they are.
+#[inline]
+pub fn differing(old: Entries, new: Entries) -> (Entries, Entries) {
+    if old.is_empty() { (old, new) } else { old.into_iter().zip(new).filter(|(old, new)| old != new).unzip() }
+}
+
+#[inline]
+pub fn footprint(entries: &Entries) -> usize {
+    entries.iter().map(|pair| size_of_val(pair) + pair.1.key.len()).sum()
+}

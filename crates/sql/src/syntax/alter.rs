@@ -1,0 +1,95 @@
+//! `ALTER TABLE`, `CREATE INDEX` and `UNIQUE`.
+
+use sqlparser::tokenizer::Token;
+
+use super::cursor::Cursor;
+use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, column, other_object};
+use super::tree::{Alteration, CreateTable, IndexDefinition, IndexKind, Name, Schema};
+use crate::error::{Checked, unsupported};
+
+const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE and DROP CONSTRAINT.";
+const INDEX_HINT: &str = "An index is a list of columns.";
+
+/// What follows the word `ALTER`.
+pub fn alter(cursor: &mut Cursor) -> Checked<Schema> {
+    if !cursor.eat("table") {
+        return Err(other_object(cursor, "ALTER"));
+    }
+    let if_exists = cursor.eat("if exists");
+    cursor.eat("only");
+    let name = cursor.name()?;
+    let alterations = cursor.list(|cursor| alteration(cursor, &name))?.into_iter().flatten().collect();
+    Ok(Schema::AlterTable { name, if_exists, alterations })
+}
+
+/// What follows `CREATE [UNIQUE] INDEX`.
+pub fn create_index(cursor: &mut Cursor, kind: IndexKind) -> Checked<Schema> {
+    // Every index is built while its table is in use.
+    cursor.eat("concurrently");
+    let if_not_exists = cursor.eat("if not exists");
+    let name = (if_not_exists || !cursor.at("on")).then(|| cursor.identifier()).transpose()?;
+    cursor.expect("on")?;
+    cursor.eat("only");
+    let table = cursor.name()?;
+    cursor.eat("using btree");
+    cursor.refuse_any(&["using"], "Every index is ordered, like a btree.")?;
+    let columns = columns(cursor, |cursor| {
+        let name = (cursor.peek(0) != &Token::LParen).then(|| cursor.identifier()).transpose()?;
+        // An index is read either way, and the order in which it is kept changes no answer.
+        cursor.eat_any(&["asc", "desc"]);
+        cursor.eat_any(&["nulls first", "nulls last"]);
+        name.filter(|_| !matches!(cursor.peek(0), Token::LParen | Token::Word(_)))
+            .ok_or_else(|| unsupported("an expression, collation or operator class in an index", INDEX_HINT))
+    })?;
+    cursor.eat("nulls distinct");
+    cursor.refuse_any(&["include", "nulls not distinct", "with", "tablespace", "where"], INDEX_HINT)?;
+    Ok(Schema::CreateIndex { table, if_not_exists, index: IndexDefinition { name, columns, kind } })
+}
+
+/// What follows the word `UNIQUE`, which may stand after a `column` of its own.
+pub fn unique(cursor: &mut Cursor, name: Option<String>, column: Option<&str>) -> Checked<IndexDefinition> {
+    cursor.eat("nulls distinct");
+    cursor.refuse_any(&["nulls not distinct", "using index"], "Leave it out.")?;
+    let columns = column.map_or_else(|| columns(cursor, Cursor::identifier), |column| Ok(vec![column.to_owned()]))?;
+    Ok(IndexDefinition { name, columns, kind: IndexKind::Constraint })
+}
+
+fn columns<'text>(
+    cursor: &mut Cursor<'text>,
+    column: impl FnMut(&mut Cursor<'text>) -> Checked<String>,
+) -> Checked<Vec<String>> {
+    cursor.expect_token(Token::LParen)?;
+    let columns = cursor.list(column)?;
+    cursor.expect_token(Token::RParen).map(|()| columns)
+}
+
+fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
+    if cursor.eat("drop constraint") {
+        let (if_exists, name) = (cursor.eat("if exists"), cursor.identifier()?);
+        cursor.eat_any(&["cascade", "restrict"]);
+        return Ok(vec![Alteration::DropConstraint { name, if_exists }]);
+    }
+    if !cursor.eat("add") {
+        return Err(match cursor.peek(0) {
+            Token::Word(word) => unsupported(format!("ALTER TABLE ... {:.63}", word.value.to_uppercase()), ALTER_HINT),
+            _ => cursor.unexpected(),
+        });
+    }
+    let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
+    cursor.refuse_any(&["primary key", "check", "foreign key", "exclude using"], ALTER_HINT)?;
+    let alterations = match name {
+        _ if cursor.eat("unique") => vec![Alteration::AddUnique(unique(cursor, name, None)?)],
+        Some(_) => return Err(cursor.unexpected()),
+        None => {
+            cursor.eat("column");
+            let (if_not_exists, mut added) = (cursor.eat("if not exists"), CreateTable::empty(table.clone()));
+            column(cursor, &mut added)?;
+            if !added.primary_keys.is_empty() {
+                return Err(unsupported("adding a column to the primary key", ALTER_HINT));
+            }
+            let column = Alteration::AddColumn { column: added.columns.remove(0), if_not_exists, checks: added.checks };
+            [column].into_iter().chain(added.uniques.into_iter().map(Alteration::AddUnique)).collect()
+        }
+    };
+    cursor.refuse_any(OTHER_CONSTRAINTS, CONSTRAINTS_HINT).map(|()| alterations)
+}

@@ -1,0 +1,131 @@
+//! Indexes and columns that are added to a table whose rows are at several sites.
+
+use tidemark_base::Access;
+
+use crate::database::Database;
+
+const STATES: &str = "SELECT owner, state, duplicate FROM tidemark.indexes";
+
+/// A thousand rows for each of three owners, which is several steps of building.
+fn loaded() -> Database {
+    let mut database = Database::new("CREATE TABLE copied (port text, id int, n int, PRIMARY KEY (port, id))");
+    for port in ["BEANR", "NLRTM", "SGSIN"] {
+        database.run_at(port, &format!("INSERT INTO copied SELECT '{port}', i, -i FROM generate_series(1, 1000) i"));
+    }
+    database
+}
+
+#[test]
+fn scans_stand_in_for_an_owners_part_until_it_is_built() {
+    let mut database = loaded();
+    database.run("CREATE INDEX ON copied (n)").unwrap();
+    let find = |database: &mut Database| {
+        let answer = database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n IN (-1, -999)");
+        (answer, database.memory.rows_read)
+    };
+    assert_eq!(find(&mut database), ("999;1".to_owned(), 1003));
+    database.build_indexes(2);
+    assert_eq!(database.answer(STATES), "AE1,ready,null;BEANR,building,null;NLRTM,building,null;SGSIN,building,null");
+    // On both sides of where the building has got to.
+    database.run_at("NLRTM", "UPDATE copied SET n = -1000 - n WHERE port = 'NLRTM' AND id IN (1, 999)");
+    assert_eq!(find(&mut database), ("1;999".to_owned(), 1003));
+    database.build_indexes(2);
+    assert_eq!(find(&mut database), ("1;999".to_owned(), 5));
+    let latest = database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n < -5 ORDER BY n DESC LIMIT 2");
+    assert_eq!((latest.as_str(), database.memory.rows_read), ("6;7", 5));
+}
+
+#[test]
+fn building_ends_although_rows_are_appended_faster() {
+    let mut database = loaded();
+    database.run("CREATE INDEX ON copied (n)").unwrap();
+    for round in 1..=3 {
+        database
+            .run(&format!("INSERT INTO copied SELECT 'SGSIN', {round}000 + i, 0 FROM generate_series(1, 999) i"))
+            .unwrap();
+        database.build_indexes(1);
+    }
+    assert_eq!(database.answer(&format!("{STATES} WHERE owner = 'SGSIN'")), "SGSIN,ready,null");
+    assert_eq!(database.answer("SELECT count(*) FROM copied WHERE port = 'SGSIN' AND n <= 0"), "3997");
+}
+
+#[test]
+fn unique_binds_at_every_stage_and_within_one_owner() {
+    let mut database = loaded();
+    database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap();
+    for round in 0..4 {
+        for n in [-1, -500, -1000] {
+            assert_eq!(database.answer(&format!("INSERT INTO copied VALUES ('SGSIN', 0, {n})")), "23505");
+            assert_eq!(database.answer(&format!("UPDATE copied SET n = {n} WHERE port = 'SGSIN' AND id = 2")), "23505");
+        }
+        let insert = format!("INSERT INTO copied VALUES ('SGSIN', -1 - {round}, {round}), ('AE1', {round}, {round})");
+        assert_eq!(database.answer(&insert), "");
+        database.build_indexes(1);
+    }
+    assert_eq!(database.answer("UPDATE copied SET n = n + 1 WHERE port = 'SGSIN'"), "");
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('NLRTM', 0, -1) ON CONFLICT DO NOTHING"), "42501");
+    assert_eq!(database.answer("DELETE FROM copied WHERE port = 'USLAX' AND n = 1"), "42501");
+}
+
+#[test]
+fn older_duplicates_elsewhere_are_kept_found_and_reported() {
+    let mut database = loaded();
+    database.run_at("NLRTM", "UPDATE copied SET n = -7 WHERE port = 'NLRTM' AND id = 900");
+    assert_eq!(database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap().unwrap().notices.len(), 1);
+    database.build_indexes(9);
+    assert_eq!(database.answer(&format!("{STATES} WHERE duplicate IS NOT NULL")), "NLRTM,ready,(port, n)=(NLRTM, -7)");
+    assert_eq!(database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n = -7"), "7;900");
+    database.memory.site = database.memory.placement().site_named("NLRTM").unwrap();
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('NLRTM', 0, -7)"), "23505");
+    assert_eq!(database.answer("CREATE UNIQUE INDEX ON copied (n, port)"), "23505");
+    assert_eq!(database.answer("UPDATE copied SET n = 7 WHERE port = 'NLRTM' AND id = 900"), "");
+}
+
+#[test]
+fn an_older_value_that_is_too_long_leaves_scans_standing_in() {
+    let mut database = Database::new("CREATE TABLE copied (port text, id int, t text, PRIMARY KEY (port, id))");
+    database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 1, repeat('x', 9000)), ('NLRTM', 2, 'y')");
+    database.run("CREATE INDEX ON copied (t)").unwrap();
+    database.build_indexes(1);
+    assert_eq!(database.answer(&format!("{STATES} WHERE state <> 'ready'")), "NLRTM,failed,null");
+    assert_eq!(database.answer("SELECT id FROM copied WHERE t > 'x'"), "1;2");
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 1, repeat('x', 9000))"), "54000");
+}
+
+#[test]
+fn a_function_cannot_move_a_row_under_the_statement_that_called_it() {
+    let mut database = loaded();
+    database
+        .run(
+            "CREATE INDEX ON copied (n); CREATE FUNCTION meddle() RETURNS int LANGUAGE sql AS
+        $$ UPDATE copied SET n = 5 WHERE port = 'SGSIN' AND id = 1 RETURNING 6 $$",
+        )
+        .unwrap();
+    assert_eq!(database.answer("UPDATE copied SET n = meddle() WHERE port = 'SGSIN' AND id = 1"), "0A000");
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, meddle()) RETURNING n"), "6");
+}
+
+#[test]
+fn an_index_is_no_table_and_goes_with_its_table() {
+    let mut database =
+        Database::new("CREATE TABLE t (port text, id int, n int, PRIMARY KEY (port, id), UNIQUE (port, n))");
+    database.run("INSERT INTO t VALUES ('SGSIN', 1, 1)").unwrap();
+    assert_eq!(database.answer("SELECT DISTINCT table_name FROM tidemark.copies"), "t");
+    assert_eq!(database.answer("SELECT count(*) FROM tidemark.changes('t', 'SGSIN', 0, 9)"), "1");
+    assert_eq!(database.answer("SELECT * FROM tidemark.changes('t_port_n_key', 'SGSIN', 0, 9)"), "42P01");
+    database.execute("DROP TABLE t", &[]).unwrap();
+    let keys = database.memory.uncommitted_keys();
+    assert_eq!(
+        keys.iter().filter(|key| tidemark_base::Fragment::of(key) == tidemark_base::Fragment::DROPPED).count(),
+        2
+    );
+}
+
+#[test]
+fn a_new_column_touches_no_row_and_shows_in_every_owners() {
+    let mut database = loaded();
+    database.run("ALTER TABLE copied ADD COLUMN m int NOT NULL DEFAULT 3").unwrap();
+    assert_eq!(database.memory.rows_read, 0);
+    assert_eq!(database.answer("SELECT sum(m), max(_version) FROM copied"), "9000,1");
+    assert_eq!(database.answer("SELECT new_row ->> 'm' FROM tidemark.changes('copied', 'NLRTM', 0, 1)"), "3");
+}

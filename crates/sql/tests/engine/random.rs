@@ -1,0 +1,128 @@
+//! Random writes, index reads and joins, on the engine and on PostgreSQL, while indexes are built and after.
+
+use postgres::SimpleQueryMessage;
+use postgres::error::SqlState;
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+
+use crate::database::Database;
+use crate::scripts::Server;
+
+const SCHEMA: &str = "
+    CREATE TABLE t (port text, id int, a int, b int, u int, PRIMARY KEY (port, id));
+    CREATE TABLE s (port text, a int, id int, b int, u int, PRIMARY KEY (port, a, id));
+    INSERT INTO t SELECT port, i, nullif(i % 7, 6), nullif(i % 5, 4), i * 2
+        FROM generate_series(1, 600) i, (VALUES ('SGSIN'), ('AE1')) ports (port);
+    INSERT INTO s SELECT port, i % 4, i, nullif(i % 3, 2), i
+        FROM generate_series(1, 6) i, (VALUES ('SGSIN'), ('AE1')) ports (port);
+    CREATE INDEX ON t (a, b);
+    CREATE UNIQUE INDEX ON t (port, u);
+    CREATE INDEX ON s (b)";
+const STATEMENTS: usize = 1500;
+
+#[test]
+fn the_engine_and_postgres_agree_on_random_statements() {
+    let server = Server::start();
+    let (mut postgres, mut database) = (server.connect().0, Database::new(SCHEMA));
+    postgres.batch_execute(SCHEMA).unwrap();
+    let (statements, mut runner) = (prop_oneof![write(), read(), join()], TestRunner::deterministic());
+    for number in 1..=STATEMENTS {
+        if number % (STATEMENTS / 5) == 0 {
+            database.build_indexes(1);
+        }
+        let statement = statements.new_tree(&mut runner).unwrap().current();
+        let expected = match postgres.simple_query(&statement) {
+            Ok(messages) => messages.iter().filter_map(brief).collect::<Vec<_>>().join(";"),
+            Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => "23505".to_owned(),
+            Err(error) => panic!("{statement}: {error:?}"),
+        };
+        assert_eq!(database.answer(&statement), expected, "{statement}");
+    }
+    assert_eq!(database.answer("SELECT DISTINCT state FROM tidemark.indexes"), "ready");
+}
+
+fn brief(message: &SimpleQueryMessage) -> Option<String> {
+    let SimpleQueryMessage::Row(row) = message else { return None };
+    Some((0..row.len()).map(|index| row.get(index).unwrap_or("null")).collect::<Vec<_>>().join(","))
+}
+
+fn of(choices: &'static [&'static str]) -> impl Strategy<Value = &'static str> {
+    proptest::sample::select(choices)
+}
+
+fn small() -> impl Strategy<Value = &'static str> {
+    of(&["0", "1", "2", "3", "4", "5", "NULL"])
+}
+
+/// On the columns of `tables`.
+fn condition(tables: &'static [&'static str]) -> impl Strategy<Value = String> {
+    let column =
+        move || (of(tables), of(&["a", "a", "b", "u", "id"])).prop_map(|(table, name)| format!("{table}.{name}"));
+    let operator = || of(&["=", "=", "=", "<", "<=", ">", ">=", "<>"]);
+    let term = prop_oneof![
+        3 => (column(), operator(), small()).prop_map(|(column, operator, value)| format!("{column} {operator} {value}")),
+        3 => (column(), operator(), column()).prop_map(|(one, operator, other)| format!("{one} {operator} {other}")),
+        1 => (column(), small(), small()).prop_map(|(column, one, other)| format!("{column} IN ({one}, {other})")),
+        1 => column().prop_map(|column| format!("{column} IS NULL")),
+        1 => (of(tables), of(&["SGSIN", "AE1"])).prop_map(|(table, port)| format!("{table}.port = '{port}'")),
+        2 => (of(tables), of(tables)).prop_map(|(one, other)| format!("{one}.port = {other}.port")),
+    ];
+    term.prop_recursive(2, 5, 3, |inner| {
+        let joined = (proptest::collection::vec(inner, 2..4), of(&[" AND ", " AND ", " AND ", " OR "]));
+        joined.prop_map(|(terms, connective)| format!("({})", terms.join(connective)))
+    })
+}
+
+fn write() -> impl Strategy<Value = String> {
+    let conflict = of(&[
+        "",
+        "ON CONFLICT DO NOTHING",
+        "ON CONFLICT (port, u) DO UPDATE SET a = excluded.a, u = excluded.id",
+        "ON CONFLICT (port, id) DO UPDATE SET b = excluded.b, u = excluded.u",
+    ]);
+    let port = || of(&["SGSIN", "AE1"]);
+    prop_oneof![
+        4 => (port(), 0..900, small(), small(), 0..1300, conflict).prop_map(|(port, id, a, b, u, conflict)| {
+            format!("INSERT INTO t VALUES ('{port}', {id}, {a}, {b}, {u}) {conflict} RETURNING *")
+        }),
+        2 => (of(&["u", "id"]), 0..1300, port(), 0..600).prop_map(|(column, value, port, id)| {
+            format!("UPDATE t SET {column} = {value} WHERE port = '{port}' AND id = {id}")
+        }),
+        1 => (port(), 0..1200).prop_map(|(port, u)| format!("UPDATE t SET port = '{port}' WHERE u = {u}")),
+        1 => (small(), 0..9, condition(&["t"]))
+            .prop_map(|(b, part, condition)| format!("UPDATE t SET a = b, b = {b} WHERE id % 9 = {part} AND {condition}")),
+        1 => (0..50, condition(&["t"])).prop_map(|(part, condition)| format!("DELETE FROM t WHERE id % 50 = {part} AND {condition}")),
+    ]
+}
+
+fn read() -> impl Strategy<Value = String> {
+    let shape = proptest::sample::select(
+        &[
+            ("count(*), sum(id)", ""),
+            ("min(a), max(b)", ""),
+            ("min(u)", ""),
+            ("a, b", "ORDER BY a, b LIMIT 40 OFFSET 3"),
+            ("a, b, id", "ORDER BY a DESC, b DESC, id DESC LIMIT 5"),
+            ("a", "ORDER BY a NULLS FIRST LIMIT 3"),
+            ("port, u", "ORDER BY port DESC, u DESC LIMIT 4"),
+            ("b, id", "ORDER BY b, id LIMIT 6"),
+        ][..],
+    );
+    (shape, condition(&["t"]))
+        .prop_map(|((outputs, order), condition)| format!("SELECT {outputs} FROM t WHERE {condition} {order}"))
+}
+
+fn join() -> impl Strategy<Value = String> {
+    let kind = || of(&["JOIN", "LEFT JOIN"]);
+    let last = of(&["s", "(SELECT * FROM s)", "t"]);
+    let conditions =
+        (condition(&["x", "y"]), condition(&["x", "y", "z", "z"]), proptest::option::of(condition(&["x", "y", "z"])));
+    (kind(), kind(), last, conditions).prop_map(|(first, second, last, (one, other, filter))| {
+        format!(
+            "SELECT count(*), count(y.id), count(z.id), sum(x.id + 7 * coalesce(y.u, 9) * coalesce(z.u, 11)) \
+             FROM s x {first} s y ON {one} {second} {last} z ON {other} AND z.id < 30 WHERE {}",
+            filter.as_deref().unwrap_or("true")
+        )
+    })
+}
