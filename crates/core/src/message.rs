@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Moment, NodeId, Tick};
+use tidemark_base::{Fragment, Moment, NodeId, Tick};
 
 use crate::consensus::{Addressed, Incarnation};
 use crate::leader::TimetableNews;
@@ -38,6 +38,8 @@ pub(crate) struct Ping {
     pub sent: Moment,
     pub time: Tick,
     pub timetable: TimetableNews,
+    /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
+    pub interest: Vec<Fragment>,
     /// Asks for pings in return, from a site that would not send any for its own sake.
     pub wants_reply: bool,
     /// Absent until the sender has heard from the receiver's leader.

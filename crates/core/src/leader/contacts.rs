@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, SiteId, Tick};
+use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
 
 use super::Surroundings;
+use super::interest::Interest;
 use super::timetable::News;
 use crate::Term;
 use crate::context::Context;
@@ -18,6 +19,7 @@ pub(super) struct Contacts {
     context: Arc<Context>,
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
+    interest: Interest,
 }
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ struct Contact {
     gap: (Term, Moment),
     relayed: (Term, Moment),
     is_ping_due: bool,
+    interest: Vec<Fragment>,
     pinged_at: Moment,
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
@@ -59,7 +62,7 @@ impl Contacts {
             neighbours.extend(path.windows(2).filter(|hop| hop[0] == own).map(|hop| hop[1]));
         }
         neighbours.remove(&own);
-        let mut contacts = Self { context, term, sites: BTreeMap::new() };
+        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default() };
         for site in neighbours {
             contacts.need(now, site);
             contacts.contact(site).needed_until = Moment::MAX;
@@ -81,12 +84,25 @@ impl Contacts {
 
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
     pub fn need_those_with_business(&mut self, now: Moment, state: &SiteState) {
+        self.interest.forget_old(now);
         for site in self.context.placement().sites() {
             let is_owed = state.outbox.holders.get(&site).is_some_and(|holder| holder.addressed > holder.confirmed);
             if is_owed || !state.frontier.inbox(site).fences.is_empty() {
                 self.need(now, site);
             }
         }
+    }
+
+    /// A transaction that can write has read from `fragment`.
+    pub fn note_read(&mut self, now: Moment, fragment: Fragment) {
+        for writer in self.interest.note_read(&self.context, now, fragment) {
+            self.sites.entry(*writer).or_default().is_ping_due = true;
+        }
+    }
+
+    /// Whether the writers at `peer` may be reading `fragment`. Until it has said, they may.
+    pub fn has_interest(&self, peer: SiteId, fragment: Fragment) -> bool {
+        self.sites.get(&peer).is_none_or(|contact| contact.heard.is_none() || contact.interest.contains(&fragment))
     }
 
     pub fn ping_all_soon(&mut self, now: Moment) {
@@ -149,6 +165,7 @@ impl Contacts {
         contact.is_ping_due |=
             previous.is_none_or(|(term, _)| term < ping.term) || ping.wants_reply && !contact.is_active(now);
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
+        contact.interest.clone_from(&ping.interest);
         if ping.wants_reply {
             contact.wanted_until = wanted_until;
         }
@@ -196,6 +213,7 @@ impl Contacts {
                 sent: now,
                 time: around.time.at(now),
                 timetable: timetable.clone(),
+                interest: self.interest.in_writer(&self.context, site),
                 wants_reply,
                 reply,
             };

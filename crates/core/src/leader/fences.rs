@@ -203,8 +203,17 @@ impl Fences {
         let useless: Vec<_> = self.standing_where(is_useless);
         self.lift_standing(useless, turn.ahead, waiting);
         self.wanted.clear();
-        for fence in self.standing.values() {
-            self.asked.get_mut(fence).expect("a standing fence is asked for").postpone(*fence, turn.tide, turn.ahead);
+        self.postpone_standing(turn);
+    }
+
+    /// Postpones each standing fence that starts earlier than it should.
+    pub fn postpone_standing(&mut self, turn: &mut Turn) {
+        for (&fragment, &fence) in &self.standing {
+            let asked = self.asked.get_mut(&fence).expect("a standing fence is asked for");
+            let until = next_use(turn, fragment, &asked.peers);
+            if asked.earliest.min(asked.start).tick < until {
+                asked.postpone(fence, until, turn.ahead);
+            }
         }
     }
 
@@ -230,8 +239,9 @@ impl Fences {
         if let Some(&fence) = self.standing.get(&fragment) {
             return fence;
         }
-        let peers = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
-        let fence = self.ask([fragment.span()].into(), peers, Some(turn.tide), turn.ahead);
+        let peers: Sites = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
+        let wanted = next_use(turn, fragment, &peers);
+        let fence = self.ask([fragment.span()].into(), peers, Some(wanted), turn.ahead);
         self.standing.insert(fragment, fence);
         fence
     }
@@ -245,12 +255,16 @@ impl Fences {
         (asked.start > ahead.frontier.next_position()).then_some(Blocker::Clock(asked.start.tick))
     }
 
-    /// With a tide, it asks for a standing fence.
-    fn ask(&mut self, spans: Arc<[Span]>, peers: Sites, tide: Option<Tick>, ahead: &mut Ahead) -> FenceId {
+    /// With a tick to start from, it asks for a standing fence.
+    fn ask(&mut self, spans: Arc<[Span]>, peers: Sites, standing_from: Option<Tick>, ahead: &mut Ahead) -> FenceId {
         let fence = self.next;
         self.next.serial += 1;
-        let ask =
-            Notice::Ask { fence, spans: spans.clone(), wanted: tide.unwrap_or_default(), is_standing: tide.is_some() };
+        let ask = Notice::Ask {
+            fence,
+            spans: spans.clone(),
+            wanted: standing_from.unwrap_or_default(),
+            is_standing: standing_from.is_some(),
+        };
         ahead.give_notice(peers.clone(), ask);
         self.asked.insert(
             fence,
@@ -277,4 +291,10 @@ impl Asked {
         (self.start, self.earliest) = (self.start.max(start), self.earliest.max(start));
         ahead.give_notice(self.peers.clone(), Notice::Postpone { fence, until });
     }
+}
+
+/// When a standing fence should next be used: at the tide, unless it may stay open (see [`super::interest`]).
+fn next_use(turn: &Turn, fragment: Fragment, peers: &[SiteId]) -> Tick {
+    let is_open = !peers.iter().any(|&peer| turn.contacts.has_interest(peer, fragment));
+    if is_open { turn.ahead.frontier.clock() } else { turn.tide }
 }

@@ -10,6 +10,7 @@ mod clock;
 mod contacts;
 mod crowding;
 mod fences;
+mod interest;
 mod long;
 mod needs;
 mod places;
@@ -300,6 +301,7 @@ impl Leader {
         let mut target =
             self.clock.target(around.now, around.time, &self.tides.timetable, &self.ahead.frontier, &self.contacts);
         loop {
+            self.with_scheduler(around, Scheduler::postpone_standing);
             self.with_scheduler(around, Scheduler::run)?;
             if self.scheduler.take_pressure() {
                 self.tides.note_pressure(around.now);

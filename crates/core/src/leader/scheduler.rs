@@ -158,6 +158,13 @@ impl Scheduler {
         std::mem::take(&mut self.is_pressed)
     }
 
+    pub fn postpone_standing(&mut self, turn: &mut Turn) {
+        // A run that has the site to itself was judged by the fences as they stood.
+        if !self.long.has_site() {
+            self.fences.postpone_standing(turn);
+        }
+    }
+
     pub fn turn_tide(&mut self, turn: &mut Turn) {
         (self.tide_latecomers, self.fenced_count) = (None, 0);
         self.fences.turn_tide(turn, &mut self.waiting);
@@ -364,6 +371,9 @@ impl Scheduler {
             Some((_, keys)) if ran.writes.is_empty() => Needs::of(&self.context, keys.iter()),
             _ => Needs::of(&self.context, ran.writes.keys()),
         };
+        if transaction.blocker.is_none() || ran.limit.is_some() {
+            ran.reads.fragments().for_each(|fragment| turn.contacts.note_read(turn.now, fragment));
+        }
         transaction.peers.clone_from(&needs.peers);
         needs.peers.iter().for_each(|&peer| turn.contacts.need(turn.now, peer));
         transaction.limit = ran.limit;

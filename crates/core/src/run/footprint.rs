@@ -64,6 +64,10 @@ impl Reads {
         })
     }
 
+    pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
+        self.iter().map(Keys::fragment)
+    }
+
     fn iter(&self) -> impl Iterator<Item = Keys<'_>> {
         let mut rest = &self.bytes[..];
         self.lengths.iter().map(move |&(start, end)| {
