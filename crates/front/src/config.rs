@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::Connections;
+use crate::{Connections, Tally};
 
 #[derive(Clone)]
 pub struct FrontConfig {
@@ -16,13 +16,15 @@ pub struct FrontConfig {
     pub limits: Limits,
     /// Keep a clone, to watch the connections from outside.
     pub connections: Connections,
+    /// Likewise, for the transactions.
+    pub tally: Arc<Tally>,
 }
 
 impl FrontConfig {
     /// No TLS, and the default limits.
     pub fn new(user: impl Into<String>, password: impl Into<String>) -> Self {
-        let (limits, connections) = Default::default();
-        Self { user: user.into(), password: password.into(), tls: None, limits, connections }
+        let (limits, connections, tally) = Default::default();
+        Self { user: user.into(), password: password.into(), tls: None, limits, connections, tally }
     }
 }
 

@@ -19,6 +19,7 @@ mod registry;
 mod session;
 mod settings;
 mod shedding;
+mod tally;
 
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Limits};
@@ -26,4 +27,5 @@ pub use listener::serve;
 pub use panics::{Layer, current_layer};
 pub use program::SqlExecutor;
 pub use registry::Connections;
+pub use tally::{Blame, LATENCY_BOUNDS_MS, Tally, Traffic, Transactions};
 pub use tokio_rustls::rustls;

@@ -19,7 +19,7 @@ use crate::registry::{Registration, Registry};
 use crate::session::{Login, Session};
 use crate::settings::Settings;
 use crate::shedding::Shedding;
-use crate::{Backend, FrontConfig, Limits, SqlExecutor, errors};
+use crate::{Backend, FrontConfig, Limits, SqlExecutor, Tally, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
 const SPARE_CONNECTIONS: usize = 64;
@@ -39,6 +39,7 @@ pub struct Front {
     pub memory: Arc<Memory>,
     pub long_runs: Arc<Semaphore>,
     pub shedding: Arc<Shedding>,
+    pub tally: Arc<Tally>,
     registry: Arc<Registry>,
     gate: Gate,
 }
@@ -60,6 +61,7 @@ pub async fn serve(
         registry: config.connections.0.clone(),
         gate: Gate::new(&config),
         shedding: Arc::default(),
+        tally: config.tally,
         limits: config.limits,
     });
     // It ends when the set is dropped.

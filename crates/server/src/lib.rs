@@ -21,6 +21,7 @@ mod config;
 mod disk;
 mod driver;
 mod faults;
+mod hot_rows;
 mod lifetime;
 mod listeners;
 mod mailbox;
@@ -32,7 +33,7 @@ mod secrets;
 mod start;
 mod tls;
 
-pub use admin::{AdminClient, DiskStatus, NodeStatus, PeerStatus};
+pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use secrets::Secrets;

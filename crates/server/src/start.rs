@@ -10,12 +10,13 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tracing::{error, info};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Monitor};
 use crate::aside::AsidePool;
 use crate::backend::NodeBackend;
 use crate::config::Config;
 use crate::disk::{Disk, Writers, watch_space};
 use crate::driver::{Driver, Surroundings};
+use crate::hot_rows::HotRows;
 use crate::lifetime::Lifetime;
 use crate::listeners::Listeners;
 use crate::mailbox::Mailbox;
@@ -84,12 +85,13 @@ impl Parts {
 
         tokio::spawn(disk.clone().delete_set_aside_once_caught_up(views.clone()));
 
+        let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
         let around = Surroundings {
             mailbox: mailbox.clone(),
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
-            writers: Writers::start(&disk, &mailbox, publisher)?,
+            writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone())?,
             aside: AsidePool::start(arguments.aside_threads.get(), &mailbox)?,
         };
         process::spawn("core", move || Driver::new(node, around).run())?;
@@ -106,6 +108,7 @@ impl Parts {
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             started: Instant::now(),
+            monitor: Monitor::new(config.plan.clone(), config.node, front_config.tally.clone(), hot_rows),
         };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 

@@ -100,6 +100,7 @@ impl Session {
     }
 
     pub(super) fn explain(&self, refusal: &Refusal) -> SqlError {
+        self.front.tally.count_blame(refusal, &self.plan.placement);
         errors::refused(refusal, &self.plan.placement, self.site, |fragment| {
             self.glance(|access| tidemark_sql::table_name(fragment, access)).unwrap_or_else(|| "this table".into())
         })

@@ -82,6 +82,8 @@ pub struct Session {
     /// The statements that sent the last read-only transaction back to an older prefix. Its retry runs them first, so
     /// as to start from there.
     setback: Option<Box<Program>>,
+    /// Whether the calls being settled are known to be able to write, for the tally.
+    may_write: bool,
     /// After an error in the extended protocol, until the next Sync.
     skipping: bool,
     flush_wanted: bool,
@@ -132,6 +134,7 @@ impl Session {
             last: None,
             floor: Position::MIN,
             setback: None,
+            may_write: false,
             skipping: false,
             flush_wanted: false,
         }

@@ -38,10 +38,12 @@ impl Session {
             return Ok(());
         }
         let patience = Patience { began: self.front.backend.now(), timeout: work.timeout };
+        self.may_write = work.can_write;
         let (answers, error) = match self.run_work(work, ending, patience).await {
             Ok((work, ran)) => self.conclude(work, ran, ending),
             Err(error) => (Vec::new(), Some(error)),
         };
+        self.count(ending, error.as_ref(), patience);
         let ends_block = ending == Ending::Commit && error.as_ref().is_some_and(|error| self.fails_commit(error));
         let (held, answer_bytes) = (self.held.bytes(), bytes_of(&answers));
         self.held.set(held + answer_bytes);
@@ -88,6 +90,7 @@ impl Session {
                 return Ok((work, ran));
             }
         }
+        self.may_write = true;
         let leave = work.place.as_mut().and_then(Place::leave);
         let ran = self.submit(&work.program, work.request.freshness, leave, patience).await?;
         Ok((work, ran))
@@ -133,6 +136,15 @@ impl Session {
             }
         }
         (answers, None)
+    }
+
+    fn count(&mut self, ending: Ending, error: Option<&SqlError>, patience: Patience) {
+        let (front, is_write) = (&self.front, self.may_write);
+        if let Some(error) = error {
+            front.tally.count_error(is_write, error.code);
+        } else if ending == Ending::Commit {
+            front.tally.count_commit(is_write, front.backend.now().since(patience.began));
+        }
     }
 
     /// Whether an error is the COMMIT's own, which ends the block, rather than a statement's, which leaves it failed.

@@ -10,7 +10,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
 use crate::tls::Stream;
-use crate::{Faults, NodeStatus, Trust};
+use crate::{Activity, Faults, NodeStatus, Trust};
 
 #[derive(Clone)]
 pub struct AdminClient {
@@ -44,6 +44,10 @@ impl AdminClient {
 
     pub async fn status(&self) -> anyhow::Result<NodeStatus> {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/status", Vec::new()).await?)?)
+    }
+
+    pub async fn activity(&self) -> anyhow::Result<Activity> {
+        Ok(serde_json::from_slice(&self.request(Method::GET, "/activity", Vec::new()).await?)?)
     }
 
     /// Whether the node is up and answers clients.

@@ -4,14 +4,19 @@
 //! | --- | --- | --- |
 //! | `GET /health` | no | 200 while the process runs |
 //! | `GET /ready` | no | 200 once the node answers clients, else 503 |
+//! | `GET /metrics` | no | counts and gauges for Prometheus |
+//! | `GET /activity` | yes | [`Activity`], for the live page |
 //! | `GET /status` | yes | [`NodeStatus`] |
 //! | `GET /faults` | yes | [`crate::Faults`] |
 //! | `PUT /faults` | the fault token | returns once they are in force |
 
 mod client;
+mod metrics;
+mod monitor;
 mod routes;
 mod status;
 
 pub use client::AdminClient;
+pub use monitor::{Activity, HotRow, Monitor};
 pub use routes::Admin;
 pub use status::{DiskStatus, NodeStatus, PeerStatus};

@@ -20,6 +20,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
+use super::{Monitor, monitor};
 use crate::mailbox::Mailbox;
 use crate::peer::Injector;
 use crate::tls::Stream;
@@ -39,6 +40,7 @@ pub struct Admin {
     pub clients: Connections,
     pub stopping: watch::Receiver<bool>,
     pub started: Instant,
+    pub monitor: Monitor,
 }
 
 type Rejection = (StatusCode, String);
@@ -49,9 +51,11 @@ impl Admin {
         let admin = Arc::new(self);
         let router = Router::new()
             .route("/status", get(status))
+            .route("/activity", get(monitor::activity))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
+            .route("/metrics", get(monitor::metrics))
             .route("/ready", get(ready));
         let service = TowerToHyperService::new(router.with_state(admin));
         // `axum::serve` takes any number of connections, and keeps them for ever.
@@ -72,6 +76,18 @@ impl Admin {
                 let _ = tokio::time::timeout(REQUEST_TIME_MAX, connection).await;
                 drop(permit);
             });
+        }
+    }
+
+    pub(super) async fn status(&self) -> NodeStatus {
+        let (core, peers) = self.mailbox.status().await;
+        NodeStatus {
+            core,
+            pid: std::process::id(),
+            uptime_seconds: self.started.elapsed().as_secs(),
+            client_connections: self.clients.count(),
+            peers,
+            disk: *self.disk.borrow(),
         }
     }
 }
@@ -101,15 +117,7 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
-    let (core, peers) = admin.mailbox.status().await;
-    Json(NodeStatus {
-        core,
-        pid: std::process::id(),
-        uptime_seconds: admin.started.elapsed().as_secs(),
-        client_connections: admin.clients.count(),
-        peers,
-        disk: *admin.disk.borrow(),
-    })
+    Json(admin.status().await)
 }
 
 async fn faults(State(admin): State<Arc<Admin>>) -> Json<Faults> {

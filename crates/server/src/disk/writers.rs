@@ -9,6 +9,7 @@ use tidemark_core::{Batch, DiskError, Input, LogWrite, Outcome, View};
 use tokio::sync::{oneshot, watch};
 
 use super::Disk;
+use crate::hot_rows::HotRows;
 use crate::mailbox::{Event, Mailbox};
 use crate::process;
 use crate::queue::Queue;
@@ -32,13 +33,14 @@ impl Writers {
         disk: &Arc<Disk>,
         mailbox: &Arc<Mailbox>,
         views: watch::Sender<Option<Arc<View>>>,
+        hot_rows: Arc<HotRows>,
     ) -> std::io::Result<Self> {
         let writers = Self::default();
         let share = || (writers.clone(), disk.clone(), mailbox.clone());
         let (own, disk, mailbox) = share();
         process::spawn("log", move || own.run_log(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
-        process::spawn("apply", move || own.run_applies(&disk, &mailbox, &views))?;
+        process::spawn("apply", move || own.run_applies(&disk, &mailbox, &views, &hot_rows))?;
         let (own, disk, mailbox) = share();
         process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
         Ok(writers)
@@ -67,7 +69,13 @@ impl Writers {
         }
     }
 
-    fn run_applies(&self, disk: &Disk, mailbox: &Mailbox, views: &watch::Sender<Option<Arc<View>>>) {
+    fn run_applies(
+        &self,
+        disk: &Disk,
+        mailbox: &Mailbox,
+        views: &watch::Sender<Option<Arc<View>>>,
+        hot_rows: &HotRows,
+    ) {
         loop {
             let ApplyJob { mut batch, view, mut answers } = self.applies.take_one();
             // The store is replaced only while no apply is open.
@@ -83,6 +91,7 @@ impl Writers {
             });
             views.send_replace(view);
             deliver(&mut answers);
+            hot_rows.observe(&batch);
             if let Some(retention) = batch.retention.take() {
                 store.set_retention(retention);
             }

@@ -1,0 +1,153 @@
+//! Counts what became of this node's transactions, for operators.
+//!
+//! Counting is a few relaxed additions: it takes no lock and allocates nothing, also when every transaction is being
+//! refused. A reading may therefore catch a transaction in one counter and not yet in the next.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Placement, SiteId};
+use tidemark_core::Refusal;
+use tidemark_value::{SqlState, sqlstate};
+
+/// The upper ends of the latency buckets, closest together around the round trips between sites. One more bucket
+/// takes the rest.
+pub const LATENCY_BOUNDS_MS: [f64; 28] = [
+    0.25, 0.5, 1., 2., 3., 5., 7.5, 10., 15., 20., 30., 50., 75., 100., 125., 150., 175., 200., 250., 300., 400., 500.,
+    750., 1000., 1500., 2000., 3000., 10000.,
+];
+
+/// The errors that say "not now", rather than "not this transaction".
+const REFUSALS: [&str; 6] = ["40001", "53100", "53T01", "55T01", "55T02", "57014"];
+/// The refusals that name a site.
+const BLAMING: [SqlState; 2] = [sqlstate::SITE_UNREACHABLE, sqlstate::COPY_TOO_STALE];
+
+#[derive(Default)]
+pub struct Tally {
+    reads: Counters,
+    writes: Counters,
+    refusals: [AtomicU64; REFUSALS.len()],
+    /// By site, then as in [`BLAMING`].
+    blame: OnceLock<Vec<[AtomicU64; BLAMING.len()]>>,
+}
+
+/// A reading of the [`Tally`]. Every count is since the node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Transactions that this node answered from its own copy.
+    pub reads: Transactions,
+    /// Transactions that could write, and so were for the leader to run.
+    pub writes: Transactions,
+    /// By SQLSTATE.
+    pub refusals: Vec<(String, u64)>,
+    pub blame: Vec<Blame>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Transactions {
+    /// The committed ones, in the buckets of [`LATENCY_BOUNDS_MS`].
+    pub latencies: Vec<u64>,
+    pub latency_micros_sum: u64,
+    pub failed: u64,
+    pub refused: u64,
+    pub unknown: u64,
+}
+
+/// Refusals for lack of one site.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Blame {
+    pub site: String,
+    pub sqlstate: String,
+    pub count: u64,
+}
+
+impl Tally {
+    pub fn read(&self, placement: &Placement) -> Traffic {
+        let of_site = |(site, counts): (SiteId, &[AtomicU64; 2])| {
+            let site = placement.site_name(site);
+            [0, 1].map(|at| Blame { site: site.into(), sqlstate: BLAMING[at].to_string(), count: load(&counts[at]) })
+        };
+        Traffic {
+            reads: self.reads.read(),
+            writes: self.writes.read(),
+            refusals: REFUSALS
+                .iter()
+                .zip(&self.refusals)
+                .map(|(code, count)| (code.to_string(), load(count)))
+                .collect(),
+            blame: placement.sites().zip(self.blame(placement)).flat_map(of_site).collect(),
+        }
+    }
+
+    pub(crate) fn count_commit(&self, is_write: bool, latency: Duration) {
+        let (counters, micros) = (self.counters(is_write), latency.as_micros() as u64);
+        add(&counters.latencies[LATENCY_BOUNDS_MS.partition_point(|&bound| bound * 1e3 < micros as f64)], 1);
+        add(&counters.latency_micros_sum, micros);
+    }
+
+    pub(crate) fn count_error(&self, is_write: bool, code: SqlState) {
+        let counters = self.counters(is_write);
+        match REFUSALS.iter().position(|refusal| code == *refusal) {
+            Some(at) => {
+                add(&self.refusals[at], 1);
+                add(&counters.refused, 1);
+            }
+            None if code == sqlstate::STATEMENT_COMPLETION_UNKNOWN => add(&counters.unknown, 1),
+            None => add(&counters.failed, 1),
+        }
+    }
+
+    pub(crate) fn count_blame(&self, refusal: &Refusal, placement: &Placement) {
+        let (site, at) = match refusal {
+            Refusal::Unreachable(site) => (site, 0),
+            Refusal::Behind { site, .. } => (site, 1),
+            _ => return,
+        };
+        add(&self.blame(placement)[site.index()][at], 1);
+    }
+
+    fn counters(&self, is_write: bool) -> &Counters {
+        if is_write { &self.writes } else { &self.reads }
+    }
+
+    fn blame(&self, placement: &Placement) -> &[[AtomicU64; BLAMING.len()]] {
+        self.blame.get_or_init(|| placement.sites().map(|_| Default::default()).collect())
+    }
+}
+
+impl Transactions {
+    pub fn committed(&self) -> u64 {
+        self.latencies.iter().sum()
+    }
+}
+
+#[derive(Default)]
+struct Counters {
+    latencies: [AtomicU64; LATENCY_BOUNDS_MS.len() + 1],
+    latency_micros_sum: AtomicU64,
+    failed: AtomicU64,
+    refused: AtomicU64,
+    unknown: AtomicU64,
+}
+
+impl Counters {
+    fn read(&self) -> Transactions {
+        Transactions {
+            latencies: self.latencies.iter().map(load).collect(),
+            latency_micros_sum: load(&self.latency_micros_sum),
+            failed: load(&self.failed),
+            refused: load(&self.refused),
+            unknown: load(&self.unknown),
+        }
+    }
+}
+
+fn add(counter: &AtomicU64, amount: u64) {
+    counter.fetch_add(amount, Ordering::Relaxed);
+}
+
+fn load(counter: &AtomicU64) -> u64 {
+    counter.load(Ordering::Relaxed)
+}

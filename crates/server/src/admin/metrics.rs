@@ -1,0 +1,203 @@
+//! One reading of a node, in Prometheus's format. docs/operating.md lists the metrics.
+//!
+//! These need no credential, so they name sites and tables, and never a row.
+
+use std::collections::BTreeMap;
+use std::fmt::Result;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tidemark_base::{Mode, NodeId, Plan};
+use tidemark_core::{Role, StreamStatus};
+use tidemark_front::{LATENCY_BOUNDS_MS, Traffic, Transactions};
+
+use super::{NodeStatus, PeerStatus};
+
+#[derive(Debug)]
+pub struct Reading {
+    pub plan: Arc<Plan>,
+    pub node: NodeId,
+    pub status: NodeStatus,
+    pub traffic: Traffic,
+}
+
+impl Reading {
+    pub fn into_text(self) -> String {
+        let site = self.plan.placement.site_name(self.node.site).to_owned();
+        let labels = [("site", site), ("node", self.status.core.node.clone())];
+        let mut registry = Registry::with_labels(labels.into_iter().map(|(name, value)| (name.into(), value.into())));
+        registry.register_collector(Box::new(self));
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("a string takes any text");
+        output
+    }
+
+    fn transactions(&self, out: &mut Metrics) -> Result {
+        let Traffic { reads, writes, refusals, blame } = &self.traffic;
+        let kinds = [("read", reads), ("write", writes)];
+        let outcomes = kinds.into_iter().flat_map(|(kind, it)| {
+            [("committed", it.committed()), ("failed", it.failed), ("refused", it.refused), ("unknown", it.unknown)]
+                .map(|(outcome, count)| ([("kind", kind), ("outcome", outcome)], count as f64))
+        });
+        out.counters("tidemark_transactions", "Transactions of this node's clients.", outcomes)?;
+        out.latencies("tidemark_transaction_seconds", "Time to answer the request that committed.", kinds)?;
+        let refusals = refusals.iter().map(|(code, count)| ([("sqlstate", &code[..])], *count as f64));
+        out.counters("tidemark_refusals", "Transactions refused, with no effect.", refusals)?;
+        let blame = blame.iter().filter(|it| it.count > 0);
+        let blame = blame.map(|it| ([("sqlstate", &it.sqlstate[..]), ("blamed", &it.site[..])], it.count as f64));
+        out.counters("tidemark_refusals_blamed", "Refusals that name a site.", blame)?;
+        let NodeStatus { core, client_connections, .. } = &self.status;
+        out.gauge("tidemark_client_connections", "Open client connections.", *client_connections as f64)?;
+        out.gauge("tidemark_requests_open", "Writes from this node that await an outcome.", core.requests_open as f64)?;
+        out.gauge("tidemark_transactions_waiting", "Writes set aside at the leader.", core.transactions_waiting as f64)
+    }
+
+    fn consensus(&self, out: &mut Metrics) -> Result {
+        let (core, nodes) = (&self.status.core, self.plan.placement.nodes(self.node.site).len());
+        out.gauge("tidemark_leader", "Whether this node leads its site.", core.role == Role::Leader)?;
+        out.gauge("tidemark_has_leader", "Whether this node knows of a leader.", core.leader.is_some())?;
+        out.gauge("tidemark_voter", "Whether this node counts toward a majority yet.", core.voter)?;
+        out.gauge("tidemark_serving", "Whether this node has caught up and answers clients.", core.serving)?;
+        out.gauge("tidemark_site_nodes", "The nodes that this site should have.", nodes as f64)?;
+        out.gauge("tidemark_term", "The Raft term, which rises at each election.", core.term as f64)?;
+        out.gauge("tidemark_log_applied", "The last log entry applied.", core.applied as f64)?;
+        let unapplied = core.log_last.saturating_sub(core.applied);
+        out.gauge("tidemark_log_unapplied", "Log entries held and not yet applied.", unapplied as f64)
+    }
+
+    fn copies(&self, out: &mut Metrics) -> Result {
+        let core = &self.status.core;
+        out.gauge("tidemark_clock_lag_seconds", "How far the site's clock trails.", seconds(core.clock_lag_ms))?;
+        let lags = core.copies.iter().map(|copy| {
+            let table = copy.table.as_deref().unwrap_or("*");
+            ([("table", table), ("owner", &copy.owner[..]), ("mode", mode_name(copy.mode))], seconds(copy.lag_ms))
+        });
+        out.gauges("tidemark_copy_lag_seconds", "How old a read of this copy would be.", lags)?;
+        let left_behind = core.left_behind.iter().map(|site| ([("upstream", &site[..])], 1.0));
+        out.gauges("tidemark_left_behind", "A stalled site that this one goes on without.", left_behind)?;
+        out.gauge("tidemark_pins", "Snapshots kept for stalled copies.", core.pins as f64)?;
+        out.gauge("tidemark_fences_granted", "Fences granted here and not lifted.", core.fences.len() as f64)?;
+        let oldest = core.fences.iter().map(|fence| fence.age_ms).max().unwrap_or(0);
+        out.gauge("tidemark_fence_oldest_seconds", "The age of the oldest of those.", seconds(oldest))?;
+        out.gauge("tidemark_fences_asked", "Fences that this leader wants or holds.", core.fences_asked as f64)
+    }
+
+    fn streams(&self, out: &mut Metrics) -> Result {
+        let core = &self.status.core;
+        out.gauge("tidemark_stream_kept_bytes", "Updates kept for holders.", core.stream_bytes as f64)?;
+        let each = |value: fn(&StreamStatus) -> Option<f64>| {
+            core.streams.iter().filter_map(move |stream| Some(([("holder", &stream.holder[..])], value(stream)?)))
+        };
+        out.gauges("tidemark_stream_reachable", "Whether the holder answers.", each(|it| Some(it.reachable.into())))?;
+        out.gauges("tidemark_stream_bypassing", "Whether it skips its relays.", each(|it| Some(it.bypassing.into())))?;
+        out.gauges("tidemark_stream_reseeding", "Whether a reseed is on.", each(|it| Some(it.reseeding.into())))?;
+        out.gauges("tidemark_stream_unconfirmed", "Records not confirmed.", each(|it| Some(it.unconfirmed as f64)))?;
+        let round_trips = each(|it| Some(it.round_trip_ms? / 1e3));
+        out.gauges("tidemark_stream_round_trip_seconds", "The measured round trip to the holder.", round_trips)
+    }
+
+    fn network(&self, out: &mut Metrics) -> Result {
+        let placement = &self.plan.placement;
+        let by_site = |value: fn(&PeerStatus) -> u64| {
+            let mut sums = BTreeMap::new();
+            for peer in &self.status.peers {
+                let Some(node) = placement.node_named(&peer.node) else { continue };
+                *sums.entry([("peer_site", placement.site_name(node.site))]).or_insert(0.0) += value(peer) as f64;
+            }
+            sums
+        };
+        out.counters("tidemark_sent_bytes", "Sent to a site's nodes.", by_site(|it| it.bytes_sent))?;
+        out.counters("tidemark_received_bytes", "Received from a site's nodes.", by_site(|it| it.bytes_received))?;
+        out.counters("tidemark_dropped_messages", "Not sent, for lack of a way.", by_site(|it| it.messages_dropped))?;
+        out.gauges("tidemark_queued_bytes", "Waiting to be sent to a site's nodes.", by_site(|it| it.bytes_queued))
+    }
+
+    fn machine(&self, out: &mut Metrics) -> Result {
+        let NodeStatus { disk, uptime_seconds, .. } = &self.status;
+        out.gauge("tidemark_disk_free_bytes", "Room on the data folder's disk.", disk.free_bytes as f64)?;
+        out.gauge("tidemark_disk_full", "Whether writes are refused for lack of room.", disk.full)?;
+        out.gauge("tidemark_uptime_seconds", "Time since this node started.", *uptime_seconds as f64)?;
+        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        let cpu = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
+        out.counters("process_cpu_seconds", "User and system time.", [([], cpu)])?;
+        out.gauges("process_resident_memory_bytes", "Memory in use.", resident_bytes().map(|bytes| ([], bytes)))
+    }
+}
+
+impl Collector for Reading {
+    fn encode(&self, encoder: DescriptorEncoder) -> Result {
+        let parts = [Self::transactions, Self::consensus, Self::copies, Self::streams, Self::network, Self::machine];
+        let mut out = Metrics(encoder);
+        parts.iter().try_for_each(|part| part(self, &mut out))
+    }
+}
+
+struct Metrics<'a>(DescriptorEncoder<'a>);
+
+/// Labels and a value.
+type Sample<'a, const LABELS: usize> = ([(&'static str, &'a str); LABELS], f64);
+
+impl Metrics<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) -> Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value.into())
+    }
+
+    fn gauges<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        all: impl IntoIterator<Item = Sample<'a, N>>,
+    ) -> Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        all.into_iter().try_for_each(|(labels, value)| match N {
+            0 => family.encode_gauge(&value),
+            _ => family.encode_family(&labels)?.encode_gauge(&value),
+        })
+    }
+
+    fn counters<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        all: impl IntoIterator<Item = Sample<'a, N>>,
+    ) -> Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        all.into_iter().try_for_each(|(labels, value)| match N {
+            0 => family.encode_counter::<NoLabelSet, _, f64>(&value, None),
+            _ => family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, f64>(&value, None),
+        })
+    }
+
+    fn latencies(&mut self, name: &str, help: &str, kinds: [(&str, &Transactions); 2]) -> Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        kinds.into_iter().try_for_each(|(kind, it)| {
+            let bounds = LATENCY_BOUNDS_MS.iter().map(|ms| ms / 1e3).chain([f64::INFINITY]);
+            let buckets: Vec<_> = bounds.zip(it.latencies.iter().copied()).collect();
+            let sum = it.latency_micros_sum as f64 / 1e6;
+            family.encode_family(&[("kind", kind)])?.encode_histogram::<NoLabelSet>(sum, it.committed(), &buckets, None)
+        })
+    }
+}
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1e3
+}
+
+fn mode_name(mode: Mode) -> &'static str {
+    match mode {
+        Mode::Own => "own",
+        Mode::Group => "group",
+        Mode::Lazy => "lazy",
+        Mode::Eager => "eager",
+        Mode::Report => "report",
+    }
+}
+
+fn resident_bytes() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<f64>().ok()? * 1024.0)
+}

@@ -1,0 +1,76 @@
+# Prometheus alert rules for Tidemark. They expect every node to be scraped by a job named `tidemark`.
+# Each `runbook` is a heading in docs/operating.md.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: A node is dead
+
+      - alert: TidemarkNodeNotVoting
+        expr: tidemark_voter == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not caught up, so its site has one failure less to spare"
+          runbook: A disk is lost
+
+      # The second part keeps firing when all of a site's nodes are gone, and none is left to report.
+      - alert: TidemarkQuorumLost
+        expr: >
+          max by (site) (tidemark_leader) == 0
+          or 0 * (max by (site) (max_over_time(tidemark_site_nodes[1d])) unless max by (site) (tidemark_leader))
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.site }} has no leader, and refuses every write"
+          runbook: A site has lost its majority
+
+      # A site's freshest node, so that one node that is catching up does not count.
+      - alert: TidemarkCopyLagging
+        expr: >
+          max by (site, owner) (min by (site, owner, table) (tidemark_copy_lag_seconds{mode!="own"})) > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }}'s copy of {{ $labels.owner }} is {{ $value | humanizeDuration }} behind"
+          runbook: A port is cut off
+
+      - alert: TidemarkRefusingWrites
+        expr: >
+          sum by (site, sqlstate) (rate(tidemark_refusals_total{sqlstate=~"55T01|55T02"}[1m]))
+          / on (site) group_left sum by (site) (rate(tidemark_transactions_total[1m])) > 0.01
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.site }} refuses {{ $value | humanizePercentage }} of transactions with {{ $labels.sqlstate }}"
+          runbook: A port is cut off
+
+      - alert: TidemarkOverloaded
+        expr: >
+          sum by (site) (rate(tidemark_refusals_total{sqlstate=~"53T01|57014"}[1m]))
+          / sum by (site) (rate(tidemark_transactions_total[1m])) > 0.01
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} sheds or times out {{ $value | humanizePercentage }} of transactions"
+          runbook: A site is overloaded
+
+      - alert: TidemarkDiskFilling
+        expr: tidemark_disk_free_bytes < 2 * 2^30 or predict_linear(tidemark_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has under 2 GiB free, or will fill its disk within four hours"
+          runbook: A disk is full
+
+      - alert: TidemarkDiskFull
+        expr: tidemark_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} is out of disk space"
+          runbook: A disk is full
