@@ -10,6 +10,7 @@ mod explanation;
 mod fewest;
 mod graph;
 mod parse;
+mod picture;
 mod planner;
 mod random;
 mod report;

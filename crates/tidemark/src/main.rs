@@ -3,6 +3,7 @@
 mod commands;
 mod local;
 mod output;
+mod page;
 mod source;
 mod sql;
 mod survey;
@@ -30,6 +31,8 @@ enum Command {
     Down(down::Arguments),
     /// Show leaders, voters, the lag of every copy, routes, queues and open fences
     Status(status::Arguments),
+    /// Serve a live map of the cluster for a browser: lag, leaders, load, hot rows, and what is refused and why
+    Page(commands::page::Arguments),
     /// Kill, pause, cut off or slow down parts of a cluster that `up` started
     Fault(fault::Arguments),
     /// Load the freight workload, offer it at a fixed rate and report latency. Starts and stops its own cluster
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),

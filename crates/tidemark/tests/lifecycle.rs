@@ -93,4 +93,12 @@ fn the_demo_leaves_a_cluster_to_try() {
         assert!(tour.contains(words), "no `{words}` in:\n{tour}");
     }
     cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN'", "2");
+
+    let (page, key) = tour.rsplit_once("http://").unwrap().1.trim().split_once("/#key=").unwrap();
+    assert_eq!(
+        support::http::request(page, "GET /api/plan", &[("Authorization", &format!("Bearer {key}"))], "").0,
+        200
+    );
+    cluster.run("down");
+    assert_eq!(cluster.processes(), [""; 0]);
 }

@@ -33,7 +33,8 @@ fn metrics_count_transactions_and_show_a_site_that_is_cut_off() {
     }
 
     cluster.run("fault partition C rest");
-    eventually(duplicate, |error| error.starts_with("55T01"));
+    let write = || cluster.try_sql("C", "UPDATE notes SET body = 'new' WHERE owner = 'C' AND id = 1");
+    let _ = eventually(write, |answer| answer.as_ref().is_err_and(|error| error.starts_with("55T01")));
     await_metric("tidemark_refusals_total", &[r#"sqlstate="55T01""#], 1.0);
     await_metric("tidemark_refusals_blamed_total", &[r#"sqlstate="55T01""#, r#"blamed="A""#], 1.0);
     await_metric("tidemark_copy_lag_seconds", &[r#"owner="B""#, r#"table="notes""#], 1.0);

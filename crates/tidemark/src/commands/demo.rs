@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 
 use crate::local::{Folder, Launch, Running, change_faults, stop_all, until_interrupted};
 use crate::output::say;
+use crate::page;
 use crate::source::Source;
 use crate::sql::{Connection, PATIENCE, is_refusal};
 
@@ -34,6 +35,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     until_interrupted(async {
         say!("Tidemark Freight has 14 ports, 20 to 150 ms apart. Each runs 3 nodes, which are processes here.\n");
         let running = start(arguments.dir).await?;
+        let page = page::start_in_background(&running.folder)?;
+        say!("Watch it live at {page}\n");
         let tour = Tour::load(&running).await?;
         let position = tour.book_a_slot().await?;
         tour.read_the_copy(&position).await?;
@@ -44,7 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             say!("\nThat was the tour. Stopping the cluster.");
             return Ok(());
         }
-        tour.hand_over();
+        tour.hand_over(&page);
         running.let_go()
     })
     .await
@@ -172,13 +175,14 @@ impl<'a> Tour<'a> {
         expect(HOME, &self.home, &free, &(SLOTS - 2).to_string()).await
     }
 
-    fn hand_over(&self) {
+    fn hand_over(&self, page: &str) {
         let Running { folder, roster, .. } = self.running;
         say!("\nYour turn. The cluster is still running; book slot 3:\n");
         say!("   psql {} \\\n        -c \"{}\"\n", roster.dsn(HOME), self.booking(3, 1004));
         say!("   {}", folder.command("status"));
         say!("   {}", folder.command(&format!("fault kill {HOME}-1")));
         say!("   {}    # when you are done", folder.command("down"));
+        say!("\nThe live page has a map, and buttons that cut ports off and kill nodes:\n\n   {page}");
     }
 
     fn booking(&self, slot: u32, customer: u32) -> String {

@@ -60,6 +60,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let mut running = launch.start().await?;
         has_served = true;
         show_connections(&running);
+        say!("\nWatch it in a browser with `{}`.", running.folder.command("page --open"));
         if arguments.detach {
             say!("\nStop it with `{}`.", running.folder.command("down"));
             return running.let_go();

@@ -107,7 +107,7 @@ impl Child {
     }
 }
 
-/// Stops every node and any other guard, even if the folder has been deleted. Returns how many nodes ran.
+/// Stops every node, any other guard and the demo's page, even if the folder has been deleted. Returns how many nodes ran.
 pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
     let nodes: Vec<_> = Process::find(|words| node_name(folder, words)).into_iter().map(|found| found.1).collect();
     for node in &nodes {
@@ -115,7 +115,7 @@ pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
         node.signal(Signal::CONT)?;
     }
     wait_until_gone(&nodes, STOP_PATIENCE);
-    let guards = Process::find(|arguments| is_guard(folder, arguments).then_some(()));
+    let guards = Process::find(|arguments| (is_guard(folder, arguments) || is_page(folder, arguments)).then_some(()));
     let guards = guards.into_iter().map(|found| found.1).filter(|guard| guard.pid != std::process::id());
     let all: Vec<_> = nodes.iter().copied().chain(guards).collect();
     all.iter().try_for_each(|process| process.signal(Signal::KILL))?;
@@ -157,4 +157,8 @@ fn node_name(folder: &Folder, arguments: &[OsString]) -> Option<String> {
 
 fn is_guard(folder: &Folder, arguments: &[OsString]) -> bool {
     matches!(arguments, [command, flag, path, ..] if command == "guard" && flag == "--dir" && *path == folder.path)
+}
+
+fn is_page(folder: &Folder, arguments: &[OsString]) -> bool {
+    matches!(arguments, [command, _, path, flag, ..] if command == "page" && *path == folder.path && flag == "--until-down")
 }

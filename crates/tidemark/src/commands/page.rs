@@ -1,0 +1,78 @@
+//! `tidemark page`
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use tidemark_server::Secrets;
+use tokio::net::TcpListener;
+
+use crate::local::{Folder, FolderArgument};
+use crate::output::{note, say};
+use crate::page::{Access, open_in_browser, serve};
+use crate::source::Source;
+use crate::survey::Roster;
+
+const KEY_VARIABLE: &str = "TIDEMARK_PAGE_KEY";
+
+#[derive(clap::Args)]
+#[command(after_help = "Prints the page's address, which ends with the key that logs in. Set TIDEMARK_PAGE_KEY to \
+                        choose the key; otherwise it is random.")]
+pub struct Arguments {
+    #[command(flatten)]
+    folder: FolderArgument,
+
+    /// Watch the nodes that this cluster file lists, in place of those in DIR. Such a page cannot inject faults
+    #[arg(long, value_name = "FILE", requires = "secrets")]
+    cluster: Option<PathBuf>,
+
+    /// The secrets file that goes with --cluster
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
+    secrets: Option<PathBuf>,
+
+    /// Where to listen. Port 0 is any free port
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+
+    /// A host name by which browsers may reach the page, besides localhost and IP addresses
+    #[arg(long = "host", value_name = "NAME")]
+    hosts: Vec<String>,
+
+    /// Listen beyond loopback, although the key and the page are not encrypted
+    #[arg(long)]
+    allow_unencrypted_network: bool,
+
+    /// Open the page in a browser, if there is a desktop
+    #[arg(long, conflicts_with = "cluster")]
+    open: bool,
+
+    /// Marks a page that `down` stops.
+    #[arg(long, hide = true)]
+    until_down: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (roster, folder) = match arguments.cluster.zip(arguments.secrets) {
+        Some((cluster, secrets)) => (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?)?, None),
+        None => {
+            let folder = Folder::at(&arguments.folder.dir)?;
+            (folder.roster()?, Some(folder))
+        }
+    };
+    ensure!(
+        arguments.listen.ip().is_loopback() || arguments.allow_unencrypted_network,
+        "the page is not encrypted; reach it on loopback through `ssh -L` or a TLS proxy, or give \
+         --allow-unencrypted-network"
+    );
+    let key = std::env::var(KEY_VARIABLE).unwrap_or_else(|_| Secrets::generate().admin_token[..32].into());
+    let access = Access::new(key.clone(), arguments.hosts).context(KEY_VARIABLE)?;
+    let listener = TcpListener::bind(arguments.listen).await;
+    let listener = listener.with_context(|| format!("cannot listen on {}; give another --listen", arguments.listen))?;
+    // A browser sends the part after `#` to nobody.
+    let address = format!("http://{}/#key={key}", listener.local_addr()?);
+    say!("{address}");
+    if let Some(Err(error)) = folder.as_ref().filter(|_| arguments.open).map(|it| open_in_browser(it, &address)) {
+        note!("warning: cannot open a browser: {error:#}");
+    }
+    serve(listener, access, roster, folder).await
+}

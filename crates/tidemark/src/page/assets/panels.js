@@ -1,0 +1,158 @@
+// Everything beside and below the map. Each function draws one panel afresh from an overview.
+
+import { count, duration, element, find, list, shape, sum } from "./text.js";
+
+/** The age at which a read comes with a warning. */
+const LATE_MS = 2000;
+const SLOW_MS = 300;
+
+/** The refusals that name no site. */
+const LOCAL_REFUSALS = {
+  "53T01": "Shed, because a port has more work than it can do",
+  57014: "Ran out of time, or were cancelled",
+  40001: "Must be retried: an answer given before COMMIT no longer held",
+};
+
+export function showHealth({ sites, troubles }) {
+  const nodes = sites.flatMap((site) => site.nodes);
+  const serving = nodes.filter((node) => node.state === "leader" || node.state === "follower").length;
+  const ports = troubles.length ? `Trouble at ${troubles.length} of ${sites.length} ports` : "All ports are well";
+  const level = troubles.length ? "bad" : serving < nodes.length ? "warn" : "";
+  setHealth(level, `${ports} · ${serving} of ${nodes.length} nodes serve`);
+}
+
+export function setHealth(className, textContent) {
+  Object.assign(find("#health"), { className, textContent, hidden: false });
+}
+
+/** `history` holds the figures of recent overviews, oldest first. */
+export function showFigures(history) {
+  const tile = (label, format, valueOf, isBad = false) => {
+    const values = history.map(valueOf);
+    const name = isBad && values.at(-1) > 0 ? "div.card.bad" : "div.card";
+    return element(name, element("span.hint", label), element("strong", format(values.at(-1))), sparkline(values));
+  };
+  find("#figures").replaceChildren(
+    tile("Committed a second", count, (figures) => figures.committed_per_second),
+    tile("Refused a second", count, (figures) => sum(figures.refused_per_second), true),
+    tile("Write p99", duration, (figures) => figures.write_p99_ms),
+    tile("Read p99", duration, (figures) => figures.read_p99_ms),
+  );
+}
+
+export function showTroubles({ troubles, figures, sites }) {
+  const effect = ({ sqlstate, what, why }) =>
+    element(
+      "div.effect",
+      sqlstate ? element("code", sqlstate) : element("code.works", "OK"),
+      element("span", what),
+      element("span.hint", why),
+    );
+  const blocks = troubles.map(({ site, title, effects }) => {
+    const detours = sites.flatMap((site) => site.status?.streams ?? []).filter((it) => it.bypassing && it.reachable);
+    const detour = troubles.length === 1 && detours.length > 0 && {
+      what: `${detours.length} lazy ${detours.length > 1 ? "streams go" : "stream goes"} around ${site}`,
+      why: "So the ports below it in the tree stay fresh.",
+    };
+    return element("div.trouble", element("h3", title), [...effects, detour].filter(Boolean).map(effect));
+  });
+  for (const [sqlstate, rate] of Object.entries(figures.refused_per_second)) {
+    if (!LOCAL_REFUSALS[sqlstate] && troubles.length) continue;
+    const what = LOCAL_REFUSALS[sqlstate] ?? `Refused for lack of ${list(Object.keys(figures.blamed_per_second)) || "space"}`;
+    const where = sites.filter((site) => site.figures.refused_per_second[sqlstate]).map((site) => site.name);
+    blocks.push(effect({ sqlstate, what, why: `${count(rate)} a second, at ${list(where)}.` }));
+  }
+  const calm = "Nothing. A write is refused only if a port that it needs is out of reach, or its own is overloaded.";
+  find("#troubles").replaceChildren(...(blocks.length ? blocks : [element("p.hint", calm)]));
+}
+
+/** `controls` has `inject`, `isBusy` and the last `outcome`. */
+export function showPort(plan, { sites, faults }, name, controls) {
+  const { nodes } = sites.find((site) => site.name === name);
+  const [isCut, slowMs] = [faults.cuts.length > 0, faults.slow_ms[name]];
+  // Replacing the buttons every second would take the focus from them, and lose clicks.
+  const drawn = JSON.stringify([name, nodes, isCut, slowMs, controls]);
+  if (find("#port").dataset.drawn === drawn) return;
+  find("#port").dataset.drawn = drawn;
+
+  const button = (label, fault, isUndo = false) =>
+    plan.can_inject_faults &&
+    Object.assign(element(isUndo ? "button.undo" : "button", label), {
+      disabled: controls.isBusy,
+      onclick: () => controls.inject(fault),
+    });
+  const node = ({ name: target, state, is_disk_full }) =>
+    element(
+      "div.line",
+      element("span", target, element(`span.state.${state}`, state + (is_disk_full ? ", disk full" : ""))),
+      state === "paused" && button("Resume", { fault: "resume", target }, true),
+      state !== "paused" && state !== "stopped" && button("Pause", { fault: "pause", target }),
+      state === "stopped" ? button("Start", { fault: "start", target }, true) : button("Kill", { fault: "kill", target }),
+    );
+  const network = element(
+    "div.line",
+    element("span", "The whole port"),
+    slowMs
+      ? button(`End ${slowMs} ms delay`, { fault: "slow", target: name, ms: 0 }, true)
+      : button(`Slow by ${SLOW_MS} ms`, { fault: "slow", target: name, ms: SLOW_MS }),
+    isCut ? button("Heal", { fault: "heal" }, true) : button("Cut off", { fault: "cut", target: name }),
+  );
+  find("#port").replaceChildren(
+    element("h2", name, " ", element("span.hint", "click a port to see another")),
+    element("p", describePlace(plan, name)),
+    element("div", nodes.map(node), plan.can_inject_faults && network),
+    controls.outcome && element("output", controls.outcome),
+  );
+}
+
+export function showHotRows({ hot_rows: rows }) {
+  const line = ({ row, writes_per_second: rate }) => {
+    const bar = element("i");
+    bar.style.width = `${(100 * rate) / rows[0].writes_per_second}%`;
+    return element("div.hot", Object.assign(element("span", row), { title: row }), bar, element("span", count(rate)));
+  };
+  const none = element("p.hint", "No row has been written in the last few seconds.");
+  find("#hot-rows").replaceChildren(...(rows.length ? rows.map(line) : [none]));
+}
+
+export function showCopies({ sites }, chosen) {
+  const copiesAt = (site) => site.status?.copies ?? [];
+  const groups = sites.flatMap(copiesAt).filter((copy) => copy.mode === "group");
+  const owners = [...sites.map((site) => site.name), ...new Set(groups.map((copy) => copy.owner).sort())];
+  const cell = (site, owner) => {
+    const copies = copiesAt(site).filter((copy) => copy.owner === owner);
+    if (owner === site.name || !copies.length) return element(owner === site.name ? "td.own" : "td");
+    const { mode, lag_ms } = copies.reduce((worst, copy) => (copy.lag_ms > worst.lag_ms ? copy : worst));
+    const made = lag_ms > LATE_MS ? element("td.late", duration(lag_ms)) : element(`td.${mode}`, lag_ms);
+    made.title = copies.map((copy) => `${copy.table ?? "other tables"}: ${copy.mode}, ${copy.lag_ms} ms`).join("\n");
+    return made;
+  };
+  const row = (site) => {
+    const leader = site.nodes.findIndex((node) => node.state === "leader");
+    const facts = [leader < 0 ? "none" : `node ${leader + 1}`, count(sum(site.figures.refused_per_second))];
+    const cells = [facts.map((fact) => element("td.plain", fact)), owners.map((owner) => cell(site, owner))];
+    const made = element(site.name === chosen ? "tr.chosen" : "tr", element("th", site.name), ...cells);
+    made.dataset.site = site.name;
+    return made;
+  };
+  const heads = ["", "leader", "refused/s", ...owners].map((head) => element("th", head));
+  find("#copies").replaceChildren(element("thead", element("tr", heads)), element("tbody", sites.map(row)));
+}
+
+function describePlace(plan, name) {
+  const peers = plan.backedges.filter(([writer]) => writer === name).map(([, holder]) => holder);
+  const waits = Object.values(plan.waits_ms).flatMap((owners) => Object.values(owners).map((at) => at[name] ?? 0));
+  const place = plan.tree[name] ? `under ${plan.tree[name]} in the tree` : "at the top of the tree";
+  const wait = peers.length
+    ? `A write to rows held at ${list(peers)} waits for them, about ${duration(Math.max(...waits))}.`
+    : "All its edges are lazy, so its writes need no other port's consent.";
+  return `Number ${plan.order.indexOf(name) + 1} in the order, ${place}. ${wait}`;
+}
+
+function sparkline(values) {
+  const top = Math.max(...values, 1e-9);
+  const points = values.map((value, index) => `${index / Math.max(values.length - 1, 1)},${1 - value / top}`);
+  const picture = shape("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" });
+  picture.append(shape("polyline", { points: points.join(" ") }));
+  return picture;
+}
