@@ -22,7 +22,7 @@ pub struct Arguments {
     #[command(flatten)]
     folder: FolderArgument,
 
-    /// Watch the nodes that this cluster file lists, in place of those in DIR. Such a page cannot inject faults
+    /// Watch the nodes that this cluster file lists, in place of those in DIR. For real machines without TLS
     #[arg(long, value_name = "FILE", requires = "secrets")]
     cluster: Option<PathBuf>,
 
@@ -53,7 +53,9 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (roster, folder) = match arguments.cluster.zip(arguments.secrets) {
-        Some((cluster, secrets)) => (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?)?, None),
+        Some((cluster, secrets)) => {
+            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?, None)?, None)
+        }
         None => {
             let folder = Folder::at(&arguments.folder.dir)?;
             (folder.roster()?, Some(folder))
@@ -74,5 +76,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(Err(error)) = folder.as_ref().filter(|_| arguments.open).map(|it| open_in_browser(it, &address)) {
         note!("warning: cannot open a browser: {error:#}");
     }
-    serve(listener, access, roster, folder).await
+    let is_deployed = folder.as_ref().map(Folder::state).transpose()?.is_some_and(|state| state.is_deployed);
+    serve(listener, access, roster, folder.filter(|_| !is_deployed)).await
 }

@@ -43,7 +43,7 @@ const ASSETS: [(&str, &str, &str); 6] = [
     ("/text.js", "text/javascript", include_str!("assets/text.js")),
 ];
 
-/// Faults can be injected only if the cluster has a `folder`.
+/// Faults can be injected only if `up` started the cluster, in `folder`.
 pub async fn serve(
     listener: TcpListener,
     access: Access,
