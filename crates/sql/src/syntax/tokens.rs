@@ -108,6 +108,13 @@ fn mend(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 mended.extend(["IS", "NULL"].map(|word| added(Token::make_keyword(word))));
                 continue;
             }
+            // Right after a select list, ON would be taken for an alias.
+            on if is_word(on, "on")
+                && rest.peek().is_some_and(|next| is_word(&next.token, "conflict"))
+                && ends_in_select_list(&mended) =>
+            {
+                mended.extend(["WHERE", "TRUE"].map(|word| added(Token::make_keyword(word))));
+            }
             Token::Word(word) if is_only_a_name(word.keyword, back(0), rest.peek().map(|next| &next.token)) => {
                 word.keyword = Keyword::NoKeyword;
             }
@@ -120,6 +127,25 @@ fn mend(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 
 fn keyword(token: &Token) -> Keyword {
     if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+fn ends_in_select_list(tokens: &[TokenWithSpan]) -> bool {
+    use Keyword::{CONFLICT, DISTINCT, FETCH, FROM, GROUP, HAVING, INSERT, LIMIT, OFFSET, ORDER, SELECT, WHERE};
+    let mut depth = 0;
+    for (at, token) in tokens.iter().enumerate().rev() {
+        let before = |steps| at.checked_sub(steps).map_or(Keyword::NoKeyword, |at| keyword(&tokens[at].token));
+        match (&token.token, keyword(&token.token)) {
+            (Token::RParen, _) => depth += 1,
+            (Token::LParen, _) => depth -= 1,
+            (_, CONFLICT) if before(1) == Keyword::ON => return false,
+            _ if depth != 0 || before(1) == Keyword::AS => {}
+            (_, FROM) if before(1) == DISTINCT && before(2) != SELECT => {}
+            (_, SELECT) => return true,
+            (_, INSERT | FROM | WHERE | GROUP | HAVING | ORDER | LIMIT | OFFSET | FETCH) => return false,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Whether PostgreSQL would take for a name a word that `sqlparser` would not.
