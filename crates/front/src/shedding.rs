@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use tidemark_base::Moment;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
-const LATE: Duration = Duration::from_millis(15);
-/// This many late probes are only a burst, such as the answers of one tide or a crowd logging in.
-const BURST: u32 = 16;
+const LATE: Duration = Duration::from_millis(25);
+/// This many late probes are only a burst, such as a crowd logging in. Many clients give up for good at their
+/// first error, so it takes more than a second.
+const BURST: u32 = 64;
 /// The pressure at which all would be refused. It stops short of that.
 const WHOLE: u32 = 64;
 

@@ -9,8 +9,10 @@ use std::time::Duration;
 use tidemark_base::Moment;
 
 /// Those that wait for a tide all run at it, so this is also the most that one site adds to a period.
-const BACKLOG_MAX: Duration = Duration::from_millis(60);
-const BURST: Duration = Duration::from_millis(600);
+const BACKLOG_MAX: Duration = Duration::from_millis(100);
+const BURST: Duration = Duration::from_millis(1500);
+/// A backlog that has been short for this long is over.
+const CALM: Duration = Duration::from_millis(600);
 /// Fewer than this are never too many, however slow they were.
 const WAITING_MIN: usize = 500;
 
@@ -42,7 +44,7 @@ impl Admission {
         if waiting < WAITING_MIN || self.pace * waiting as u32 <= BACKLOG_MAX {
             return true;
         }
-        let first = self.spell.filter(|&(_, last)| now.since(last) < BURST).map_or(now, |(first, _)| first);
+        let first = self.spell.filter(|&(_, last)| now.since(last) < CALM).map_or(now, |(first, _)| first);
         self.spell = Some((first, now));
         now.since(first) < BURST
     }
@@ -59,9 +61,9 @@ mod tests {
             admission.note_poll(at(poll * 5));
             admission.note_cut_short(at(poll * 5), 100);
         }
-        assert!(admission.admits(at(300), 5000) && admission.admits(at(800), 5000));
-        assert!(!admission.admits(at(1000), 5000));
-        assert!(admission.admits(at(1001), 1000), "what it can do in time is still taken");
+        assert!([300, 800, 1300].into_iter().all(|millis| admission.admits(at(millis), 5000)));
+        assert!(!admission.admits(at(1800), 5000));
+        assert!(admission.admits(at(1801), 1000), "what it can do in time is still taken");
         assert!(admission.admits(at(3000), 5000), "the spell is over");
     }
 }
