@@ -21,7 +21,7 @@ use crate::tls::{self, Credentials};
 
 const MAGIC: &[u8; 8] = b"tidemark";
 /// Raise this with any change to the greeting, the frames or the messages in them.
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const GREETING_BYTES: usize = 81;
 const PROOF_BYTES: usize = 32;
 const TLS_FAILED: &str = "TLS failed; both nodes need --tls, with certificates from the same `tidemark deploy`";
