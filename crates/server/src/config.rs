@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use tidemark_base::{NodeId, Placement, Plan};
 use tidemark_plan::{Cluster, NodeAddresses};
 
+use crate::memory::MemoryBudget;
 use crate::{Credentials, NodeArguments, Secrets};
 
 pub struct Config {
@@ -15,6 +16,7 @@ pub struct Config {
     /// Of every node in the plan.
     pub addresses: BTreeMap<NodeId, NodeAddresses>,
     pub secrets: Secrets,
+    pub memory: MemoryBudget,
     pub tls: Option<Arc<Credentials>>,
     pub lost_members: Vec<u8>,
 }
@@ -41,7 +43,8 @@ impl Config {
         let secrets = Secrets::load(&arguments.secrets)?;
         ensure!(!secrets.node_secret.is_empty(), "{} lacks node_secret", arguments.secrets.display());
         let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
-        Ok(Self { node, addresses, secrets, tls: tls.transpose()?, lost_members, plan })
+        let memory = MemoryBudget::from_mib(arguments.memory_mib);
+        Ok(Self { node, addresses, secrets, memory, tls: tls.transpose()?, lost_members, plan })
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
@@ -94,6 +97,14 @@ impl Config {
         };
         let node = plan.placement.node_named(name).unwrap();
         let secrets = Secrets { node_secret: "shared by the example".into(), ..Secrets::generate() };
-        Self { plan: Arc::new(plan), node, addresses: BTreeMap::new(), secrets, tls: None, lost_members: Vec::new() }
+        Self {
+            plan: Arc::new(plan),
+            node,
+            addresses: BTreeMap::new(),
+            secrets,
+            memory: MemoryBudget::from_mib(1024),
+            tls: None,
+            lost_members: Vec::new(),
+        }
     }
 }

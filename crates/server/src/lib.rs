@@ -25,6 +25,7 @@ mod hot_rows;
 mod lifetime;
 mod listeners;
 mod mailbox;
+mod memory;
 mod peer;
 mod poller;
 mod process;

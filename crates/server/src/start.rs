@@ -46,7 +46,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let clients = clients.enable_all().build()?;
     let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 
-    let disk = Disk::open(&arguments.data_dir, &config, (arguments.memory_mib << 20) as usize)?;
+    let disk = Disk::open(&arguments.data_dir, &config)?;
     let parts = Parts { arguments, config, mailbox, injector, disk };
     match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run().await }) {
         Ok(()) => {
@@ -96,7 +96,7 @@ impl Parts {
         };
         process::spawn("core", move || Driver::new(node, around).run())?;
 
-        let front_config = front_config(&arguments, &config);
+        let front_config = front_config(&config);
         let admin = Admin {
             token: config.secrets.admin_token.clone(),
             fault_token: config.secrets.fault_token.clone(),
@@ -129,7 +129,7 @@ impl Parts {
         self.disk.expect(Node::start(Setup {
             plan: self.config.plan.clone(),
             node: self.config.node,
-            tuning: tuning(&self.arguments),
+            tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
             lost_members: self.config.lost_members.clone(),
             executor,
@@ -142,8 +142,9 @@ impl Parts {
     }
 }
 
-fn tuning(arguments: &NodeArguments) -> Tuning {
-    let default = Tuning::default();
+fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
+    let mut default = Tuning::default();
+    config.memory.limit_core(&mut default);
     let log_bytes_max = arguments.log_kept_mib << 20;
     // The log is trimmed only after a flush.
     let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
@@ -152,12 +153,13 @@ fn tuning(arguments: &NodeArguments) -> Tuning {
 
 /// Clients may not take the file descriptors that the store and the peers need: a store that cannot open a file
 /// stops the node.
-fn front_config(arguments: &NodeArguments, config: &Config) -> FrontConfig {
-    let for_store = tidemark_store::open_files_max((arguments.memory_mib << 20) as usize);
+fn front_config(config: &Config) -> FrontConfig {
+    let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
     let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
     let mut front = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
     front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
+    config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);
     front
 }

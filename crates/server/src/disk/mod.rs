@@ -44,11 +44,11 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn open(path: &Path, config: &Config, memory_bytes: usize) -> anyhow::Result<Arc<Self>> {
+    pub fn open(path: &Path, config: &Config) -> anyhow::Result<Arc<Self>> {
         let identity = Identity { node: config.name_of(config.node), placement: config.plan.placement.spec().clone() };
         let is_replicated = config.is_replicated();
         let open = || loop {
-            match DataFolder::open(path, &identity, memory_bytes) {
+            match DataFolder::open(path, &identity, config.memory.store_bytes()) {
                 Err(OpenError::Disk(error @ DiskError::Full(_))) => warn!(%error, "waiting for room on the disk"),
                 opened => return opened,
             }

@@ -26,8 +26,8 @@ use crate::poller::Poller;
 use crate::secrets::random_bytes;
 use crate::{PeerStatus, clock};
 
-/// A peer's queue takes a message of any size while it holds less than this.
-pub(super) const QUEUE_BYTES_MAX: usize = 96 << 20;
+/// What a peer's queue may hold however full the others are, so that a stuck peer silences nobody else.
+const QUEUE_BYTES_ASSURED: usize = 256 << 10;
 
 #[derive(Debug, PartialEq)]
 pub enum Arrival<M> {
@@ -48,6 +48,8 @@ pub struct Network {
     /// By token. Each is the `sending` or the `previous` of its peer's link.
     connections: FxHashMap<u64, Connection>,
     next_token: u64,
+    /// In all queues, at the last flush.
+    queued_bytes: usize,
     ready: Vec<u64>,
     /// Peers yet to be reported as [`Arrival::Closed`].
     closed: Vec<NodeId>,
@@ -63,6 +65,7 @@ impl Network {
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
             next_token: 0,
+            queued_bytes: 0,
             ready: Vec::new(),
             closed: Vec::new(),
         }
@@ -76,7 +79,9 @@ impl Network {
         let link = self.links.entry(to).or_default();
         let connection = link.sending.and_then(|token| self.connections.get_mut(&token));
         let queued = link.held_bytes() + connection.as_deref().map_or(0, Connection::unsent_bytes);
-        if queued >= QUEUE_BYTES_MAX || link.is_resting(now) {
+        // A queue takes a message of any size while it is smaller than the room that is left.
+        let room = self.config.memory.peer_queue_bytes().saturating_sub(self.queued_bytes.max(queued));
+        if queued >= room.max(QUEUE_BYTES_ASSURED) || link.is_resting(now) {
             link.messages_dropped += 1;
             return;
         }
@@ -114,6 +119,8 @@ impl Network {
             }
         }
         broken.into_iter().for_each(|(token, error)| self.close(now, token, &error));
+        let unsent = self.connections.values().map(Connection::unsent_bytes);
+        self.queued_bytes = unsent.chain(self.links.values().map(Link::held_bytes)).sum();
     }
 
     /// When to flush again if nothing else happens.

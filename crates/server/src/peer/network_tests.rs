@@ -10,7 +10,6 @@ use bytes::Bytes;
 use tidemark_base::{Moment, NodeId};
 
 use super::handshake::{Handshake, Purpose};
-use super::network::QUEUE_BYTES_MAX;
 use super::{Arrival, LinkFaults, Network, Wire};
 use crate::config::Config;
 use crate::poller::Poller;
@@ -177,7 +176,7 @@ fn a_restarted_peer_gets_messages_on_its_new_connection() {
 #[test]
 fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
     let (mut near, mut far) = joined("A-1", "A-2");
-    let huge = Bytes::from(vec![7; QUEUE_BYTES_MAX]);
+    let huge = Bytes::from(vec![7; near.config.memory.peer_queue_bytes()]);
     near.network.send(at(0), far.node, &huge);
     near.send(at(0), &far, "no room");
     assert_eq!(near.network.status()[0].messages_dropped, 1);

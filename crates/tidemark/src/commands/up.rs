@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PID")]
     stop_with: Option<u32>,
 
-    /// Each node's memory for caches and write buffers [default: as last time, or a share of a third of the machine's]
+    /// Each node's memory budget [default: as last time, or a share of a third of the machine's]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     memory: Option<u64>,
 

@@ -205,11 +205,11 @@ impl std::fmt::Display for Interrupted {
     }
 }
 
-/// A third of what the machine or its container has, so that connections and the page cache have room too.
+/// A third of what the machine or its container has, so that clients and the page cache have room too.
 fn default_memory_mib(node_count: usize) -> u64 {
     let number =
         |path: &str, word: usize| std::fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse::<u64>().ok();
     let machine = number("/proc/meminfo", 1).map_or(4096, |kib| kib >> 10);
     let container = number("/sys/fs/cgroup/memory.max", 0).map_or(u64::MAX, |bytes| bytes >> 20);
-    (machine.min(container) / 3 / node_count as u64).clamp(32, 1024)
+    (machine.min(container) / 3 / node_count as u64).clamp(32, 4096)
 }

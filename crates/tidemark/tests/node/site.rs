@@ -14,7 +14,7 @@ use tidemark_server::{AdminClient, NodeStatus, Secrets};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Only to end a test that would hang.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Site {
     folder: TempDir,
@@ -168,10 +168,13 @@ impl Site {
         eventually("an answer", async || self.query(node, sql).await.ok()?).await.parse().unwrap()
     }
 
-    async fn connect(&self, node: usize) -> Result<Client, tokio_postgres::Error> {
+    pub fn url(&self, node: usize) -> String {
         let Secrets { client_user, client_password, .. } = &self.secrets;
-        let url = format!("postgresql://{client_user}:{client_password}@{}/tidemark", self.client_address(node));
-        let (client, connection) = tokio_postgres::connect(&url, NoTls).await?;
+        format!("postgresql://{client_user}:{client_password}@{}/tidemark", self.client_address(node))
+    }
+
+    async fn connect(&self, node: usize) -> Result<Client, tokio_postgres::Error> {
+        let (client, connection) = tokio_postgres::connect(&self.url(node), NoTls).await?;
         tokio::spawn(connection);
         Ok(client)
     }

@@ -1,0 +1,55 @@
+//! Divides a node's one memory budget. Nothing is taken until it is needed, so an idle node is small.
+//!
+//! | share | for |
+//! | --- | --- |
+//! | 7/16 | the store's caches and write buffers |
+//! | 4/16 | client connections |
+//! | 2/16 | clients' large messages, open transactions and unsent answers |
+//! | 1/16 | frames that wait for peers |
+//! | 2/16 | the core: log entries on their way to the store, the tails of the log and the stream, and open requests |
+//!
+//! The floors keep a small node working: it must still take the largest transaction that users are promised.
+
+use tidemark_core::Tuning;
+use tidemark_front::Limits;
+
+const MIB: usize = 1 << 20;
+/// What an idle session holds, with a few prepared statements.
+const CONNECTION_BYTES: usize = 8 << 10;
+const TLS_SESSION_BYTES: usize = 8 << 10;
+const REQUEST_BYTES: usize = 1 << 10;
+
+#[derive(Clone, Copy)]
+pub struct MemoryBudget {
+    sixteenth: usize,
+}
+
+impl MemoryBudget {
+    pub fn from_mib(mib: u64) -> Self {
+        Self { sixteenth: mib as usize * MIB / 16 }
+    }
+
+    pub fn store_bytes(self) -> usize {
+        7 * self.sixteenth
+    }
+
+    /// For all peers together.
+    pub fn peer_queue_bytes(self) -> usize {
+        self.sixteenth.max(32 * MIB)
+    }
+
+    pub fn limit_clients(self, limits: &mut Limits, has_tls: bool) {
+        let each = CONNECTION_BYTES + if has_tls { TLS_SESSION_BYTES } else { 0 };
+        limits.connections_max = (4 * self.sixteenth / each).max(4096);
+        limits.memory_bytes_max = (2 * self.sixteenth).max(limits.transaction_bytes_max + 32 * MIB);
+    }
+
+    /// More than the defaults would only lengthen queues.
+    pub fn limit_core(self, tuning: &mut Tuning) {
+        // An entry takes several times its size once it is decoded.
+        tuning.backlog_bytes_max = tuning.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);
+        tuning.recent_bytes = tuning.recent_bytes.min((self.sixteenth / 16).max(MIB));
+        tuning.in_flight_bytes_max = tuning.in_flight_bytes_max.min(self.peer_queue_bytes() / 8);
+        tuning.requests_max = tuning.requests_max.min((self.sixteenth / 2 / REQUEST_BYTES).max(4096));
+    }
+}
