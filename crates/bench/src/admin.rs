@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_harness::{Answer, Connection, Endpoints, Failure, Row, Target};
+use tidemark_harness::{Answer, Connection, Endpoints, Failure, Row, Target, Writer};
 use tokio::task::JoinSet;
 
 use crate::freight::{self, Freight, invariants};
@@ -14,7 +14,6 @@ use crate::tally::Ledger;
 
 /// One makes and sends a batch while the other's commits.
 const LOADERS_PER_SITE: usize = 2;
-const RETRY_FOR: Duration = Duration::from_secs(60);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// A connection to each site, made when first needed. A clone has its own.
@@ -36,26 +35,28 @@ impl Admin {
         Ok(Self { targets: Arc::new(targets.collect::<Result<_>>()?), connections: BTreeMap::new(), next_node: 0 })
     }
 
-    pub async fn create_schema(&mut self, site: &str) -> Result<()> {
-        let created = self.write(site, freight::SCHEMA, "").await;
+    pub async fn create_schema(&self, site: &str, load_id: &str) -> Result<()> {
+        let created = self.writer(site, 0)?.write(&format!("{load_id} schema"), freight::SCHEMA, b"").await;
         created.context("cannot create the schema; if it is there already, use --no-schema")
     }
 
-    /// Loads the sites' initial rows, and returns how many they are.
-    pub async fn load(&self, freight: &Arc<Freight>, sites: &[String]) -> Result<u64> {
+    /// Loads the sites' initial rows, and returns how many they are. The same `load_id` loads no batch twice.
+    pub async fn load(&self, freight: &Arc<Freight>, sites: &[String], load_id: &str) -> Result<u64> {
         let style = ProgressStyle::with_template("loading {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
         let (bar, mut loaders) = (ProgressBar::new(0).with_style(style), JoinSet::new());
         for site in sites {
-            let batches = VecDeque::from(freight.batches(site));
-            bar.inc_length(batches.iter().map(|batch| batch.rows()).sum());
+            let batches = VecDeque::from_iter(freight.batches(site).into_iter().enumerate());
+            bar.inc_length(batches.iter().map(|(_, batch)| batch.rows()).sum());
             let batches = Arc::new(Mutex::new(batches));
-            for _ in 0..LOADERS_PER_SITE {
-                let (mut admin, freight, site) = (self.clone(), freight.clone(), site.clone());
-                let (batches, bar) = (batches.clone(), bar.clone());
+            for loader in 0..LOADERS_PER_SITE {
+                let (mut writer, freight, site) = (self.writer(site, loader)?, freight.clone(), site.clone());
+                let (batches, bar, load_id) = (batches.clone(), bar.clone(), load_id.to_owned());
                 let next = move || batches.lock().expect("no loader panics").pop_front();
                 loaders.spawn(async move {
-                    while let Some(batch) = next() {
-                        admin.write(&site, batch.statement(), &freight.copy_text(&site, &batch)).await?;
+                    while let Some((number, batch)) = next() {
+                        let (id, rows) = (format!("{load_id} {number}"), freight.copy_text(&site, &batch));
+                        let written = writer.write(&id, batch.statement(), rows.as_bytes()).await;
+                        written.with_context(|| format!("at {site}"))?;
                         bar.inc(batch.rows());
                     }
                     anyhow::Ok(())
@@ -97,30 +98,22 @@ impl Admin {
     }
 
     pub async fn rows(&mut self, site: &str, sql: &str) -> Result<Vec<Row>> {
-        let mut answer = self.send(site, sql, "").await.with_context(|| format!("{sql} at {site}"))?;
+        let mut answer = self.send(site, sql).await.with_context(|| format!("{sql} at {site}"))?;
         Ok(answer.outcomes.pop().unwrap_or_default().rows)
     }
 
-    /// Repeats a write for as long as it is refused for a passing reason, and so is known to have had no effect.
-    async fn write(&mut self, site: &str, sql: &str, copy: &str) -> Result<()> {
-        let deadline = Instant::now() + RETRY_FOR;
-        loop {
-            let Err(failure) = self.send(site, sql, copy).await else { return Ok(()) };
-            let passing = matches!(failure.code(), "40001" | "40P01" | "53T01" | "55T01" | "55T02" | "57014");
-            if !passing || Instant::now() > deadline {
-                return Err(failure).with_context(|| format!("at {site}"));
-            }
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
+    fn writer(&self, site: &str, first_node: usize) -> Result<Writer> {
+        let target = self.targets.get(site).with_context(|| format!("the endpoints lack {site}"))?;
+        Ok(Writer::new(target.clone(), first_node))
     }
 
     /// After any failure the next call tries another node.
-    async fn send(&mut self, site: &str, sql: &str, copy: &str) -> Result<Answer, Failure> {
+    async fn send(&mut self, site: &str, sql: &str) -> Result<Answer, Failure> {
         let mut connection = match self.connections.remove(site) {
             Some(connection) => connection,
             None => self.connect(site).await?,
         };
-        let answer = tokio::time::timeout(ANSWER_TIMEOUT, connection.copy_in(sql, copy.as_bytes())).await;
+        let answer = tokio::time::timeout(ANSWER_TIMEOUT, connection.query(sql)).await;
         let answer = answer.map_err(std::io::Error::from)??;
         self.connections.insert(site.to_owned(), connection);
         Ok(answer)
@@ -130,7 +123,7 @@ impl Admin {
         let target = self.targets.get(site).ok_or_else(|| std::io::Error::other("the endpoints lack this site"))?;
         self.next_node += 1;
         let mut connection = target.connect(self.next_node).await?;
-        // A bulk write may wait longer than a terminal would.
+        // A check may take longer than a terminal would wait.
         connection.query("SET statement_timeout = '600s'").await?;
         Ok(connection)
     }

@@ -113,7 +113,7 @@ impl<'a> Bench<'a> {
     async fn measure(&self, endpoints_file: &Path) -> Result<Results<'a>> {
         let (options, endpoints) = (self.options, Endpoints::read(endpoints_file)?);
         let mut admin = Admin::new(&endpoints)?;
-        let load = self.prepare(&mut admin).await?;
+        let load = self.prepare(&admin).await?;
         let mut bookings_before = Vec::new();
         for site in &options.sites {
             bookings_before.push(match load {
@@ -147,15 +147,20 @@ impl<'a> Bench<'a> {
         Ok(results)
     }
 
-    async fn prepare(&self, admin: &mut Admin) -> Result<Option<Load>> {
+    async fn prepare(&self, admin: &Admin) -> Result<Option<Load>> {
         if self.options.no_load {
             return Ok(None);
         }
+        let number = self.options.resume_load.unwrap_or_else(rand::random);
+        if self.options.endpoints.is_some() {
+            eprintln!("if the load is cut short, add --resume-load {number} to the same command within 24 hours");
+        }
+        let load_id = format!("bench {number} {}", self.options.records);
         if !self.options.no_schema {
-            admin.create_schema(&self.options.sites[0]).await?;
+            admin.create_schema(&self.options.sites[0], &load_id).await?;
         }
         let began = Instant::now();
-        let rows = admin.load(&self.freight, &self.options.sites).await?;
+        let rows = admin.load(&self.freight, &self.options.sites, &load_id).await?;
         let seconds = began.elapsed().as_secs_f64();
         eprintln!("loaded {rows} rows in {seconds:.1} s");
         Ok(Some(Load { rows, seconds }))

@@ -25,6 +25,9 @@ pub struct Options {
     /// The schema and the rows are there already, loaded with the same --records
     #[arg(long, requires = "endpoints")]
     pub no_load: bool,
+    /// Finish the load that printed this number when it began. Tidemark skips the batches that it has
+    #[arg(long, value_name = "NUMBER", requires = "endpoints", conflicts_with = "no_load")]
+    pub resume_load: Option<u32>,
     /// Load, drive and check only these sites, each with its usual part of the rate and the terminals
     #[arg(long, value_delimiter = ',', requires = "endpoints")]
     pub sites: Vec<String>,

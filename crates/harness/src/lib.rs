@@ -9,9 +9,11 @@ mod endpoints;
 mod scram;
 mod socket;
 mod topology;
+mod writer;
 
 pub use connection::{Answer, Connection, Failure, Outcome, Row};
 pub use control::{Control, Interrupted, TemporaryCluster, interrupted};
 pub use endpoints::{Address, Endpoints, Login, Protocol, Target};
 pub use socket::{Socket, open_socket};
 pub use topology::{Copies, Topology};
+pub use writer::Writer;

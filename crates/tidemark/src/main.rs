@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{demo, deploy, down, fault, guard, plan, status, up};
+use crate::commands::{demo, deploy, down, fault, guard, load, plan, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -35,6 +35,8 @@ enum Command {
     Page(commands::page::Arguments),
     /// Kill, pause, cut off or slow down parts of a cluster that `up` started
     Fault(fault::Arguments),
+    /// Load a CSV or text file into a table, each row at the site that owns it. Run it again to resume
+    Load(load::Arguments),
     /// Load the freight workload, offer it at a fixed rate and report latency. Starts and stops its own cluster
     Bench(tidemark_bench::Options),
     /// Record what clients see while faults strike, and judge the record against each promise
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
+        Command::Load(arguments) => load::run(arguments),
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),
         Command::Deploy(arguments) => deploy::run(arguments),

@@ -5,6 +5,7 @@ pub mod deploy;
 pub mod down;
 pub mod fault;
 pub mod guard;
+pub mod load;
 pub mod page;
 pub mod plan;
 pub mod status;

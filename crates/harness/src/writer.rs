@@ -1,0 +1,58 @@
+//! Makes bulk writes at one site exactly once each, through refusals, lost connections and failovers.
+
+use std::time::{Duration, Instant};
+
+use crate::{Connection, Failure, Target};
+
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(900);
+
+pub struct Writer {
+    target: Target,
+    connection: Option<Connection>,
+    next_node: usize,
+}
+
+impl Writer {
+    /// It connects when first used, to node number `first_node`, counted round.
+    pub fn new(target: Target, first_node: usize) -> Self {
+        Self { target, connection: None, next_node: first_node }
+    }
+
+    /// Runs `sql`, with `copy` for its `COPY ... FROM STDIN`, unless `request_id` has taken effect already.
+    pub async fn write(&mut self, request_id: &str, sql: &str, copy: &[u8]) -> Result<(), Failure> {
+        let mut first_failure = None;
+        loop {
+            let attempt = tokio::time::timeout(ANSWER_TIMEOUT, self.attempt(request_id, sql, copy)).await;
+            let Err(failure) = attempt.unwrap_or_else(|late| Err(Failure::Lost(late.into()))) else { return Ok(()) };
+            if !may_pass(&failure) || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR {
+                return Err(failure);
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// After any failure the next one tries another node.
+    async fn attempt(&mut self, request_id: &str, sql: &str, copy: &[u8]) -> Result<(), Failure> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                self.next_node += 1;
+                let mut connection = self.target.connect(self.next_node - 1).await?;
+                // A bulk write may wait longer than a terminal would.
+                connection.query("SET statement_timeout = '600s'").await?;
+                connection
+            }
+        };
+        connection.query(&format!("SET tidemark.request_id = '{}'", request_id.replace('\'', "''"))).await?;
+        connection.copy_in(sql, copy).await?;
+        self.connection = Some(connection);
+        Ok(())
+    }
+}
+
+fn may_pass(failure: &Failure) -> bool {
+    const PASSING: [&str; 9] = ["40001", "40P01", "53200", "53T01", "55T01", "55T02", "57014", "57P01", "57P03"];
+    failure.outcome_unknown() || PASSING.contains(&failure.code())
+}

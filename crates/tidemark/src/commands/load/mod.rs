@@ -1,0 +1,188 @@
+//! `tidemark load`: one thread cuts the file into batches by site, and a few connections at each site COPY them.
+//!
+//! The same file always gives the same batches, and each has a request id made from its contents. So a load that is
+//! run again repeats none, not even one whose answer was lost.
+
+mod progress;
+mod records;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_harness::{Endpoints, Topology, Writer};
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+
+use self::progress::Progress;
+use self::records::{Format, Records};
+use crate::local::{Folder, FolderArgument};
+use crate::output::say;
+use crate::source::Source;
+
+/// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
+const BATCH_ROWS: u64 = 10_000;
+const BATCH_BYTES: usize = 1 << 20;
+/// For each site. It lets a file that is sorted by owner keep more than one site busy.
+const BATCHES_QUEUED: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The table, and if need be its columns, as for COPY: 'slots (port, voyage, slot, sold)'
+    table: String,
+
+    /// The rows. Each batch of up to 10,000 is one transaction
+    file: PathBuf,
+
+    #[command(flatten)]
+    folder: FolderArgument,
+
+    /// As for COPY [default: csv if FILE ends in .csv, or else text]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+
+    /// Skip the first line
+    #[arg(long)]
+    header: bool,
+
+    /// Which field names the row's owner, counting from 1
+    #[arg(long, value_name = "N", default_value = "1")]
+    owner_field: std::num::NonZeroUsize,
+
+    /// Connections to each site
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    connections: u8,
+
+    /// Where to note what has been loaded, until all has [default: FILE.progress]
+    #[arg(long, value_name = "FILE")]
+    progress: Option<PathBuf>,
+}
+
+/// Rows for one site, in the order of the file.
+#[derive(Default)]
+struct Batch {
+    /// Among the site's batches.
+    number: u64,
+    rows: u64,
+    first_line: u64,
+    data: Vec<u8>,
+}
+
+/// What the connections share.
+struct Load {
+    statement: String,
+    progress: Progress,
+    bar: ProgressBar,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let folder = Folder::at(&arguments.folder.dir)?;
+    let endpoints = Endpoints::read(&folder.endpoints_file())?;
+    let topology = Topology::parse(&Source::read(&folder.cluster_file())?.text)?;
+    let (path, began) = (&arguments.file, Instant::now());
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
+    let format = arguments.format.unwrap_or(if is_csv { Format::Csv } else { Format::Text });
+    let statement = format!("COPY {} FROM STDIN WITH (FORMAT {})", arguments.table, format.name());
+    let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
+    let style = ProgressStyle::with_template("loading {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
+    let bar = ProgressBar::new(file.metadata()?.len()).with_style(style);
+    let load = Arc::new(Load { progress: Progress::open(&progress_file, &statement)?, statement, bar });
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let (mut queues, mut tasks) = (BTreeMap::new(), JoinSet::new());
+    for site in &topology.sites {
+        let (queue, batches) = mpsc::channel(BATCHES_QUEUED);
+        let batches = Arc::new(Mutex::new(batches));
+        for node in 0..arguments.connections.into() {
+            let writer = Writer::new(endpoints.direct(site)?, node);
+            tasks.spawn_on(load.clone().send(site.clone(), writer, batches.clone()), runtime.handle());
+        }
+        queues.insert(site.clone(), queue);
+    }
+    let records = Records::new(BufReader::with_capacity(1 << 20, file), format);
+    let name = path.display().to_string();
+    tasks.spawn_blocking_on(move || cut(records, &arguments, &topology, &queues).map(|()| 0), runtime.handle());
+    let loaded = runtime.block_on(async {
+        let mut rows = 0;
+        while let Some(sent) = tasks.join_next().await {
+            rows += sent??;
+        }
+        anyhow::Ok(rows)
+    });
+    load.bar.finish_and_clear();
+    let rows = loaded.map_err(|error| anyhow!("{name}: {error:#}\nRun the same command again to load the rest."))?;
+    load.progress.finish()?;
+    let seconds = began.elapsed().as_secs_f64();
+    say!("Loaded {rows} rows in {seconds:.1} s, {:.0} a second.", rows as f64 / seconds);
+    Ok(())
+}
+
+impl Load {
+    /// Returns the number of rows that were not known to be loaded already.
+    async fn send(
+        self: Arc<Self>,
+        site: String,
+        mut writer: Writer,
+        batches: Arc<Mutex<mpsc::Receiver<Batch>>>,
+    ) -> anyhow::Result<u64> {
+        let mut rows = 0;
+        loop {
+            let Some(batch) = batches.lock().await.recv().await else { return Ok(rows) };
+            let id = self.progress.request_id(&site, batch.number, &batch.data);
+            if !self.progress.is_done(&id) {
+                let written = writer.write(&id, &self.statement, &batch.data).await;
+                written
+                    .with_context(|| format!("in the {} rows for {site} from line {}", batch.rows, batch.first_line))?;
+                self.progress.note_done(&id)?;
+                rows += batch.rows;
+            }
+            self.bar.inc(batch.data.len() as u64);
+        }
+    }
+}
+
+/// A group's rows go to its first member. It stops quietly if a site's connections have failed: they will say why.
+fn cut(
+    mut records: Records<BufReader<File>>,
+    arguments: &Arguments,
+    topology: &Topology,
+    queues: &BTreeMap<String, mpsc::Sender<Batch>>,
+) -> anyhow::Result<()> {
+    let mut open: Vec<_> = queues.values().map(|queue| (queue, Batch::default())).collect();
+    let place = |site: &String| queues.keys().position(|known| known == site);
+    let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
+    let places: HashMap<_, _> =
+        owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
+    if arguments.header {
+        records.advance()?;
+    }
+    while records.advance()? {
+        let (owner, line) = (records.field(arguments.owner_field.get() - 1), records.line());
+        let Some(&place) = places.get(owner) else {
+            let owner = String::from_utf8_lossy(&owner[..owner.len().min(80)]);
+            bail!("line {line}: {owner:?} is not a site or a group; see --owner-field and --header");
+        };
+        let (queue, batch) = &mut open[place];
+        if batch.rows == 0 {
+            batch.first_line = line;
+        }
+        batch.rows += 1;
+        batch.data.extend_from_slice(records.record());
+        if batch.rows == BATCH_ROWS || batch.data.len() >= BATCH_BYTES {
+            let next = Batch { number: batch.number + 1, ..Batch::default() };
+            if queue.blocking_send(std::mem::replace(batch, next)).is_err() {
+                return Ok(());
+            }
+        }
+    }
+    for (queue, batch) in open.into_iter().filter(|(_, batch)| batch.rows > 0) {
+        let _ = queue.blocking_send(batch);
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! Finds where each record of a COPY file ends, and its fields. The bytes are passed on as they are: to parse and
+//! write them again would lose the difference between NULL and an empty string.
+
+use std::io::{BufRead, Read};
+
+use anyhow::ensure;
+
+/// A quote that is never closed must not take all memory.
+const RECORD_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    /// Commas and double quotes
+    Csv,
+    /// Tabs and backslashes
+    Text,
+}
+
+pub struct Records<R> {
+    input: R,
+    format: Format,
+    record: Vec<u8>,
+    first_line: u64,
+    lines: u64,
+}
+
+impl Format {
+    pub fn name(self) -> &'static str {
+        if self == Self::Csv { "csv" } else { "text" }
+    }
+}
+
+impl<R: BufRead> Records<R> {
+    pub fn new(input: R, format: Format) -> Self {
+        Self { input, format, record: Vec::new(), first_line: 0, lines: 0 }
+    }
+
+    /// Moves to the next record, if there is one.
+    pub fn advance(&mut self) -> anyhow::Result<bool> {
+        self.record.clear();
+        self.first_line = self.lines + 1;
+        let mut is_open = false;
+        loop {
+            let start = self.record.len();
+            let read =
+                self.input.by_ref().take((RECORD_BYTES_MAX - start) as u64).read_until(b'\n', &mut self.record)?;
+            let line = self.first_line;
+            ensure!(self.record.len() < RECORD_BYTES_MAX, "line {line}: the record is too long; is a quote left open?");
+            if read == 0 {
+                ensure!(!is_open, "line {line}: the file ends inside this record");
+                return Ok(false);
+            }
+            self.lines += 1;
+            if !self.record.ends_with(b"\n") {
+                self.record.push(b'\n');
+            }
+            let added = self.record[start..].iter();
+            is_open = match self.format {
+                Format::Csv => is_open ^ (added.filter(|&&byte| byte == b'"').count() % 2 == 1),
+                Format::Text => added.rev().skip(1).take_while(|&&byte| byte == b'\\').count() % 2 == 1,
+            };
+            if !is_open {
+                return Ok(self.record.trim_ascii_end() != b"\\.");
+            }
+        }
+    }
+
+    /// With its line break.
+    pub fn record(&self) -> &[u8] {
+        &self.record
+    }
+
+    /// Where the record starts, counting from 1.
+    pub fn line(&self) -> u64 {
+        self.first_line
+    }
+
+    /// Without quotes around it, and empty if it is missing. An owner's name needs no other decoding.
+    pub fn field(&self, index: usize) -> &[u8] {
+        let (is_csv, mut is_shielded) = (self.format == Format::Csv, false);
+        let mut fields = self.record.split(|&byte| {
+            let is_end = !is_shielded && matches!((byte, is_csv), (b',', true) | (b'\t', false) | (b'\r' | b'\n', _));
+            is_shielded = if is_csv { is_shielded ^ (byte == b'"') } else { !is_shielded && byte == b'\\' };
+            is_end
+        });
+        match fields.nth(index).unwrap_or_default() {
+            [b'"', inside @ .., b'"'] if is_csv => inside,
+            field => field,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn second_fields(format: Format, text: &str) -> anyhow::Result<Vec<String>> {
+        let (mut records, mut found) = (Records::new(text.as_bytes(), format), Vec::new());
+        while records.advance()? {
+            found.push(format!("{}:{}", records.line(), String::from_utf8_lossy(records.field(1))));
+        }
+        Ok(found)
+    }
+
+    #[test]
+    fn quotes_and_escapes_hide_delimiters_and_line_breaks() {
+        let csv = "\"a,\n\"\"b\",A,x\n,\"B\"\r\nlone\n1,C";
+        assert_eq!(second_fields(Format::Csv, csv).unwrap(), ["1:A", "3:B", "4:", "5:C"]);
+        let text = "a\\\tb\\\nc\tA\n\"\tB\tx\\\\\n\\.\nafter\tC\n";
+        assert_eq!(second_fields(Format::Text, text).unwrap(), ["1:A", "3:B"]);
+        assert!(second_fields(Format::Csv, "1,A\n\"open,B\n").unwrap_err().to_string().starts_with("line 2"));
+    }
+}
