@@ -36,6 +36,9 @@ pub struct Node {
     /// The site's lineage, should this node be its first leader.
     lineage: Lineage,
     is_flushing: bool,
+    /// When the node last ran, and until when it is still getting over a stall of its own.
+    ran_at: Moment,
+    dazed_until: Moment,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -62,11 +65,14 @@ impl Node {
             leader: None,
             early_errands: Vec::new(),
             is_flushing: false,
+            ran_at: setup.now,
+            dazed_until: Moment(0),
             outbox: Vec::new(),
         })
     }
 
     pub fn handle(&mut self, now: Moment, input: Input) -> Result<(), DiskError> {
+        self.note_running(now);
         match input {
             Input::Message { from, message } => self.handle_message(now, from, message.0)?,
             Input::Disconnected(node) if node.site == self.id.site => {
@@ -112,6 +118,7 @@ impl Node {
 
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+        self.note_running(now);
         self.consensus.tick(now, self.time);
         self.resign_if_deposed(now);
         self.take_office(now);
@@ -119,7 +126,7 @@ impl Node {
         let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
         let reach = Reach {
             leader: has_leader.then(|| self.consensus.term()),
-            has_majority: self.consensus.reaches_majority(now),
+            has_majority: self.consensus.reaches_majority(now) || now < self.dazed_until,
             is_disk_full: self.consensus.is_disk_full,
         };
         for errand in self.gateway.poll(now, reach, outputs) {
@@ -188,6 +195,17 @@ impl Node {
             leader.describe(now, &self.replica, &mut status);
         }
         status
+    }
+
+    /// A node that was not running has heard from nobody, which says nothing about them. So for a moment it neither runs
+    /// writes on the strength of its peers nor refuses them for their silence.
+    fn note_running(&mut self, now: Moment) {
+        let usual = 3 * self.context.tuning.heartbeat;
+        let away = now.since(std::mem::replace(&mut self.ran_at, now));
+        if away > usual {
+            self.dazed_until = now + usual;
+            self.leader.iter_mut().for_each(|leader| leader.excuse_silence(now, away));
+        }
     }
 
     fn is_serving(&self) -> bool {
@@ -302,7 +320,7 @@ impl Node {
     }
 
     fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
-        if self.leader.is_some() && !self.consensus.reaches_majority(now) {
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
             self.return_requests(now);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
@@ -366,7 +384,8 @@ impl Node {
             now,
             time: self.time,
             replica: &self.replica,
-            can_propose: self.consensus.can_propose(),
+            can_propose: self.consensus.can_propose()
+                && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
             is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
             is_disk_full: !self.consensus.has_room(),
             outputs: &mut self.outbox,

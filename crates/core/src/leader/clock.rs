@@ -78,6 +78,13 @@ impl Clock {
         })
     }
 
+    pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
+        for upstream in self.upstream.values_mut() {
+            upstream.moved_at = now.min(upstream.moved_at + away);
+            upstream.close_at = now.min(upstream.close_at + away);
+        }
+    }
+
     pub fn left_behind(&self) -> impl Iterator<Item = SiteId> {
         self.upstream.iter().filter(|(_, upstream)| upstream.is_left_behind).map(|(&site, _)| site)
     }

@@ -105,6 +105,13 @@ impl Contacts {
         self.sites.get(&peer).is_none_or(|contact| contact.heard.is_none() || contact.interest.contains(&fragment))
     }
 
+    /// This only puts off refusals. A write still needs a grant, or [`Self::was_reachable_at`], to commit.
+    pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
+        for contact in self.sites.values_mut() {
+            contact.answered_at = contact.answered_at.max(now.min(contact.answered_at + away));
+        }
+    }
+
     pub fn ping_all_soon(&mut self, now: Moment) {
         self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
     }

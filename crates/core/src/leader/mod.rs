@@ -26,6 +26,7 @@ mod warming;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, Position};
 
@@ -127,6 +128,12 @@ impl Leader {
 
     pub fn wake_at(&self) -> Moment {
         self.wake_at
+    }
+
+    /// This node has not been running for the last `away`.
+    pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
+        self.contacts.excuse_silence(now, away);
+        self.clock.excuse_silence(now, away);
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has.
