@@ -57,7 +57,6 @@ for case in "$@"; do
     overload) bench --rate 110000,220000 --seconds 10 ;;
     idle) idle ;;
     own) bench "$(with 'fences = "own"')" ;;
-    turns) bench "$(with 'fences = "turns"')" ;;
     paper) bench "$(with 'plan = "paper"')" --warmup 10 ;;
     *) echo "no such case" >&2; exit 2 ;;
   esac

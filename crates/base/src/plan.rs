@@ -71,10 +71,7 @@ pub enum FencePolicy {
     /// Row fences for quiet data; for crowded fragments, standing fences that are used once a period.
     #[default]
     Adaptive,
-    /// As `Adaptive`, with no period.
-    Turns,
+
     /// Only fences that the transaction itself has asked for, so none was granted before it began.
     Own,
-    /// The paper's: a fence for each row, and one writer of a row at a time.
-    Exclusive,
 }

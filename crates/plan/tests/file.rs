@@ -81,7 +81,7 @@ fn mistakes_in_the_other_sections_name_their_line() {
     check_added_error("[copies.t]\nA = ['B']\n[report_copies.t]\nA = ['B']", "already holds");
     check_added_error("[settings]\nplans = 'paper'", "no setting `plans`");
     check_added_error("[settings]\nplan = 'best'", "`short-waits`");
-    check_added_error("[settings]\nfences = 'none'", "`exclusive`");
+    check_added_error("[settings]\nfences = 'none'", "`adaptive`");
     check_added_error("[settings]\nleave_behind = 1", "boolean");
     check_added_error("[settings]\norder = ['A', 'A']", "every site once");
     check_added_error("[copies.t]\nA = ['B']\n[settings]\norder = ['B', 'A']", "put A before B");

@@ -15,13 +15,7 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
     let round_trips = draw_round_trips(dice, spec.sites.len());
     let settings = Settings {
         leave_behind: dice.chance(0.85),
-        fences: dice.pick(&[
-            FencePolicy::Adaptive,
-            FencePolicy::Adaptive,
-            FencePolicy::Turns,
-            FencePolicy::Own,
-            FencePolicy::Exclusive,
-        ]),
+        fences: dice.pick(&[FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Own]),
     };
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);

@@ -95,7 +95,7 @@ impl Fences {
             return None;
         }
         let policy = self.context.plan.settings.fences;
-        let may_share = matches!(policy, FencePolicy::Adaptive | FencePolicy::Turns) && !needs.changes_schema();
+        let may_share = policy == FencePolicy::Adaptive && !needs.changes_schema();
         if may_share && !std::mem::replace(&mut claim.is_counted, true) {
             self.crowding.note(turn.now, &needs.keys, &needs.fragments);
         }
@@ -125,7 +125,7 @@ impl Fences {
         }
         let spans = needs.spans(claim.wrong_guesses);
         let fence = self.next;
-        if policy != FencePolicy::Own {
+        if policy == FencePolicy::Adaptive {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }

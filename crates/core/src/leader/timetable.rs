@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{FencePolicy, Tick};
+use tidemark_base::Tick;
 
 use crate::context::Context;
 
@@ -38,12 +38,11 @@ pub(crate) struct News {
 impl Timetable {
     pub fn new(context: &Context) -> Self {
         let (tuning, micros) = (&context.tuning, |span: Duration| span.as_micros() as u64);
-        let is_turns = context.plan.settings.fences == FencePolicy::Turns;
-        let period =
-            if is_turns { tuning.mark_interval } else { context.plan.longest_trip().max(tuning.idle_mark_interval) };
+
+        let period = context.plan.longest_trip().max(tuning.idle_mark_interval);
         Self {
             epoch: PERIODS_MAX * micros(period),
-            period_max: micros(if is_turns { period } else { tuning.hold_max.max(2 * period) }),
+            period_max: micros(tuning.hold_max.max(2 * period)),
             step: micros(tuning.idle_mark_interval),
             brisk_step: micros(tuning.mark_interval),
             notice: tuning.stall,
