@@ -11,7 +11,7 @@ tests:
       - { series: 'tidemark_copy_lag_seconds{site="H",node="H-1",owner="A",table="t",mode="lazy"}', values: 0.1x80 }
       - { series: 'tidemark_copy_lag_seconds{site="H",node="H-2",owner="A",table="t",mode="lazy"}', values: 60x80 }
       - { series: 'tidemark_transactions_total{site="H"}', values: 0+10000x80 }
-      - { series: 'tidemark_refusals_total{site="H",sqlstate="55T02"}', values: 0+1x80 }
+      - { series: 'tidemark_refusals_blamed_total{site="H",blamed="A"}', values: 0+1x80 }
       - { series: 'tidemark_disk_free_bytes{site="H"}', values: 1e11x80 }
       - { series: 'tidemark_leader{site="Minority",node="Minority-1"}', values: 0x80 }
       - { series: 'tidemark_leader{site="Gone",node="Gone-1"}', values: 1 1 stale }
@@ -20,20 +20,20 @@ tests:
       - { series: 'tidemark_voter{site="B"}', values: 0x80 }
       - { series: 'tidemark_copy_lag_seconds{site="B",node="B-1",owner="Gone",table="t",mode="lazy"}', values: 0+15x80 }
       - { series: 'tidemark_transactions_total{site="B"}', values: 0+100x80 }
-      - { series: 'tidemark_refusals_total{site="B",sqlstate="55T02"}', values: 0+30x80 }
+      - { series: 'tidemark_refusals_blamed_total{site="B",blamed="Gone"}', values: 0+30x80 }
       - { series: 'tidemark_refusals_total{site="B",sqlstate="53T01"}', values: 0+30x80 }
       - { series: 'tidemark_disk_free_bytes{site="B"}', values: 1e11-1e9x80 }
       - { series: 'tidemark_disk_full{site="C"}', values: 1x80 }
     promql_expr_test:
-      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, site, owner, blamed) (ALERTS{alertstate="firing"})
         eval_time: 18m
         exp_samples:
           - { labels: '{alertname="TidemarkNodeDown"}', value: 1 }
           - { labels: '{alertname="TidemarkNodeNotVoting",site="B"}', value: 1 }
           - { labels: '{alertname="TidemarkQuorumLost",site="Minority"}', value: 1 }
           - { labels: '{alertname="TidemarkQuorumLost",site="Gone"}', value: 1 }
-          - { labels: '{alertname="TidemarkCopyLagging",site="B"}', value: 1 }
-          - { labels: '{alertname="TidemarkRefusingWrites",site="B"}', value: 1 }
+          - { labels: '{alertname="TidemarkCopyLagging",owner="Gone"}', value: 1 }
+          - { labels: '{alertname="TidemarkRefusingWrites",blamed="Gone"}', value: 1 }
           - { labels: '{alertname="TidemarkOverloaded",site="B"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFilling",site="B"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFull",site="C"}', value: 1 }

@@ -30,24 +30,25 @@ groups:
           summary: "{{ $labels.site }} has no leader, and refuses every write"
           runbook: A site has lost its majority
 
-      # A site's freshest node, so that one node that is catching up does not count.
+      # One alert for each owner, however many sites hold its rows. Each site's freshest node speaks for it, so that
+      # a node that is catching up does not count.
       - alert: TidemarkCopyLagging
         expr: >
-          max by (site, owner) (min by (site, owner, table) (tidemark_copy_lag_seconds{mode!="own"})) > 5
+          max by (owner) (min by (site, owner, table) (tidemark_copy_lag_seconds{mode!="own"})) > 5
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.site }}'s copy of {{ $labels.owner }} is {{ $value | humanizeDuration }} behind"
+          summary: "A copy of {{ $labels.owner }} is {{ $value | humanizeDuration }} behind"
           runbook: A port is cut off
 
       - alert: TidemarkRefusingWrites
         expr: >
-          sum by (site, sqlstate) (rate(tidemark_refusals_total{sqlstate=~"55T01|55T02"}[1m]))
-          / on (site) group_left sum by (site) (rate(tidemark_transactions_total[1m])) > 0.01
+          max by (blamed) (sum by (site, blamed) (rate(tidemark_refusals_blamed_total[1m]))
+          / on (site) group_left sum by (site) (rate(tidemark_transactions_total[1m]))) > 0.01
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.site }} refuses {{ $value | humanizePercentage }} of transactions with {{ $labels.sqlstate }}"
+          summary: "A site refuses {{ $value | humanizePercentage }} of transactions for lack of {{ $labels.blamed }}"
           runbook: A port is cut off
 
       - alert: TidemarkOverloaded

@@ -27,17 +27,17 @@ fn metrics_count_transactions_and_show_a_site_that_is_cut_off() {
     assert!(sum(&metrics, "tidemark_sent_bytes_total", &[r#"peer_site="A""#]) > 0.0);
     assert!(sum(&metrics, "process_resident_memory_bytes", &[]) > 1e6);
 
-    let rules = include_str!("../../../deploy/alerts.yml");
-    for word in rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_') {
-        assert!(!word.starts_with("tidemark_") || metrics.contains(&format!("\n{word}{{")), "no metric {word}");
-    }
-
     cluster.run("fault partition C rest");
     let write = || cluster.try_sql("C", "UPDATE notes SET body = 'new' WHERE owner = 'C' AND id = 1");
     let _ = eventually(write, |answer| answer.as_ref().is_err_and(|error| error.starts_with("55T01")));
     await_metric("tidemark_refusals_total", &[r#"sqlstate="55T01""#], 1.0);
     await_metric("tidemark_refusals_blamed_total", &[r#"sqlstate="55T01""#, r#"blamed="A""#], 1.0);
-    await_metric("tidemark_copy_lag_seconds", &[r#"owner="B""#, r#"table="notes""#], 1.0);
+    let metrics = await_metric("tidemark_copy_lag_seconds", &[r#"owner="B""#, r#"table="notes""#], 1.0);
+
+    let rules = include_str!("../../../deploy/alerts.yml");
+    for word in rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_') {
+        assert!(!word.starts_with("tidemark_") || metrics.contains(&format!("\n{word}{{")), "no metric {word}");
+    }
 }
 
 /// Over the samples that have all of these labels.

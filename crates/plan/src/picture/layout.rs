@@ -57,8 +57,8 @@ fn relax(count: usize, start: usize, wanted: &impl Fn(usize, usize) -> f64) -> (
     (points, stress)
 }
 
-/// Turns the points so that their longest extent runs across the page, with the first site on the left and the
-/// outliers at the bottom.
+/// Turns the points so that their longest extent runs across the page, and settles on one of their mirror
+/// images.
 fn level(points: &mut [Point]) {
     let centre = points.iter().copied().fold(Point::default(), Add::add) * (1.0 / points.len() as f64);
     points.iter_mut().for_each(|point| *point = *point - centre);
@@ -68,7 +68,7 @@ fn level(points: &mut [Point]) {
     let (first, skew) = (turn(points[0]), points.iter().map(|&point| turn(point).y.powi(3)).sum::<f64>());
     for point in points {
         let turned = turn(*point);
-        *point = Point { x: turned.x * -first.x.signum(), y: turned.y * skew.signum() };
+        *point = Point { x: turned.x * -first.x.signum(), y: turned.y * -skew.signum() };
     }
 }
 

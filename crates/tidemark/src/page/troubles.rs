@@ -58,9 +58,8 @@ impl Evidence<'_> {
             format!("{name} has stalled, or some ports cannot reach it")
         } else {
             let full = list(full)?;
-            if site.nodes.iter().any(|node| node.is_disk_full && node.state == NodeState::Leader) {
-                effects.push(refused("53100", format!("Every write at {name}"), "Writes resume when space is freed."));
-            }
+            let why = "Other nodes take writes while a majority has room. These resume when space is freed.";
+            effects.push(refused("53100", format!("Writes sent to {full}"), why));
             format!("The disk is full at {full}")
         };
         if is_missed || is_cut_off {
