@@ -7,6 +7,7 @@ mod judge;
 mod record;
 mod run;
 mod summary;
+mod tags;
 mod timeline;
 
 use std::path::{Path, PathBuf};
@@ -44,7 +45,8 @@ pub struct Options {
     /// Only these kinds of fault; with no value, none [default: all]
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     pub faults: Option<Vec<Episode>>,
-    /// Clients at each node with a mixed load, beside one that reads, one that writes locally and one on the feeds
+    /// Clients at each node with a mixed load, beside one that reads, one that writes locally, one on the feeds and two
+    /// on indexes
     #[arg(long, default_value_t = 4)]
     pub clients: usize,
     /// The mean pause between a client's requests

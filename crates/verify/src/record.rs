@@ -12,6 +12,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
+use crate::tags::{TagAttempt, TagFeed};
+
 /// Microseconds since the run began, on the one clock that all its clients share.
 pub type Time = u64;
 pub const MILLISECOND: Time = 1_000;
@@ -38,6 +40,8 @@ pub struct Record {
     pub feeds: Vec<FeedRead>,
     pub schema_changes: Vec<SchemaChange>,
     pub table_probes: Vec<TableProbe>,
+    pub tag_attempts: Vec<TagAttempt>,
+    pub tag_feeds: Vec<TagFeed>,
     pub phases: Vec<Phase>,
     pub recoveries: Vec<Recovery>,
     /// When the recording process itself did not run, as when the whole machine is suspended.
@@ -54,6 +58,8 @@ pub enum Event {
     Feed(FeedRead),
     SchemaChange(SchemaChange),
     TableProbe(TableProbe),
+    TagAttempt(TagAttempt),
+    TagFeed(TagFeed),
     Phase(Phase),
     Recovery(Recovery),
     Blackout(Range<Time>),
@@ -66,6 +72,9 @@ pub struct Layout {
     pub sites: Vec<String>,
     pub nodes: Vec<Node>,
     pub fragments: Vec<Fragment>,
+    /// The fragments of the table of tags.
+    #[serde(default)]
+    pub tags: Vec<Fragment>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -269,6 +278,8 @@ impl Record {
                 Event::Feed(feed) => record.feeds.push(feed),
                 Event::SchemaChange(change) => record.schema_changes.push(change),
                 Event::TableProbe(probe) => record.table_probes.push(probe),
+                Event::TagAttempt(attempt) => record.tag_attempts.push(attempt),
+                Event::TagFeed(feed) => record.tag_feeds.push(feed),
                 Event::Phase(phase) => record.phases.push(phase),
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),

@@ -13,6 +13,7 @@ mod refusals;
 mod replay;
 mod requests;
 mod schema;
+mod tags;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -36,6 +37,8 @@ pub enum Promise {
     RefusedAfterCut,
     DocumentedErrors,
     Schema,
+    Indexes,
+    Unique,
     Progress,
 }
 
@@ -65,13 +68,14 @@ pub fn judge(record: &Record) -> Verdict {
     views::check(&history, &mut verdict);
     refusals::check(&history, &mut verdict);
     schema::check(&history, &mut verdict);
+    tags::check(&history, &mut verdict);
     progress::check(&history, &mut verdict);
     verdict.anomalies.sort_by_key(|anomaly| anomaly.time);
     verdict
 }
 
 impl Promise {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Durable,
         Self::NoEffect,
         Self::AtMostOnce,
@@ -84,6 +88,8 @@ impl Promise {
         Self::RefusedAfterCut,
         Self::DocumentedErrors,
         Self::Schema,
+        Self::Indexes,
+        Self::Unique,
         Self::Progress,
     ];
 
@@ -101,6 +107,8 @@ impl Promise {
             Self::RefusedAfterCut => "a write that needs an unreachable site or majority is refused",
             Self::DocumentedErrors => "every failure is a documented one, and no node keeps silent",
             Self::Schema => "a schema change is in force everywhere or nowhere",
+            Self::Indexes => "indexes, joins and added columns give the answers of their position",
+            Self::Unique => "no two of an owner's rows ever share a UNIQUE value",
             Self::Progress => "what a fault does not touch goes on, and all recovers afterwards",
         }
     }

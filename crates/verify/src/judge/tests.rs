@@ -25,6 +25,7 @@ fn sound() -> Record {
         sites: vec!["A".into(), "B".into()],
         nodes: vec![Node { name: "A-1".into(), site: A }, Node { name: "B-1".into(), site: B }],
         fragments: vec![fragment("A", A, vec![]), fragment("B", B, vec![A])],
+        tags: vec![],
     };
     let delete = (Step { fragment: A, action: Action::Delete { key: 4 } }, vec![]);
     let swap =

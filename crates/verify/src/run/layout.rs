@@ -7,6 +7,7 @@ use serde_json::Value;
 use tidemark_harness::{Endpoints, Topology};
 
 use crate::record::{Fragment, Layout, Node, SiteIndex};
+use crate::tags;
 
 /// No cluster file gives copies of this table, so a site's writes to its own rows need no other site.
 pub const PRIVATE_TABLE: &str = "verify_private";
@@ -19,9 +20,11 @@ pub fn layout(seed: u64, topology: &Topology, endpoints: &Endpoints, plan: &Valu
     // Placement goes by table name, so the run uses the file's own tables, with its own columns.
     let copied = topology.copies.iter().map(|copies| (copies.table.as_str(), &copies.owner));
     let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
-    let names: BTreeSet<_> = copied.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
+    let tags = owners.clone().map(|owner| fragment(topology, plan, tags::TABLE, owner)).collect::<Result<_>>()?;
+    let lists = copied.filter(|(table, _)| *table != tags::TABLE);
+    let names: BTreeSet<_> = lists.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
     let fragments = names.into_iter().map(|(table, owner)| fragment(topology, plan, table, owner));
-    Ok(Layout { seed, sites: topology.sites.clone(), nodes, fragments: fragments.collect::<Result<_>>()? })
+    Ok(Layout { seed, sites: topology.sites.clone(), nodes, fragments: fragments.collect::<Result<_>>()?, tags })
 }
 
 fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Result<Fragment> {

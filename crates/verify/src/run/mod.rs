@@ -10,6 +10,7 @@ mod probes;
 mod requests;
 mod session;
 mod sql;
+mod tagger;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -30,6 +31,7 @@ use self::clients::{Client, Role};
 pub use self::episodes::Episode;
 use self::nemesis::Nemesis;
 use self::probes::{Probe, final_probes, probe_all};
+use self::tagger::Tagger;
 use crate::record::{Event, Id, Layout, SECOND, Time};
 
 const SCHEMA_PAUSE: Duration = Duration::from_millis(2_500);
@@ -92,6 +94,16 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
             clients.spawn(Client::new(run, node, ChaCha8Rng::from_rng(random)).work(role, pause));
         }
     }
+    // From a stream of their own, so that the other clients' choices do not depend on them.
+    let mut random = ChaCha8Rng::seed_from_u64(!settings.seed);
+    for node in 0..run.layout.nodes.len() {
+        let mut tagger = || Tagger::new(run, node, ChaCha8Rng::from_rng(&mut random));
+        clients.spawn(tagger().work(Tagger::write, settings.pause * 2));
+        clients.spawn(tagger().work(Tagger::read, settings.pause * 2));
+        if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
+            clients.spawn(tagger().work(Tagger::alter, SCHEMA_PAUSE * run.layout.sites.len() as u32));
+        }
+    }
     let faults = async {
         let recovered = nemesis.play(&settings.episodes, run.now() + settings.seconds * SECOND).await;
         run.stopping.store(true, Ordering::Relaxed);
@@ -150,7 +162,7 @@ impl Run {
 
     async fn create_tables(&self) -> Result<()> {
         let tables: BTreeSet<_> = self.layout.fragments.iter().map(|fragment| fragment.table.as_str()).collect();
-        let statements: Vec<_> = tables.into_iter().map(sql::create_table).collect();
+        let statements: Vec<_> = tables.into_iter().map(sql::create_table).chain([tagger::create_table()]).collect();
         let (mut connection, deadline) =
             (self.targets[0].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
         loop {

@@ -8,10 +8,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 
-use super::Run;
 use super::clients::read_feed;
 use super::requests::Requests;
 use super::session::{Failed, Session};
+use super::{Run, tagger};
 use crate::record::{
     Action, Change, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Purpose, Recovery, Request, Step, Style,
     TableProbe,
@@ -33,11 +33,13 @@ pub enum Probe {
     Holdings,
     /// Which tables it knows by then, of one of the [`TABLE_LANES`] lots.
     Tables(usize),
+    /// Its tags by then, through the indexes, and the feeds of those that it is the first to write.
+    Tags,
 }
 
 /// All that is asked at the very end.
 pub fn final_probes() -> Vec<Probe> {
-    (0..TABLE_LANES).map(Probe::Tables).chain([Probe::Holdings]).collect()
+    (0..TABLE_LANES).map(Probe::Tables).chain([Probe::Holdings, Probe::Tags]).collect()
 }
 
 /// Probes every node until it passes, records how long that took, and returns whether all did.
@@ -77,6 +79,10 @@ impl Prober {
                 (Err(failure), _) => Err(Outcome::Unknown { code: failure.to_string() }),
                 (Ok(()), Probe::Serves) => self.serves().await?,
                 (Ok(()), Probe::Holdings) => self.holdings().await?,
+                (Ok(()), Probe::Tags) => match self.set_after().await {
+                    Ok(()) => tagger::read_everything(&self.run, &mut self.session).await?,
+                    failed => failed,
+                },
                 (Ok(()), Probe::Tables(lane)) => self.tables(lane).await?,
             };
             match tried {
