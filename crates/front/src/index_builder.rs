@@ -17,8 +17,8 @@ use crate::Backend;
 use crate::program::{Call, Input, Program, Report, Statement, encode};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
-/// Between steps, so that a site whose commits are quick still gives most of its thread to clients.
-const STEP_PAUSE: Duration = Duration::from_millis(4);
+/// Between steps. A step writes as much as a hundred bookings do, on every node that holds the rows.
+const STEP_PAUSE: Duration = Duration::from_millis(25);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3)";
 
 /// Never returns.

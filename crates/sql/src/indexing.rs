@@ -5,7 +5,8 @@
 //! adds those in small transactions of its own, recording its [`Progress`] in a row of the index's fragment.
 //!
 //! Until that row says so, nobody trusts the owner's entries: [`entries_by_scan`] works them out from the table. Every
-//! answer is therefore the same at each stage, and each stage is an ordinary serializable read.
+//! answer is therefore the same at each stage, and each stage is an ordinary serializable read. Only for a large table is
+//! a write that needs a `UNIQUE` check refused instead, where PostgreSQL would block it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,10 @@ use crate::error::{Error, fail, sqlstate};
 /// The rows of one step, and of one page of a scan. Bookings wait for the site's thread while a step runs.
 const STEP_ROWS: usize = 256;
 
+/// The most rows that a write scans to check `UNIQUE`. Many writers that each scan more would swamp their site, and
+/// starve the building that is to relieve them.
+const CHECKED_ROWS_MAX: usize = 10_000;
+
 /// How far one owner has built one index. This is a disk format.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -27,6 +32,8 @@ pub struct Progress {
     left: Option<Span>,
     /// The first values of a unique index that were found in two rows.
     pub duplicate: Option<String>,
+    /// Whether a unique index began with more than [`CHECKED_ROWS_MAX`] rows to do.
+    is_large: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +100,8 @@ pub fn build(
     }
     if let Some((last, _)) = page.get(STEP_ROWS - 1) {
         if progress.rows == 0 {
+            progress.is_large = index.is_unique()
+                && access.scan(&left, Direction::Forward, CHECKED_ROWS_MAX + 1)?.len() > CHECKED_ROWS_MAX;
             let highest = access.scan(&left, Direction::Backward, 1)?;
             left.end = Span::after(highest.first().map_or(last, |(key, _)| key));
         }
@@ -123,6 +132,15 @@ pub fn rival(
     }
     if progress.stage == Stage::Built {
         return rival_in_index(table, index, entry, own_key, access);
+    }
+    if progress.stage == Stage::Building && progress.is_large {
+        let message = format!(
+            "unique index \"{}\" is still being built for {}",
+            index.name,
+            access.placement().owner_name(owner)
+        );
+        let hint = "Nothing was written. Retry when tidemark.indexes says that it is ready.";
+        return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into());
     }
     let mut found = None;
     entries_by_scan(table, index, owner, access, |other, key, _| {

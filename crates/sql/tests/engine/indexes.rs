@@ -68,6 +68,22 @@ fn unique_binds_at_every_stage_and_within_one_owner() {
 }
 
 #[test]
+fn new_unique_values_wait_for_the_index_of_a_large_table() {
+    let mut database = loaded();
+    database.run("INSERT INTO copied SELECT 'SGSIN', i, -i FROM generate_series(1001, 11000) i").unwrap();
+    database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap();
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, 0)"), "55000");
+    assert!(database.memory.rows_read < 5);
+    assert_eq!(
+        database
+            .answer("DELETE FROM copied WHERE port = 'SGSIN' AND id = 9; INSERT INTO copied VALUES ('SGSIN', 9, NULL)"),
+        ""
+    );
+    database.build_indexes(99);
+    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, 0)"), "");
+}
+
+#[test]
 fn older_duplicates_elsewhere_are_kept_found_and_reported() {
     let mut database = loaded();
     database.run_at("NLRTM", "UPDATE copied SET n = -7 WHERE port = 'NLRTM' AND id = 900");
