@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, DBRawIterator, FlushOptions, ReadOptions, WriteBatch};
 use tidemark_core::{Batch, DiskError, LogIndex, RecordWrite, Retention};
@@ -97,7 +98,7 @@ impl Database {
         crate::error::At::at(crate::injected::fail_on("full", rustix::io::Errno::NOSPC), self.rocks.path())?;
         let mut written = self.written.lock();
         let mut progress = Progress { applied: batch.applied, ..written.progress };
-        let mut changes = WriteBatch::with_capacity_bytes(4096 + 96 * batch.versions.len());
+        let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch));
         let mut value = Vec::new();
         for (key, version) in &batch.versions {
             encoding::encode_value(version, progress.epoch, &mut value);
@@ -156,4 +157,15 @@ impl Database {
         changes.delete([u8::MAX; 9]);
         self.rocks.write_without_wal(changes).map_err(from_rocks)
     }
+}
+
+/// Generous, since a buffer that has to grow copies all of a large transaction again.
+fn encoded_bytes_max(batch: &Batch) -> usize {
+    const OVERHEAD_BYTES: usize = 64;
+    let versions = batch.versions.iter().map(|(key, version)| key.len() + version.value.as_ref().map_or(0, Bytes::len));
+    let records = batch.records.iter().map(|record| match record {
+        RecordWrite::Put { key, value } => key.len() + value.len(),
+        RecordWrite::DeleteRange { start, end } => start.len() + end.len(),
+    });
+    OVERHEAD_BYTES + versions.chain(records).map(|bytes| OVERHEAD_BYTES + bytes).sum::<usize>()
 }
