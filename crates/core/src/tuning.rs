@@ -40,6 +40,7 @@ pub struct Tuning {
     pub aside_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
     pub exclusive_time_max: Duration,
+    /// Committing costs the node's own thread about a microsecond a row, which must stay within [`Self::election`].
     pub transaction_rows_max: usize,
     pub transaction_bytes_max: usize,
     /// Beyond this many open requests, a node sheds new ones.
@@ -88,7 +89,7 @@ impl Default for Tuning {
             always_warms: false,
             aside_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
-            transaction_rows_max: 1_000_000,
+            transaction_rows_max: 400_000,
             transaction_bytes_max: 64 << 20,
             requests_max: 20_000,
             log_bytes_max: 512 << 20,
