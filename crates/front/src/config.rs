@@ -9,8 +9,11 @@ use crate::{Connections, Tally};
 
 #[derive(Clone)]
 pub struct FrontConfig {
+    /// The founder: the administrator who is not in the catalog.
     pub user: String,
     pub password: String,
+    /// The same at every node, so that all give an unknown user the same salt.
+    pub shared_secret: Vec<u8>,
     /// If given, clients must use TLS.
     pub tls: Option<Arc<ServerConfig>>,
     pub limits: Limits,
@@ -24,7 +27,8 @@ impl FrontConfig {
     /// No TLS, and the default limits.
     pub fn new(user: impl Into<String>, password: impl Into<String>) -> Self {
         let (limits, connections, tally) = Default::default();
-        Self { user: user.into(), password: password.into(), tls: None, limits, connections, tally }
+        let shared_secret = rand::random::<[u8; 32]>().into();
+        Self { user: user.into(), password: password.into(), shared_secret, tls: None, limits, connections, tally }
     }
 }
 

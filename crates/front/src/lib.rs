@@ -5,6 +5,7 @@
 //! the leader, through [`SqlExecutor`]. If the moment comes earlier, the statements run on a snapshot, and at COMMIT
 //! the leader runs them again and compares their answers with those that the client saw.
 
+mod accounts;
 mod backend;
 mod config;
 mod copy;

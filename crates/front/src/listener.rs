@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::index_builder::build_indexes;
+use crate::accounts::{Account, Accounts};
 use crate::memory::Memory;
 use crate::protocol::login::{Gate, Greeting};
 use crate::protocol::{Hangup, Socket};
@@ -42,6 +43,7 @@ pub struct Front {
     pub tally: Arc<Tally>,
     registry: Arc<Registry>,
     gate: Gate,
+    accounts: Accounts,
 }
 
 /// Serves clients until `shutdown` completes. It then stops accepting, lets the statements under way finish for a
@@ -60,6 +62,7 @@ pub async fn serve(
         long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
         registry: config.connections.0.clone(),
         gate: Gate::new(&config),
+        accounts: Accounts::new(&config),
         shedding: Arc::default(),
         tally: config.tally,
         limits: config.limits,
@@ -119,6 +122,14 @@ async fn log_in(front: &Front, socket: &mut Socket) -> Result<Login, Hangup> {
     let (plan, site) =
         views.borrow().as_ref().map(|view| (view.plan().clone(), view.site())).ok_or_else(errors::catching_up)?;
     let user = parameters.get("user").cloned().unwrap_or_default();
-    front.gate.authenticate(socket, &user).await?;
-    Ok(Login { user, settings: Settings::at_startup(&parameters)?, plan, site })
+    let Account { verifier, identity, position } = front.accounts.find(&user, &*front.backend).await?;
+    front.gate.authenticate(socket, &user, verifier).await?;
+    Ok(Login {
+        user,
+        identity: identity.map(Arc::new),
+        position,
+        settings: Settings::at_startup(&parameters)?,
+        plan,
+        site,
+    })
 }

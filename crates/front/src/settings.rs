@@ -70,6 +70,7 @@ pub const KNOWN: &[Known] = &[
     quiet("lc_collate", Kind::Constant("C")),
     quiet("lock_timeout", Kind::Free("0")),
     quiet("max_identifier_length", Kind::Constant("63")),
+    quiet("password_encryption", Kind::OneOf(&["scram-sha-256"])),
     quiet("row_security", Kind::Free("on")),
     quiet("search_path", Kind::OneOf(&["\"$user\", public", "$user", "public", "pg_catalog"])),
     reported("server_encoding", Kind::Constant("UTF8")),

@@ -71,7 +71,7 @@ struct Parts {
 impl Parts {
     /// Must be called on the main thread's runtime.
     fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
-        let executor = Arc::new(SqlExecutor::new());
+        let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
         let mut node = self.start_node(executor.clone());
         if self.disk.folder().has_set_aside() {
             self.disk.expect(node.handle(clock::now(), Input::DataSetAside));
@@ -158,6 +158,7 @@ fn front_config(config: &Config) -> FrontConfig {
     let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
     let mut front = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
+    front.shared_secret = config.secrets.node_secret.clone().into();
     front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);

@@ -58,6 +58,11 @@ pub enum Tag {
     CreateIndex,
     DropIndex,
     Explain,
+    CreateRole,
+    AlterRole,
+    DropRole,
+    GrantRole,
+    RevokeRole,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +105,11 @@ impl fmt::Display for Tag {
             Self::DropIndex => formatter.write_str("DROP INDEX"),
             Self::Explain => formatter.write_str("EXPLAIN"),
             Self::Do => formatter.write_str("DO"),
+            Self::CreateRole => formatter.write_str("CREATE ROLE"),
+            Self::AlterRole => formatter.write_str("ALTER ROLE"),
+            Self::DropRole => formatter.write_str("DROP ROLE"),
+            Self::GrantRole => formatter.write_str("GRANT ROLE"),
+            Self::RevokeRole => formatter.write_str("REVOKE ROLE"),
         }
     }
 }

@@ -30,6 +30,7 @@ pub struct Engine {
     plans: Cache<OwnedPlanKey, Arc<Plan>, Size>,
     /// Apart from the plans, so that a call with literals in it, which is new text each time, compiles only itself.
     routines: Cache<Callee, Arc<Routine>, Size>,
+    founder: String,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
@@ -43,7 +44,12 @@ struct Size;
 
 impl Engine {
     pub fn new() -> Self {
-        Self { plans: cache(), routines: cache() }
+        Self::with_founder("tidemark")
+    }
+
+    /// The founder is the administrator who is not in the catalog: no role may have that name.
+    pub fn with_founder(founder: &str) -> Self {
+        Self { plans: cache(), routines: cache(), founder: founder.to_owned() }
     }
 
     /// Compiles one statement, or finds its plan. A parameter that is `Unknown` in `declared`, or past its end, has
@@ -76,7 +82,7 @@ impl Engine {
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
         let plan = self.plan(text, types, access)?;
-        run::run(&plan, rows, context, access)
+        run::run(&plan, &self.founder, rows, context, access)
     }
 
     fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>, Error> {
@@ -87,7 +93,8 @@ impl Engine {
         }
         let compiled = compile_statement(text, types, access)?;
         let plan = Arc::new(self.link(compiled, access)?);
-        if !plan.dependencies.iter().any(Dependency::is_uncommitted) {
+        let may_hold_password = matches!(plan.action, Action::Role(_));
+        if !may_hold_password && !plan.dependencies.iter().any(Dependency::is_uncommitted) {
             self.plans.insert((text.into(), types.into()), plan.clone());
         }
         Ok(plan)

@@ -9,6 +9,8 @@
 //! - `compile` resolves that against the `catalog`, and chooses which keys to read.
 //! - `plan` is the result, which the [`Engine`] caches.
 //! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table.
+//!
+//! Beside these, `role` keeps who may log in, and `introspect` answers psql's questions about the catalog.
 
 mod answer;
 mod catalog;
@@ -18,8 +20,10 @@ mod ddl;
 mod engine;
 mod error;
 mod indexing;
+mod introspect;
 mod naming;
 mod plan;
+mod role;
 mod run;
 mod syntax;
 
@@ -29,4 +33,5 @@ pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, table_name};
+pub use role::{Rights, Role, Verifier};
 pub use syntax::split;

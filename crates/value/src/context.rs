@@ -18,7 +18,7 @@ impl Context {
 
     /// The next 128 random bits. They are a hash of the time as well as the seed, because 64-bit seeds alone would
     /// repeat within days at full load, and with them every UUID drawn.
-    pub(crate) fn draw(&mut self) -> [u8; 16] {
+    pub fn draw(&mut self) -> [u8; 16] {
         use sha2::{Digest, Sha256};
 
         self.draws += 1;

@@ -28,6 +28,7 @@ mod value;
 pub mod wire;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
+pub use builtin::quote_identifier;
 pub use cast::{Cast, CastContext, common_type};
 pub use context::Context;
 pub use error::{ErrorFields, Result, SqlError};

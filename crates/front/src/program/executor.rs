@@ -5,8 +5,9 @@
 //! that race are put in order like any two writers of one row.
 
 use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
-use tidemark_sql::Engine;
+use tidemark_sql::{Engine, Rights};
 
+use super::rights::rights_of;
 use super::{End, Program, Report, Run, encode};
 use crate::errors;
 
@@ -26,12 +27,22 @@ impl SqlExecutor {
         Self::default()
     }
 
+    /// `founder` is [`crate::FrontConfig::user`].
+    pub fn with_founder(founder: &str) -> Self {
+        Self { engine: Engine::with_founder(founder) }
+    }
+
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
         let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_reads: false };
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
-        // An id has no zero byte, so with one at its end no key is a prefix of another.
+        // A role that may not write has no effects to repeat, and may not fill the disk with ids.
+        if !rights_of(program.identity.as_deref(), access)?.is_ok_and(|rights| rights >= Rights::Writer) {
+            return replay(run, program, access);
+        }
+        // Each role has ids of its own. An id has no zero byte, so with one at its end no key is a prefix of another.
+        let role = program.identity.as_ref().map_or(0, |identity| identity.serial).to_be_bytes();
         let requests = Fragment::requests(access.placement().owner_of(access.site()));
-        let key = requests.key(&[request_id.as_bytes(), &[0]].concat());
+        let key = requests.key(&[&role, request_id.as_bytes(), &[0]].concat());
         if let Some(first) = access.get(&key)? {
             let answers = program.repeatable.then(|| postcard::from_bytes(&first.value).ok()).flatten();
             return Ok(Report { answers: answers.unwrap_or_default(), end: End::Repeat(first.position) });

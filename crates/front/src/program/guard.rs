@@ -1,5 +1,5 @@
-//! Stands between one call and the store: enforces READ ONLY, notes which rows were read, and marks where the SQL layer
-//! ends, for the sake of panics.
+//! Stands between one call and the store: enforces READ ONLY and the role's rights, notes which rows were read, and
+//! marks where the SQL layer ends, for the sake of panics.
 //!
 //! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, Position, Row, SiteId, Span, Stop, TableId,
 };
+use tidemark_sql::Rights;
 
 use crate::panics::in_storage;
 
@@ -18,6 +19,9 @@ pub type Reads = Vec<(Bytes, Option<Position>)>;
 pub struct Guard<'a> {
     inner: &'a mut dyn Access,
     read_only: bool,
+    rights: Rights,
+    /// Set once it has stopped a write to the schema for lack of rights.
+    pub has_denied_schema: bool,
     reads: Option<Reads>,
     /// The rows that were selected `FOR UPDATE`, if reads are kept.
     pub for_update: Vec<Bytes>,
@@ -34,7 +38,13 @@ pub fn culprit<'a>(before: &'a Reads, after: &'a Reads, snapshot: Option<Positio
 
 impl<'a> Guard<'a> {
     pub fn new(inner: &'a mut dyn Access, read_only: bool, keep_reads: bool) -> Self {
-        Self { inner, read_only, reads: keep_reads.then(Vec::new), for_update: Vec::new() }
+        let reads = keep_reads.then(Vec::new);
+        Self { inner, read_only, rights: Rights::Reader, has_denied_schema: false, reads, for_update: Vec::new() }
+    }
+
+    /// Without this, it lets nothing be written.
+    pub fn with_rights(self, rights: Rights) -> Self {
+        Self { rights, ..self }
     }
 
     pub fn into_reads(self) -> Reads {
@@ -50,8 +60,12 @@ impl<'a> Guard<'a> {
         }
     }
 
-    fn writable(&mut self) -> Result<&mut dyn Access, Stop> {
+    fn writable(&mut self, is_schema: bool) -> Result<&mut dyn Access, Stop> {
         self.check_may_write()?;
+        if is_schema && self.rights < Rights::Administrator {
+            self.has_denied_schema = true;
+            return Err(Stop::ReadOnly);
+        }
         Ok(self.inner)
     }
 }
@@ -96,19 +110,19 @@ impl Access for Guard<'_> {
     }
 
     fn check_may_write(&self) -> Result<(), Stop> {
-        if self.read_only { Err(Stop::ReadOnly) } else { Ok(()) }
+        if self.read_only || self.rights < Rights::Writer { Err(Stop::ReadOnly) } else { Ok(()) }
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
-        in_storage(|| self.writable()?.put(key, value))
+        in_storage(|| self.writable(Fragment::of(&key).is_schema())?.put(key, value))
     }
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
-        in_storage(|| self.writable()?.delete(key))
+        in_storage(|| self.writable(Fragment::of(&key).is_schema())?.delete(key))
     }
 
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
-        in_storage(|| self.writable()?.drop_table(table))
+        in_storage(|| self.writable(true)?.drop_table(table))
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {

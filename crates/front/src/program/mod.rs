@@ -6,6 +6,7 @@
 
 mod executor;
 mod guard;
+mod rights;
 mod run;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use executor::SqlExecutor;
 pub use guard::{Guard, Reads, culprit};
+pub use rights::Identity;
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
@@ -23,6 +25,8 @@ use tidemark_value::{SqlError, Timestamp, Type, Value};
 pub struct Program {
     pub now: Timestamp,
     pub seed: u64,
+    /// None is the founder.
+    pub identity: Option<Arc<Identity>>,
     pub calls: Vec<Call>,
     pub request_id: Option<String>,
     /// Whether a repeat of the request id gets the answers, rather than `55T05`.
@@ -111,6 +115,7 @@ impl Program {
         Self {
             now: Timestamp::from_unix_micros(0),
             seed: 0,
+            identity: None,
             calls: Vec::new(),
             request_id: None,
             repeatable: false,
@@ -126,7 +131,7 @@ impl Statement {
     }
 
     pub fn changes_schema(&self) -> bool {
-        self.starts_with(&["CREATE", "DROP", "ALTER"]).is_some()
+        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE"]).is_some()
     }
 
     /// Whether `columns` are what the client was promised.

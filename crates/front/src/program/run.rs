@@ -1,11 +1,11 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Engine, Error};
+use tidemark_sql::{Engine, Error, Rights};
 use tidemark_value::{Context, SqlError, sqlstate};
 
 use super::guard::Guard;
-use super::{Answer, Call, End, Input, Program, Report, footprint};
+use super::{Answer, Call, End, Input, Program, Report, footprint, rights};
 use crate::panics::catch_panic;
 use crate::{copy, errors};
 
@@ -23,16 +23,25 @@ pub struct Run<'a> {
 impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
+        let rights = match rights::rights_of(program.identity.as_deref(), access)? {
+            Ok(rights) => rights,
+            Err(error) => return Ok(Report::failed(error)),
+        };
         let mut answers = Vec::new();
         let mut answer_bytes = 0;
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
-            let mut guard = Guard::new(access, call.read_only, self.keep_reads || call.seen.is_some());
-            let result = match catch_panic(|| self.call(call, &mut context, &mut guard)) {
+            let mut guard =
+                Guard::new(access, call.read_only, self.keep_reads || call.seen.is_some()).with_rights(rights);
+            let result = match catch_panic(|| self.call(call, rights, &mut context, &mut guard)) {
                 Ok(answer) => Ok(answer),
                 Err(Error::Sql(error)) => Err(error),
                 Err(Error::Stop(Stop::ReadOnly)) if call.read_only => Err(errors::read_only("a write")),
+                Err(Error::Stop(Stop::ReadOnly)) if rights == Rights::Reader => Err(rights::denied(Rights::Writer)),
+                Err(Error::Stop(Stop::ReadOnly)) if guard.has_denied_schema => {
+                    Err(rights::denied(Rights::Administrator))
+                }
                 Err(Error::Stop(stop)) => return Err(stop),
             };
             let end = match (result, call.seen) {
@@ -54,7 +63,13 @@ impl Run<'_> {
         Ok(Report { answers, end: End::Done })
     }
 
-    fn call(self, call: &Call, context: &mut Context, access: &mut dyn Access) -> Result<Answer, Error> {
+    fn call(
+        self,
+        call: &Call,
+        rights: Rights,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<Answer, Error> {
         let statement = &*call.statement;
         let (text, types) = (&statement.text, &statement.parameters);
         // PostgreSQL refuses these even if they would change no row.
@@ -63,6 +78,7 @@ impl Run<'_> {
         {
             return Err(errors::read_only(verb).into());
         }
+        rights::check(statement, rights)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let answer = match &call.input {
             Input::Parameters(values) => self.engine.execute(text, types, values, context, access)?,
@@ -77,6 +93,9 @@ impl Run<'_> {
         let description = answer.description;
         if call.read_only && description.locks_rows {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
+        }
+        if rights == Rights::Reader && description.locks_rows {
+            return Err(rights::denied(Rights::Writer).into());
         }
         if !statement.fits(description.columns.as_deref()) {
             let error = SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");

@@ -1,6 +1,6 @@
 //! From the first byte to a proven password.
 //!
-//! The costly half of SCRAM, stretching the password, is done once when the node starts. A login then costs the node
+//! The costly half of SCRAM, stretching the password, is done once, when it is set. A login then costs the node
 //! a few hashes.
 
 use std::collections::BTreeMap;
@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Buf;
 use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth, gen_salted_password};
+use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
 use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
+use tidemark_sql::Verifier;
 use tidemark_value::{SqlError, sqlstate};
 use tokio_rustls::TlsAcceptor;
 
@@ -25,10 +26,6 @@ const AUTHENTICATION_SASL_CONTINUE: u32 = 11;
 const AUTHENTICATION_SASL_FINAL: u32 = 12;
 
 pub struct Gate {
-    user: String,
-    salt: Vec<u8>,
-    /// As good as the password itself.
-    salted_password: Vec<u8>,
     tls: Option<TlsAcceptor>,
     patience: Duration,
 }
@@ -43,15 +40,7 @@ pub enum Greeting {
 
 impl Gate {
     pub fn new(config: &FrontConfig) -> Self {
-        let salt = rand::random::<[u8; 16]>().to_vec();
-        let salted = gen_salted_password(&config.password, &salt, SCRAM_ITERATIONS).expect("the count is in range");
-        Self {
-            user: config.user.clone(),
-            salt,
-            salted_password: salted,
-            tls: config.tls.clone().map(TlsAcceptor::from),
-            patience: config.limits.login_time_max,
-        }
+        Self { tls: config.tls.clone().map(TlsAcceptor::from), patience: config.limits.login_time_max }
     }
 
     /// Settles encryption, and reads the client's first real message.
@@ -89,22 +78,23 @@ impl Gate {
     }
 
     /// An unknown user goes through the same steps as a wrong password, and gets the same answer.
-    pub async fn authenticate(&self, socket: &mut Socket, user: &str) -> Result<(), Hangup> {
+    pub async fn authenticate(&self, socket: &mut Socket, user: &str, verifier: Verifier) -> Result<(), Hangup> {
         let mechanisms = [SCRAM_SHA_256_METHOD.as_bytes(), b"\0\0"].concat();
         let first: SASLInitialResponse = self.ask(socket, AUTHENTICATION_SASL, &mechanisms).await?.decode()?;
         if first.auth_method != SCRAM_SHA_256_METHOD {
             return Err(Hangup::violation("client selected an invalid SASL authentication mechanism"));
         }
-        let secret = ScramSecret::verifier_from_salted_password(
-            self.salt.clone(),
-            self.salted_password.clone(),
-            SCRAM_ITERATIONS,
-        );
+        let secret = ScramSecret::Verifier {
+            salt: verifier.salt,
+            iterations: verifier.iterations.get() as usize,
+            stored_key: verifier.stored_key.into(),
+            server_key: verifier.server_key.into(),
+        };
         let (challenge, waiting) = ScramServerAuth::new()
             .on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret)
             .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
         let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes()).await?;
-        let Some(signature) = waiting.on_client_final_message(&proof.body).ok().filter(|_| user == self.user) else {
+        let Ok(signature) = waiting.on_client_final_message(&proof.body) else {
             let message = format!("password authentication failed for user \"{user}\"");
             return Err(SqlError::new(sqlstate::INVALID_PASSWORD, message).into());
         };

@@ -32,8 +32,12 @@ impl Session {
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
         let patience = Patience { began: self.front.backend.now(), timeout: self.settings.statement_timeout };
         let work = self.work.as_ref().filter(|work| !work.schema_changes.is_empty());
-        let schema_changes =
-            work.map(|work| Program { calls: work.schema_changes.clone(), request_id: None, ..work.program });
+        let schema_changes = work.map(|work| Program {
+            identity: self.identity.clone(),
+            calls: work.schema_changes.clone(),
+            request_id: None,
+            ..work.program
+        });
         self.ask(Question { statements: vec![statement], schema_changes, request: self.read_request() }, patience)
             .await?
     }

@@ -38,7 +38,7 @@ use self::work::Work;
 use crate::errors;
 use crate::listener::Front;
 use crate::memory::Share;
-use crate::program::Program;
+use crate::program::{Identity, Program};
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, Socket};
 use crate::registry::Registration;
@@ -51,6 +51,9 @@ const MESSAGE_OVERHEAD_BYTES: usize = 64;
 
 pub struct Login {
     pub user: String,
+    pub identity: Option<Arc<Identity>>,
+    /// Where its role was seen.
+    pub position: Position,
     pub settings: Settings,
     pub plan: Arc<Plan>,
     pub site: SiteId,
@@ -61,6 +64,7 @@ pub struct Session {
     socket: Socket,
     registration: Registration,
     user: String,
+    identity: Option<Arc<Identity>>,
     plan: Arc<Plan>,
     site: SiteId,
     settings: ScopedSettings,
@@ -122,6 +126,7 @@ impl Session {
             socket,
             registration,
             user: login.user,
+            identity: login.identity,
             plan: login.plan,
             site: login.site,
             settings: ScopedSettings::new(login.settings),
@@ -132,7 +137,7 @@ impl Session {
             work: None,
             pending: Vec::new(),
             last: None,
-            floor: Position::MIN,
+            floor: login.position,
             setback: None,
             may_write: false,
             skipping: false,

@@ -22,8 +22,8 @@ impl Session {
         if work.open.is_none() {
             if work.program.request_id.is_some() {
                 // Only the leader knows for sure whether the id has been used.
-                let request_id = work.program.request_id.clone();
-                let question = Program { calls: Vec::new(), request_id, repeatable: false, ..work.program };
+                let (identity, request_id) = (work.program.identity.clone(), work.program.request_id.clone());
+                let question = Program { identity, calls: Vec::new(), request_id, repeatable: false, ..work.program };
                 let ran = self.submit(&question, Default::default(), None, patience).await?;
                 if !matches!(ran.report.end, End::Done) {
                     return Ok((work, ran));

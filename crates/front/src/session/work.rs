@@ -93,6 +93,7 @@ impl Session {
         let program = Program {
             now: Timestamp::from_unix_micros(wall.as_micros() as i64),
             seed: rand::random(),
+            identity: self.identity.clone(),
             calls: Vec::with_capacity(1),
             request_id: self.settings.take_request_id(),
             repeatable: false,

@@ -21,6 +21,9 @@ const TABLE: u8 = b't';
 const FUNCTIONS: u8 = b'f';
 const INDEX: u8 = b'i';
 const LAST_SERIAL: u8 = b's';
+/// The entries of these two are [`crate::role`]'s own.
+pub const ROLE: u8 = b'u';
+pub const LAST_ROLE_SERIAL: u8 = b'U';
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
@@ -144,19 +147,17 @@ impl<'run> Catalog<'run> {
 
     /// Every table, by name. This reads a range, so no plan may depend on it.
     pub fn tables(&mut self) -> Result<Vec<Arc<Table>>, Error> {
-        const PAGE: usize = 256;
-        let mut span = Span::prefix(&Fragment::SCHEMA.key(&[TABLE]));
-        let mut tables = Vec::new();
-        loop {
-            let page = self.access.scan(&span, Direction::Forward, PAGE)?;
-            for (key, row) in &page {
-                tables.push(decode(&row.value)?.into_table()?);
-                span.start = Span::after(key);
-            }
-            if page.len() < PAGE {
-                return Ok(tables);
-            }
+        scan(TABLE, self.access)?.iter().map(|value| Ok(decode(value)?.into_table()?)).collect()
+    }
+
+    /// Every function. No plan may depend on this either.
+    pub fn all_functions(&mut self) -> Result<Vec<Function>, Error> {
+        let mut all = Vec::new();
+        for value in scan(FUNCTIONS, self.access)? {
+            let Entry::FunctionsV1(functions) = decode(&value)? else { return Err(unreadable().into()) };
+            all.extend(functions);
         }
+        Ok(all)
     }
 
     pub fn functions(&mut self, name: &str) -> Result<Vec<Function>, Error> {
@@ -292,11 +293,27 @@ pub fn describe_entry(rest: &[u8]) -> String {
         [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
         [INDEX, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
+        [ROLE, name @ .., 0] => format!("role {}", String::from_utf8_lossy(name)),
         _ => "the schema".to_owned(),
     }
 }
 
-fn key(kind: u8, name: &str) -> Bytes {
+/// The entries of one kind, by name.
+pub fn scan(kind: u8, access: &mut dyn Access) -> Result<Vec<Bytes>, Stop> {
+    const PAGE: usize = 256;
+    let mut span = Span::prefix(&Fragment::SCHEMA.key(&[kind]));
+    let mut values = Vec::new();
+    loop {
+        let page = access.scan(&span, Direction::Forward, PAGE)?;
+        values.extend(page.iter().map(|(_, row)| row.value.clone()));
+        match page.last() {
+            Some((last, _)) if page.len() == PAGE => span.start = Span::after(last),
+            _ => return Ok(values),
+        }
+    }
+}
+
+pub fn key(kind: u8, name: &str) -> Bytes {
     Fragment::SCHEMA.key(&[&[kind], name.as_bytes(), &[0]].concat())
 }
 
@@ -304,7 +321,7 @@ fn decode(value: &[u8]) -> Checked<Entry> {
     postcard::from_bytes(value).map_err(|_| unreadable())
 }
 
-fn unreadable() -> SqlError {
+pub fn unreadable() -> SqlError {
     fail(sqlstate::DATA_CORRUPTED, "a catalog entry cannot be read")
         .with_hint("It may be from a newer version of Tidemark.")
 }

@@ -90,6 +90,11 @@ struct Typed {
 
 pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Bound<Compiled> {
     spend_on_parsing(text, access)?;
+    if declared.is_empty()
+        && let Some(compiled) = crate::introspect::compile(text)
+    {
+        return Ok(compiled);
+    }
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     if let Statement::Data(_) | Statement::Explain(_) = statement {
@@ -113,6 +118,10 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
             compiler.unit.writes = true;
             (Action::Schema(schema), None)
         }
+        Statement::Role(statement) => {
+            compiler.unit.writes = true;
+            (Action::Role(statement), None)
+        }
         Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
     };
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
@@ -124,7 +133,7 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         .into());
     }
     let unit = compiler.finish(text);
-    let changes_schema = matches!(action, Action::Schema(_));
+    let changes_schema = matches!(action, Action::Schema(_) | Action::Role(_));
     let description = Description { parameters, columns, can_write: false, locks_rows: false, changes_schema };
     Ok(Compiled { action, description, unit })
 }

@@ -20,6 +20,8 @@ pub use write::{Arbiters, Change, Conflict, Insert, Write, WriteKind};
 
 use crate::Description;
 use crate::catalog::Dependency;
+use crate::introspect::Introspection;
+use crate::role::RoleStatement;
 use crate::syntax::tree::Schema;
 
 pub type Slot = usize;
@@ -45,6 +47,8 @@ pub enum Action {
     Explain(Data),
     Schema(Schema),
     Do(Vec<Step>),
+    Role(RoleStatement),
+    Introspect(Introspection),
 }
 
 pub enum Data {

@@ -29,7 +29,7 @@ use memory::{Buffer, Held};
 
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
-use crate::{Answer, Description, Notice, Tag, ddl};
+use crate::{Answer, Description, Notice, Tag, ddl, role};
 
 type Ran<T = ()> = Result<T, Error>;
 
@@ -51,6 +51,8 @@ const STACK_BYTES_GROWN: usize = 4 << 20;
 
 struct Machine<'run> {
     plan: &'run Plan,
+    /// Only for statements about roles and the catalog.
+    founder: &'run str,
     access: &'run mut dyn Access,
     context: &'run mut Context,
     /// The frames of all the calls under way. The current one starts at `frame`.
@@ -75,12 +77,13 @@ struct Machine<'run> {
 /// Runs `plan` once for each set of parameters.
 pub fn run(
     plan: &Plan,
+    founder: &str,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Ran<Answer> {
     let memory = Cell::new(0);
-    let mut machine = Machine::new(plan, context, access, &memory);
+    let mut machine = Machine { founder, ..Machine::new(plan, context, access, &memory) };
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
     for parameters in parameter_sets {
@@ -121,6 +124,7 @@ impl<'run> Machine<'run> {
         slots.resize(plan.frame_slots, Value::Null);
         Self {
             plan,
+            founder: "",
             access,
             context,
             slots,
@@ -154,6 +158,12 @@ impl<'run> Machine<'run> {
             }
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Schema(statement) => ddl::run(statement, self.context, self.access, &mut self.notices),
+            Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
+            Action::Introspect(introspection) => {
+                let mut rows = introspection.answer(self.founder, self.access)?;
+                rows.iter_mut().try_for_each(|row| result.push(row))?;
+                Ok(Tag::Select(rows.len() as u64))
+            }
             Action::Do(steps) => self.steps(steps, &mut Buffer::new(self.memory)).map(|_| Tag::Do),
         }
     }

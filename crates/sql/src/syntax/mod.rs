@@ -20,7 +20,7 @@ mod statement;
 mod tokens;
 pub mod tree;
 
-pub use cursor::NAME_BYTES_MAX;
+pub use cursor::{Cursor, NAME_BYTES_MAX};
 pub use ddl::COLUMNS_MAX;
 pub use procedure::parse_block;
 pub use session::split;

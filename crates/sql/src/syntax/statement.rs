@@ -24,7 +24,9 @@ const OTHER_STATEMENTS: &[&str] = &[
 
 pub fn parse_statement(text: &str) -> Checked<Statement> {
     Cursor::read(text, |cursor| {
-        if cursor.eat("create") {
+        if let Some(statement) = crate::role::parse(cursor)? {
+            Ok(Statement::Role(statement))
+        } else if cursor.eat("create") {
             ddl::create(cursor).map(Statement::Schema)
         } else if cursor.eat("drop") {
             ddl::drop(cursor).map(Statement::Schema)

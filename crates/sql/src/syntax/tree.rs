@@ -7,6 +7,7 @@ pub enum Statement {
     Explain(Data),
     /// A `DO` block's source.
     Do(String),
+    Role(crate::role::RoleStatement),
 }
 
 /// A statement on rows.

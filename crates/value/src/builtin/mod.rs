@@ -17,6 +17,7 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 pub(crate) use floats::add_floats;
+pub use text_format::quote_identifier;
 
 use crate::overload::{Signature, Slot};
 use crate::{Body, Volatility};

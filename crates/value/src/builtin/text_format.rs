@@ -133,7 +133,8 @@ fn quote_literal(value: &Value) -> Result<String> {
     check_size(quoted.len()).map(|()| quoted)
 }
 
-fn quote_identifier(name: &str) -> Result<String> {
+/// A name as it must be written: bare if it can be.
+pub fn quote_identifier(name: &str) -> Result<String> {
     let bare = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);

@@ -1,0 +1,55 @@
+//! What a program's role may do.
+//!
+//! The role is read inside each run, from the catalog. So the leader takes no session's word for it, and a REVOKE or
+//! DROP ROLE has its place in the serial order: no transaction at a later position has the old rights, on any connection.
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Access, Stop};
+use tidemark_sql::{Error, Rights, Role};
+use tidemark_value::{SqlError, sqlstate};
+
+use super::Statement;
+
+/// A role, as it was when a client proved its password.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: String,
+    pub serial: u32,
+}
+
+/// No identity means the founder, who is in no catalog.
+pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result<Result<Rights, SqlError>, Stop> {
+    let Some(Identity { name, serial }) = identity else { return Ok(Ok(Rights::Administrator)) };
+    let role = match Role::find(name, access) {
+        Ok(role) => role.filter(|role| role.serial == *serial),
+        Err(Error::Sql(error)) => return Ok(Err(error)),
+        Err(Error::Stop(stop)) => return Err(stop),
+    };
+    let refuse =
+        |why| SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied: role \"{name}\" {why}"));
+    Ok(match role {
+        None => Err(refuse("does not exist any more")),
+        Some(role) => role.rights().ok_or_else(|| {
+            refuse("is in no group").with_hint("An administrator can GRANT tidemark_reader or tidemark_writer to it.")
+        }),
+    })
+}
+
+/// Refuses by a statement's first word, so that it is refused even if it would change nothing. Safety does not rest on
+/// this, but on the guard, which sees every write.
+pub fn check(statement: &Statement, rights: Rights) -> Result<(), SqlError> {
+    match rights {
+        Rights::Administrator => Ok(()),
+        _ if statement.changes_schema() => Err(denied(Rights::Administrator)),
+        Rights::Reader if statement.starts_with(&["INSERT", "UPDATE", "DELETE", "COPY"]).is_some() => {
+            Err(denied(Rights::Writer))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn denied(needed: Rights) -> SqlError {
+    let what = if needed == Rights::Administrator { "change the schema or roles" } else { "write or lock rows" };
+    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
+        .with_hint(format!("That takes a role in {}.", needed.group()))
+}

@@ -1,0 +1,105 @@
+//! psql's describing commands print the same for a Tidemark node as for PostgreSQL 15 with the same schema.
+
+mod support;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use support::Cluster;
+
+const PROGRAMS: &str = "/usr/lib/postgresql/15/bin";
+const FREIGHT: &str = include_str!("../../../workloads/freight/schema.sql");
+const ODDITIES: &str = r#"
+CREATE TABLE "Odd Table" (
+    "Owner" text, "order" uuid, price numeric(10,2) DEFAULT 1.5 CONSTRAINT cheap CHECK (price IS NOT NULL),
+    at timestamptz NOT NULL DEFAULT now(), tags text[], code varchar(5), CONSTRAINT its_key PRIMARY KEY ("Owner", "order")
+);
+CREATE FUNCTION pair(integer, INOUT b bigint DEFAULT 3, OUT "C" text) AS $$ SELECT b, 'c' $$ LANGUAGE sql;
+CREATE FUNCTION pair() RETURNS SETOF integer AS $$ SELECT 1 $$ LANGUAGE sql;
+"#;
+
+#[test]
+fn describing_commands_print_what_they_print_for_postgres() {
+    let schema = format!("{FREIGHT}{ODDITIES}");
+    let (cluster, postgres) = (Cluster::start("[sites]\nSGSIN = 1\n", &schema), Postgres::start());
+    let (ours, theirs) = (cluster.dsn("SGSIN"), format!("host={} user=tidemark dbname=postgres", postgres.0.display()));
+    let groups = "CREATE ROLE tidemark_reader; CREATE ROLE tidemark_writer; CREATE ROLE tidemark_admin";
+    assert!(!psql(&theirs, &format!("{schema}{groups}")).contains("ERROR"));
+    let roles = "CREATE USER desk IN ROLE tidemark_writer; CREATE ROLE chief SUPERUSER";
+    assert_eq!(psql(&ours, roles), psql(&theirs, roles));
+
+    #[rustfmt::skip]
+    let commands = [
+        r"\dt", r"\d", r"\dt b*", r"\dt public.s*", r"\dt other.*", r"\dt nothing", r"\dv", r"\di", r"\di *pkey",
+        r"\d sailings", r"\d public.bookings", r#"\d "Odd Table""#, r"\d its_key", r"\d *s", r"\d nothing",
+        r"\df", r"\df pair", r"\df+ book", r"\df nothing", r"\du desk", r"\du chief", r"\du tidemark_*",
+    ];
+    for command in commands {
+        let (ours, theirs) = (psql(&ours, command), psql(&theirs, command));
+        assert!(ours == theirs && !ours.contains("ERROR"), "{command} prints\n{ours}\nand not\n{theirs}");
+    }
+
+    // These have facts that differ: sizes, owners, the list of databases.
+    for (command, expected) in [
+        (r"\dt+", "berth_plans"),
+        (r"\d+ pools", "pools_free_check"),
+        (r"\l", "UTF8"),
+        (r"\dn", "public"),
+        (r"\du+", "desk"),
+    ] {
+        assert!(psql(&ours, command).contains(expected), "{command} prints\n{}", psql(&ours, command));
+    }
+
+    // A query that only looks like psql's must not get psql's answer.
+    for query in [
+        "SELECT c.relname FROM pg_catalog.pg_class c WHERE c.relname <> 'slots'",
+        "SELECT c.relname FROM pg_catalog.pg_class c WHERE c.relname = 'slots' OR true",
+        "SELECT c.relname FROM pg_catalog.pg_class c ORDER BY 1 DESC",
+        "SELECT c.relname FROM pg_catalog.pg_class c LIMIT 1",
+        "SELECT count(*) FROM pg_catalog.pg_class c",
+        "SELECT r.rolpassword FROM pg_catalog.pg_roles r",
+    ] {
+        assert!(cluster.try_sql("SGSIN", query).unwrap_err().starts_with("0A000"), "{query}");
+    }
+}
+
+fn psql(dsn: &str, command: &str) -> String {
+    let output = Command::new(format!("{PROGRAMS}/psql")).args(["-X", dsn, "-c", command]).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+/// A PostgreSQL that listens only on a socket in its folder.
+struct Postgres(PathBuf);
+
+impl Postgres {
+    fn start() -> Self {
+        let server = Self(tempfile::tempdir().unwrap().keep());
+        if is_root() {
+            assert!(Command::new("chown").arg("postgres").arg(&server.0).status().unwrap().success());
+        }
+        assert!(server.run("initdb", &["-U", "tidemark", "-A", "trust", "--no-sync", "--locale=C", "-E", "UTF8"]));
+        let options = format!("-k {} -c listen_addresses= -c fsync=off", server.0.display());
+        assert!(server.run("pg_ctl", &["-l", "log", "-o", &options, "start"]));
+        server
+    }
+
+    fn run(&self, program: &str, arguments: &[&str]) -> bool {
+        // PostgreSQL refuses to run as root.
+        let prefix: &[&str] = if is_root() { &["/usr/sbin/runuser", "-u", "postgres", "--"] } else { &[] };
+        let mut command = Command::new("env");
+        command.args(prefix).arg(format!("{PROGRAMS}/{program}")).args(["-D", "data"]).args(arguments);
+        command.current_dir(&self.0).output().unwrap().status.success()
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        self.run("pg_ctl", &["-m", "immediate", "stop"]);
+        let _ = std::fs::remove_dir_all(&self.0);
+    }
+}
+
+fn is_root() -> bool {
+    std::fs::metadata("/proc/self").unwrap().uid() == 0
+}

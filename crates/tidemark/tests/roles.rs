@@ -1,0 +1,188 @@
+//! Roles: what each may do, by every way in, and what strangers can learn.
+
+mod support;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use bytes::BytesMut;
+use postgres::{Client, Config, NoTls, SimpleQueryMessage};
+use postgres_protocol::message::frontend;
+use support::{Cluster, NOTES, THREE_SITES, eventually};
+
+const SCHEMA: &str = "
+CREATE FUNCTION save(n integer) RETURNS integer AS $$
+BEGIN IF n > 0 THEN INSERT INTO notes VALUES ('A', n, ''); END IF; RETURN n; END $$ LANGUAGE plpgsql;
+CREATE ROLE chief LOGIN PASSWORD 'chief-secret' IN ROLE tidemark_admin;
+CREATE ROLE desk LOGIN PASSWORD 'desk-secret' IN ROLE tidemark_writer;
+CREATE USER auditor PASSWORD 'auditor-secret';
+GRANT tidemark_reader TO auditor;
+";
+const ONE_NODE: &str = "[sites]\nA = 1\n";
+
+#[test]
+fn a_role_may_do_only_what_its_group_may_at_every_node() {
+    let cluster = start(THREE_SITES);
+    let schema_changes = [
+        "CREATE TABLE other (owner text PRIMARY KEY)",
+        "/* first */ drop table if exists nothing",
+        "DROP FUNCTION save",
+        "ALTER ROLE desk SUPERUSER",
+        "GRANT tidemark_admin TO desk",
+        "SELECT 1; CREATE USER friend",
+    ];
+    let writes = [
+        "INSERT INTO notes VALUES ('A', 9, '')",
+        "UPDATE notes SET body = 'x' WHERE false",
+        "DELETE FROM notes",
+        "SELECT save(9)",
+        "DO $$ BEGIN PERFORM save(9); END $$",
+        "SELECT * FROM notes WHERE owner = 'A' FOR UPDATE",
+        "SET tidemark.request_id = 'mine'; SELECT save(9)",
+        "BEGIN READ WRITE; SELECT save(9); COMMIT",
+    ];
+    for (node, id) in ["A-1", "A-2", "A-3"].into_iter().zip(1..) {
+        for (user, refused) in [("desk", &schema_changes[..]), ("auditor", &schema_changes), ("auditor", &writes)] {
+            let mut client = log_in(&cluster, node, user);
+            for sql in refused {
+                assert_eq!(ask(&mut client, sql), "42501", "{user} at {node}: {sql}");
+                ask(&mut client, "ROLLBACK");
+                // The same from a snapshot.
+                ask(&mut client, "BEGIN");
+                assert_eq!(ask(&mut client, sql), "42501", "{user} at {node}, in a block: {sql}");
+                ask(&mut client, "ROLLBACK");
+            }
+        }
+        let (mut desk, mut auditor) = (log_in(&cluster, node, "desk"), log_in(&cluster, node, "auditor"));
+        assert_eq!(copy(&mut auditor, 9), "42501");
+        assert_eq!(copy(&mut desk, 10 + id), "1");
+        assert_eq!(ask(&mut desk, &format!("SELECT save({id})")), id.to_string());
+        assert_eq!(ask(&mut auditor, "SELECT save(0)"), "0");
+    }
+    let mut auditor = log_in(&cluster, "B", "auditor");
+    eventually(|| ask(&mut auditor, "SELECT id FROM notes ORDER BY id"), |ids| ids == "1 2 3 11 12 13");
+    assert_eq!(ask(&mut log_in(&cluster, "C", "chief"), schema_changes[0]), "");
+}
+
+#[test]
+fn a_change_to_a_role_reaches_its_open_connections() {
+    let cluster = start(ONE_NODE);
+    let (mut chief, mut desk) = (log_in(&cluster, "A", "chief"), log_in(&cluster, "A", "desk"));
+    assert_eq!(ask(&mut desk, "BEGIN; SELECT save(1)"), "1");
+    assert_eq!(ask(&mut chief, "GRANT tidemark_reader TO desk; REVOKE tidemark_writer FROM desk"), "");
+    // The snapshot allowed it, so this refusal is the leader's own.
+    assert_eq!(ask(&mut desk, "COMMIT"), "40001");
+    assert_eq!(ask(&mut desk, "SELECT save(1)"), "42501");
+    assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "0");
+
+    assert_eq!(ask(&mut chief, "REVOKE tidemark_reader FROM desk"), "");
+    assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "42501");
+    assert_eq!(ask(&mut chief, "DROP ROLE desk; CREATE USER desk SUPERUSER PASSWORD 'desk-secret'"), "");
+    assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "42501");
+    assert_eq!(ask(&mut log_in(&cluster, "A", "desk"), "DROP ROLE auditor"), "");
+
+    for (sql, code) in [
+        ("CREATE ROLE desk", "42710"),
+        ("CREATE ROLE tidemark", "42710"),
+        ("DROP ROLE tidemark", "42939"),
+        ("ALTER ROLE tidemark PASSWORD 'mine'", "42939"),
+        ("CREATE ROLE tidemark_admin LOGIN", "42939"),
+        ("ALTER ROLE auditor LOGIN", "42704"),
+        ("GRANT chief TO desk", "42704"),
+        ("CREATE ROLE twice LOGIN NOLOGIN", "42601"),
+        ("CREATE ROLE brief VALID UNTIL '2030-01-01'", "0A000"),
+        ("GRANT SELECT ON notes TO desk", "0A000"),
+        ("DROP ROLE IF EXISTS auditor", ""),
+    ] {
+        assert_eq!(ask(&mut chief, sql), code, "{sql}");
+    }
+}
+
+#[test]
+fn request_ids_are_each_roles_own() {
+    let cluster = start(ONE_NODE);
+    let save = |user, id| {
+        ask(&mut log_in(&cluster, "A", user), &format!("SET tidemark.request_id = 'same'; SELECT save({id})"))
+    };
+    assert_eq!([save("desk", 1), save("chief", 2), save("auditor", 0), save("desk", 3)], ["1", "2", "0", "1"]);
+    assert_eq!(cluster.try_sql("A", "SET tidemark.request_id = 'same'; SELECT save(4)").unwrap(), "4");
+    cluster.try_sql("A", "DROP ROLE desk; CREATE USER desk PASSWORD 'desk-secret' IN ROLE tidemark_writer").unwrap();
+    assert_eq!(save("desk", 5), "5");
+}
+
+#[test]
+fn strangers_learn_no_names_and_disks_hold_no_passwords() {
+    let cluster = start("[sites]\nA = 3\n");
+    let hashed = postgres_protocol::password::scram_sha_256(b"auditor-new");
+    let changes = format!(
+        "ALTER ROLE auditor PASSWORD '{hashed}'; ALTER ROLE chief NOLOGIN; CREATE USER bare; \
+         ALTER ROLE desk PASSWORD 'desk-new-\u{2168}'"
+    );
+    cluster.try_sql("A", &changes).unwrap();
+    for (user, password) in [("auditor", "auditor-new"), ("desk", "desk-new-\u{2168}")] {
+        eventually(|| try_log_in(&cluster, "A-2", user, password).map(drop), Result::is_ok).unwrap();
+    }
+    for user in ["auditor", "chief", "bare", "nobody", "tidemark", "tidemark_admin"] {
+        let error = try_log_in(&cluster, "A-2", user, &format!("{user}-secret")).err().unwrap();
+        let error = error.as_db_error().unwrap();
+        let expected = format!("password authentication failed for user \"{user}\"");
+        assert_eq!((error.code().code(), error.message(), error.hint()), ("28P01", &*expected, None));
+    }
+    let [real, decoy, other_decoy] = ["desk", "nobody", "somebody"].map(|user| {
+        let salt = salt(&cluster, "A-2", user);
+        eventually(|| self::salt(&cluster, "A-3", user), |other| *other == salt)
+    });
+    assert!(real.len() == decoy.len() && decoy != other_decoy, "{real} {decoy} {other_decoy}");
+
+    cluster.run("down");
+    let holds = |text| {
+        let mut grep = std::process::Command::new("grep");
+        grep.args(["-rqF", text, "--exclude=*.sql"]).arg(cluster.path("data")).status().unwrap().success()
+    };
+    assert!(holds("auditor") && !holds("auditor-secret") && !holds("desk-new"));
+}
+
+fn start(cluster_file: &str) -> Cluster {
+    Cluster::start(cluster_file, &format!("{NOTES}{SCHEMA}"))
+}
+
+fn log_in(cluster: &Cluster, target: &str, user: &str) -> Client {
+    eventually(|| try_log_in(cluster, target, user, &format!("{user}-secret")).map(drop), Result::is_ok).unwrap();
+    try_log_in(cluster, target, user, &format!("{user}-secret")).unwrap()
+}
+
+fn try_log_in(cluster: &Cluster, target: &str, user: &str, password: &str) -> Result<Client, postgres::Error> {
+    cluster.dsn(target).parse::<Config>()?.user(user).password(password).connect(NoTls)
+}
+
+/// The first column's values with spaces between, or the SQLSTATE.
+fn ask(client: &mut Client, sql: &str) -> String {
+    let first = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+        _ => None,
+    };
+    client.simple_query(sql).map_or_else(code, |all| all.iter().filter_map(first).collect::<Vec<_>>().join(" "))
+}
+
+fn copy(client: &mut Client, id: u32) -> String {
+    let mut writer = client.copy_in("COPY notes FROM STDIN").unwrap();
+    writeln!(writer, "A\t{id}\tcopied").unwrap();
+    writer.finish().map_or_else(code, |rows| rows.to_string())
+}
+
+fn code(error: postgres::Error) -> String {
+    error.code().expect("the node answered").code().to_owned()
+}
+
+/// The salt and the count that a node offers to someone who claims to be `user`.
+fn salt(cluster: &Cluster, node: &str, user: &str) -> String {
+    let mut stream = TcpStream::connect(format!("127.0.0.1:{}", cluster.node(node)["port"])).unwrap();
+    let mut messages = BytesMut::new();
+    frontend::startup_message([("user", user)], &mut messages).unwrap();
+    frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=nonce", &mut messages).unwrap();
+    frontend::terminate(&mut messages);
+    stream.write_all(&messages).unwrap();
+    let mut replies = Vec::new();
+    stream.read_to_end(&mut replies).unwrap();
+    String::from_utf8_lossy(&replies).split_once(",s=").map(|(_, salt)| salt.to_owned()).unwrap_or_default()
+}
