@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidemark_base::Position;
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request};
 use tidemark_sql::{Error, unbuilt_indexes};
-use tidemark_value::{Timestamp, Type, Value};
+use tidemark_value::{Type, Value};
 use tokio::time::sleep;
 
 use crate::Backend;
@@ -58,7 +58,7 @@ async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64) 
         Statement { text: STEP.to_owned(), parameters: vec![Type::Text, Type::Text, Type::Int8], results: None };
     let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into()]);
     let calls = vec![Call { statement: Arc::new(statement), input, read_only: false, seen: None, won: None }];
-    let program = Program { now: Timestamp(0), seed: 0, calls, request_id: None, repeatable: false, commit: true };
+    let program = Program { calls, commit: true, ..Program::empty() };
     let request = Request { program: encode(&program), freshness: Freshness::default(), timeout: None, queueing: None };
     let Outcome::Finished(finished) = backend.submit(request).outcome.await.ok()? else { return None };
     let report: Report = postcard::from_bytes(&finished.answer).ok()?;

@@ -11,8 +11,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::index_builder::build_indexes;
 use crate::accounts::{Account, Accounts};
+use crate::index_builder::build_indexes;
 use crate::memory::Memory;
 use crate::protocol::login::{Gate, Greeting};
 use crate::protocol::{Hangup, Socket};

@@ -15,6 +15,10 @@ CREATE TABLE "Odd Table" (
     "Owner" text, "order" uuid, price numeric(10,2) DEFAULT 1.5 CONSTRAINT cheap CHECK (price IS NOT NULL),
     at timestamptz NOT NULL DEFAULT now(), tags text[], code varchar(5), CONSTRAINT its_key PRIMARY KEY ("Owner", "order")
 );
+CREATE INDEX ON bookings (customer);
+CREATE UNIQUE INDEX by_customer ON bookings (port, customer, voyage);
+ALTER TABLE pools ADD COLUMN note integer DEFAULT 0;
+ALTER TABLE pools ADD UNIQUE (grp, note);
 CREATE FUNCTION pair(integer, INOUT b bigint DEFAULT 3, OUT "C" text) AS $$ SELECT b, 'c' $$ LANGUAGE sql;
 CREATE FUNCTION pair() RETURNS SETOF integer AS $$ SELECT 1 $$ LANGUAGE sql;
 "#;
@@ -32,7 +36,8 @@ fn describing_commands_print_what_they_print_for_postgres() {
     #[rustfmt::skip]
     let commands = [
         r"\dt", r"\d", r"\dt b*", r"\dt public.s*", r"\dt other.*", r"\dt nothing", r"\dv", r"\di", r"\di *pkey",
-        r"\d sailings", r"\d public.bookings", r#"\d "Odd Table""#, r"\d its_key", r"\d *s", r"\d nothing",
+        r"\d sailings", r"\d public.bookings", r#"\d "Odd Table""#, r"\d its_key", r"\d by_customer",
+        r"\d public.*s", r"\d nothing",
         r"\df", r"\df pair", r"\df+ book", r"\df nothing", r"\du desk", r"\du chief", r"\du tidemark_*",
     ];
     for command in commands {

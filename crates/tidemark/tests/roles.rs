@@ -27,6 +27,8 @@ fn a_role_may_do_only_what_its_group_may_at_every_node() {
         "CREATE TABLE other (owner text PRIMARY KEY)",
         "/* first */ drop table if exists nothing",
         "DROP FUNCTION save",
+        "CREATE INDEX ON notes (body)",
+        "ALTER TABLE notes ADD COLUMN extra text",
         "ALTER ROLE desk SUPERUSER",
         "GRANT tidemark_admin TO desk",
         "SELECT 1; CREATE USER friend",

@@ -1,11 +1,12 @@
 //! The schema, in PostgreSQL's terms. Each function gives one topic's records, in order, with its `varying` fields.
 
-use tidemark_base::Access;
+use tidemark_base::{Access, TableId};
 use tidemark_value::quote_identifier;
 
 use crate::Error;
 use crate::catalog::{Argument, Catalog, Function, Language, Table};
 use crate::role::{Rights, Role};
+use crate::syntax::tree::IndexKind;
 
 pub type Record = Vec<Option<String>>;
 
@@ -29,7 +30,7 @@ macro_rules! record {
 pub fn relations(_: &str, access: &mut dyn Access) -> Records {
     let mut records: Vec<Record> = Vec::new();
     for table in Catalog::new(access).tables()? {
-        records.push(record![oid(&table), table.name, "r", "table", "", table.checks.len(), "t"; None]);
+        records.push(record![oid(table.id), table.name, "r", "table", "", table.checks.len(), "t"; None]);
         for index in indexes_of(&table) {
             records.push(record![index.oid, index.name, "i", "index", table.name, 0, "f", "btree"]);
         }
@@ -41,7 +42,7 @@ pub fn relations(_: &str, access: &mut dyn Access) -> Records {
 pub fn columns(_: &str, access: &mut dyn Access) -> Records {
     let mut records = Vec::new();
     for table in Catalog::new(access).tables()? {
-        let of_table = (0..table.columns.len()).map(|column| (oid(&table), column));
+        let of_table = (0..table.columns.len()).map(|column| (oid(table.id), column));
         let of_indexes = indexes_of(&table).into_iter();
         let of_indexes = of_indexes.flat_map(|index| index.columns.iter().map(move |&column| (index.oid, column)));
         for (oid, column) in of_table.chain(of_indexes) {
@@ -64,7 +65,7 @@ pub fn indexes(_: &str, access: &mut dyn Access) -> Records {
             let definition = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({columns})");
             let (words, letter) = if index.is_primary { ("PRIMARY KEY", "p") } else { ("UNIQUE", "u") };
             records.push(record![
-                oid(&table), index.oid, table.name, index.name, flag(index.is_primary), flag(index.is_unique), definition;
+                oid(table.id), index.oid, table.name, index.name, flag(index.is_primary), flag(index.is_unique), definition;
                 index.is_constraint.then(|| format!("{words} ({columns})")), index.is_constraint.then(|| letter.to_owned())
             ]);
         }
@@ -75,8 +76,9 @@ pub fn indexes(_: &str, access: &mut dyn Access) -> Records {
 pub fn checks(_: &str, access: &mut dyn Access) -> Records {
     let mut records = Vec::new();
     for table in Catalog::new(access).tables()? {
-        records
-            .extend(table.checks.iter().map(|(name, source)| record![oid(&table), name, format!("CHECK ({source})")]));
+        records.extend(
+            table.checks.iter().map(|(name, source)| record![oid(table.id), name, format!("CHECK ({source})")]),
+        );
     }
     Ok(records)
 }
@@ -110,13 +112,24 @@ pub fn roles(founder: &str, access: &mut dyn Access) -> Records {
 
 /// The primary key first, and then by name.
 fn indexes_of(table: &Table) -> Vec<Index<'_>> {
-    let (oid, name, columns) = (oid(table) + 1, &table.key_name, &table.key);
-    vec![Index { oid, name, columns, is_primary: true, is_unique: true, is_constraint: true }]
+    let (name, columns) = (&table.key_name, &table.key);
+    let mut all =
+        vec![Index { oid: oid(table.id) + 1, name, columns, is_primary: true, is_unique: true, is_constraint: true }];
+    all.extend(table.indexes.iter().map(|index| Index {
+        oid: oid(index.id),
+        name: &index.name,
+        columns: &index.columns,
+        is_primary: false,
+        is_unique: index.is_unique(),
+        is_constraint: index.kind == IndexKind::Constraint,
+    }));
+    all[1..].sort_by_key(|index| index.name);
+    all
 }
 
-/// With room after it for the table's indexes.
-fn oid(table: &Table) -> u64 {
-    u64::from(table.id.serial) << 16
+/// With room after it for a table's primary key, which has no id of its own.
+fn oid(id: TableId) -> u64 {
+    2 * u64::from(id.serial)
 }
 
 fn argument(argument: &Argument) -> String {
