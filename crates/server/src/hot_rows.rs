@@ -1,6 +1,6 @@
 //! Estimates which of this site's rows are written most, while somebody is asking.
 //!
-//! The apply thread shows it each batch. Unless it has been asked lately, that costs one atomic load. Otherwise a few
+//! The apply thread shows it each batch. Unless it has been asked lately, that costs one atomic load. Otherwise some
 //! of the batch's writes are drawn, each standing for its share of the batch, and counted in a Misra-Gries summary:
 //! a fixed number of counters that keeps every key with more than its share of the weight, and never overcounts.
 
@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use tidemark_base::{Fragment, LayoutId, Plan, SiteId};
 use tidemark_core::Batch;
 
-const SAMPLES_PER_BATCH: usize = 8;
+const SAMPLES_PER_BATCH: usize = 64;
 const COUNTERS: usize = 128;
 const ROWS_REPORTED: usize = 10;
 /// Rates are measured over at least this long.

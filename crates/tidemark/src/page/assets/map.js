@@ -1,15 +1,20 @@
 // Puts the live state on the plan's picture.
 
-import { count, duration, find, shape } from "./text.js";
+import { count, duration, find, shape, sum } from "./text.js";
+
+/** Around a port, best first. */
+const CAPTION_PLACES = [[0, 47], [0, -39], [80, 4], [-80, 4], [62, 38], [-62, 38], [62, -30], [-62, -30]];
+const CAPTION_HALF = { width: 48, height: 12 };
 
 const all = (selector) => document.querySelectorAll(`#map ${selector}`);
 
 export function drawMap(picture, choose) {
   find("#map").append(new DOMParser().parseFromString(picture, "image/svg+xml").documentElement);
-  find("#map .legend > :last-child").append(" The green one leads. Below: commits a second, and write p99.");
+  find("#map .legend > :last-child").append(" The green one leads. Labels: commits a second, and write p99.");
+  const ink = [...all(".edge[data-from]")].flatMap(pointsOn);
   for (const site of all(".site")) {
     const name = site.dataset.site;
-    site.append(shape("text", { class: "caption", y: 46 }));
+    site.append(shape("text", { class: "caption", ...placeCaption(site, ink) }));
     site.setAttribute("tabindex", 0);
     site.setAttribute("role", "button");
     site.onclick = () => choose(name);
@@ -48,4 +53,29 @@ function pickOutEdges(name) {
   for (const edge of all(".edge[data-from]")) {
     edge.classList.toggle("faint", name !== null && edge.dataset.from !== name && edge.dataset.to !== name);
   }
+}
+
+/** Where a port's figures hide the least of the edges, and stay in the picture and clear of other ports. */
+function placeCaption(site, ink) {
+  const centre = (site) => (({ e: x, f: y }) => ({ x, y }))(site.transform.baseVal[0].matrix);
+  const cost = ([right, down], rank) => {
+    const [x, y] = [centre(site).x + right, centre(site).y + down - 4];
+    const isUnder = (point, margin = 0) =>
+      Math.abs(point.x - x) < CAPTION_HALF.width + margin && Math.abs(point.y - y) < CAPTION_HALF.height + margin;
+    const isCrowded = [...all(".site")].some((other) => other !== site && isUnder(centre(other), 48));
+    const isOutside = x < CAPTION_HALF.width || x > site.ownerSVGElement.viewBox.baseVal.width - CAPTION_HALF.width;
+    return isCrowded || isOutside ? 1e6 : rank + sum(ink.filter((point) => isUnder(point)).map((it) => it.weight));
+  };
+  const costs = CAPTION_PLACES.map(cost);
+  const [x, y] = CAPTION_PLACES[costs.indexOf(Math.min(...costs))];
+  return { x, y };
+}
+
+/** The first point is the arrowhead, which matters most. */
+function pointsOn(edge) {
+  const [length, step, weight] = [edge.getTotalLength(), 10, edge.matches(".tree") ? 4 : 1];
+  return Array.from({ length: Math.ceil(length / step) }, (_, index) => {
+    const { x, y } = edge.getPointAtLength(length - index * step);
+    return { x, y, weight: index ? weight : 8 * weight };
+  });
 }

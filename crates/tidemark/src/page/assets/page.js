@@ -29,6 +29,8 @@ async function refresh() {
   if (!plan) {
     plan = await (await ask("plan")).json();
     chosen = plan.order[0];
+    // The map must be on show to be measured.
+    find("main").hidden = false;
     drawMap(plan.picture, choose);
   }
   overview = await (await ask("overview")).json();

@@ -13,11 +13,13 @@ const LOCAL_REFUSALS = {
   40001: "Must be retried: an answer given before COMMIT no longer held",
 };
 
-export function showHealth({ sites, troubles }) {
+export function showHealth({ sites, troubles, figures }) {
   const nodes = sites.flatMap((site) => site.nodes);
   const serving = nodes.filter((node) => node.state === "leader" || node.state === "follower").length;
-  const ports = troubles.length ? `Trouble at ${troubles.length} of ${sites.length} ports` : "All ports are well";
-  const level = troubles.length ? "bad" : serving < nodes.length ? "warn" : "";
+  const isRefusing = sum(figures.refused_per_second) > figures.committed_per_second / 100;
+  const otherwise = isRefusing ? "Some work is refused" : "All ports are well";
+  const ports = troubles.length ? `Trouble at ${troubles.length} of ${sites.length} ports` : otherwise;
+  const level = troubles.length ? "bad" : isRefusing || serving < nodes.length ? "warn" : "";
   setHealth(level, `${ports} · ${serving} of ${nodes.length} nodes serve`);
 }
 
