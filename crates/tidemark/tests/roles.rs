@@ -67,6 +67,19 @@ fn a_role_may_do_only_what_its_group_may_at_every_node() {
 }
 
 #[test]
+fn a_role_logs_in_and_reads_at_a_node_that_is_cut_off() {
+    let cluster = start(THREE_SITES);
+    cluster.save_note("A", 1);
+    cluster.await_notes("A-1", "A", &[1]);
+    cluster.await_notes("B", "A", &[1]);
+    cluster.run("fault partition A-1 B rest");
+    for node in ["A-1", "B"] {
+        let mut auditor = log_in(&cluster, node, "auditor");
+        eventually(|| ask(&mut auditor, "SELECT id FROM notes WHERE owner = 'A'"), |ids| ids == "1");
+    }
+}
+
+#[test]
 fn a_change_to_a_role_reaches_its_open_connections() {
     let cluster = start(ONE_NODE);
     let (mut chief, mut desk) = (log_in(&cluster, "A", "chief"), log_in(&cluster, "A", "desk"));

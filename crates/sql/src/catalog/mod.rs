@@ -139,7 +139,8 @@ impl<'run> Catalog<'run> {
         match found {
             Some(table) => Ok(table),
             None if system || name.name.starts_with("pg_") => {
-                Err(unsupported(format!("the system table {name}"), "tidemark.copies lists the tables.").into())
+                Err(unsupported(format!("the system table {name}"), "psql's \\d and tidemark.copies list the tables.")
+                    .into())
             }
             None => Err(fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")).into()),
         }
