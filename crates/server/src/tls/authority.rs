@@ -30,7 +30,7 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         if !certificate_file.exists() {
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             write_private(&key_file, &key.serialize_pem())?;
             write_private(&certificate_file, &parameters.self_signed(&key)?.pem())?;
         }
@@ -51,11 +51,16 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
         write_private(&folder.join(CERTIFICATE_FILE), &parameters.signed_by(&key, &self.issuer)?.pem())?;
         self.publish(folder)
     }
+}
+
+/// Not rcgen's default, P-384: ring is so much slower at it that terminals cannot reconnect in time after a failover.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Valid from long ago, so that a clock that is behind does no harm.
