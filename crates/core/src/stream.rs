@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Moment, Operation, Placement, Position, SiteId, Span, Tick};
+use tidemark_base::{Fragment, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick};
 
 use crate::site::FeedEnd;
 use crate::{Term, Version};
@@ -226,6 +226,12 @@ impl Packet {
                 .flat_map(|record| &record.items)
                 .all(|item| item.is_well_formed(self.writer, placement))
     }
+
+    /// Nothing is signed, so only the sites that the plan puts on the way may speak for the writer.
+    pub fn may_come_from(&self, sender: SiteId, plan: &Plan) -> bool {
+        let is_relay_to = |destination: &Destination| plan.relays(self.writer, destination.site).contains(&sender);
+        sender == self.writer || self.destinations.iter().all(is_relay_to)
+    }
 }
 
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
@@ -254,5 +260,33 @@ mod tests {
             chunk.is_from(SiteId(0), &placement)
         };
         assert_eq!([is_taken(1, 1), is_taken(u64::MAX, 1), is_taken(1, u64::MAX)], [true, false, false]);
+    }
+
+    #[test]
+    fn only_its_planned_relays_may_speak_for_a_writer() {
+        let sites = ["A", "B", "C", "D"].map(|name| (name.into(), 1)).into();
+        let [a, b, c, d] = [0, 1, 2, 3].map(SiteId);
+        let plan = Plan {
+            placement: Placement::new(PlacementSpec { sites, ..PlacementSpec::default() }),
+            round_trips: Vec::new(),
+            relays: [((a, c), vec![b])].into(),
+            lags: Vec::new(),
+            settings: Default::default(),
+        };
+        let is_taken = |sender, holders: &[SiteId]| {
+            let packet = Packet {
+                writer: a,
+                lineage: Lineage(0),
+                sent: Default::default(),
+                destinations: holders.iter().map(|&site| Destination { site, after: None }).collect(),
+                records: Vec::new(),
+                through: StreamNumber(0),
+                mark: Tick(0),
+                tide: Tick(0),
+            };
+            packet.may_come_from(sender, &plan)
+        };
+        assert!(is_taken(a, &[c, d]) && is_taken(b, &[c]));
+        assert!(!is_taken(d, &[c]) && !is_taken(b, &[c, d]));
     }
 }

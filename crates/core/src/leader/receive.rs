@@ -15,7 +15,8 @@ use crate::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgre
 impl Leader {
     pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
         let (own, writer) = (self.context.site, packet.writer);
-        if writer == own || !packet.is_well_formed(self.context.placement()) {
+        let is_by_route = packet.may_come_from(from, &self.context.plan);
+        if writer == own || !packet.is_well_formed(self.context.placement()) || !is_by_route {
             return;
         }
         self.relay(around, &packet);
