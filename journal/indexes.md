@@ -1,0 +1,73 @@
+# Indexes, joins and added columns
+
+## The problem
+
+A site can write only its own and its groups' rows. So the site that runs CREATE INDEX or ALTER TABLE can neither fill in
+an index nor rewrite a row for anyone else, and cannot even see most of the rows that a new constraint is about.
+
+## An index is one more table
+
+It has the layout of its table and a serial of its own, and its entries are written in the row's transaction. The core
+then fences, replicates and versions them without knowing. Since fences name index keys, a UNIQUE check is a read of a
+small range, and need not overlap every fence in the fragment. The price is a change feed for entries that nobody reads.
+
+A plan depends only on its table's catalog entry, which holds the indexes, so a booking reads no more keys than before.
+`booking_cost`, best of 21 rounds, three runs each by turns: `book` took 4.62 to 4.69 µs before and 4.66 to 4.72 after,
+and `quote` 2.97 to 3.01 before and 2.97 to 2.99 after.
+
+## Each owner builds its own part
+
+From the DDL's position on, every write keeps its own entry right. Each owner adds the older rows 256 at a time, and keeps
+its place in a row of the index's fragment. Until that row says "built", a reader works the entries out from a scan, sorts
+them, and goes on as if it had read them. So rows and order are the same at every stage, and a plan never has to change.
+
+Not tried: building inside the DDL at every site (it would hold every site's fences for as long as the largest table
+takes), and building at each holder as it applies updates (the core would have to know the schema).
+
+**The first design let a writer scan too, to check UNIQUE, and that was wrong.** On 12 idle nodes it looked harmless: 125 ms
+for an insert beside 200,000 rows. Under the freight workload every booking scanned 84,000 rows, and the site choked.
+Now a write scans at most 10,000, and beside a larger table is refused at once with `55000`. All runs below are 42 nodes,
+6 million rows and 3,000 transactions a second, on 32 shared cores, with the DDL 3 s into the window. They are single runs.
+
+| during the window | load average | booking p99 | quotes answered a second, and p50 |
+| --- | --- | --- | --- |
+| nothing | 62 | 173 ms | 1,366, 0.5 ms |
+| CREATE UNIQUE INDEX, writers scan, 4 ms between steps | 145 | most timed out | 803, 5,100 ms |
+| CREATE UNIQUE INDEX, writers refused, 25 ms between steps | 89 | most refused for 22 s | 1,363, 4.7 ms |
+| CREATE INDEX, 4 ms between steps | not noted; over 96 before and after | 5,700 ms | 1,114, 2,300 ms |
+| CREATE INDEX, 25 ms between steps | 87 | 1,156 ms | 1,343, 51 ms |
+| the same again, with a quarter of the machine idle | 69 | 217 ms | 1,346, 0.4 ms |
+| nothing, with both indexes built | 87 | 168 ms | 1,364, 0.6 ms |
+
+The load differed too much for the rows to give ratios. What they show is that building needs spare CPU: 14 sites at 8,000
+rows a second each took 3 to 4 more cores. The pace is fixed, and should rather yield to load. At this pace a port with 40
+million rows takes 80 minutes, and new unique values are refused for all that time. Behind a backedge it is slower still, a
+round trip for each step: 3,500 rows a second at 50 ms.
+
+## Duplicates that predate a unique index
+
+PostgreSQL refuses the index. We could do that only by a second round through all sites after they have built, which would
+make a DDL statement last for hours and be undone by someone else. Instead the statement compares what it can, says in a
+NOTICE that this was not all, and binds every later write. An entry's key includes the primary key even in a unique index,
+so older duplicates fit, queries find both, and `tidemark.indexes` names them. The planner never relies on uniqueness for
+an answer. A UNIQUE without the owner column is refused, as it would mean less than it says.
+
+## Added columns
+
+A row's value is its columns end to end, so its length tells which it was written with, and the catalog keeps the value for
+the rest. An update that arrives late, made under the old schema, needs no care at all.
+
+## Joins
+
+No statistics: the input whose key is best known goes first, and constants spread along equalities, so naming one table's
+owner spares the other's copies. Where no seek helps, a hash table is filled one owner at a time, as each comes up. Filling it
+for all owners at once would be simpler, but would make a join on `port` wait for ports that it never uses.
+
+## What the tests found
+
+- 1,500 random writes, reads and three-way joins give PostgreSQL's answers, at every stage of building (`random.rs`).
+- `verify` has a table of its own for this, because an index's fences could hide a missing fence on the lists' rows. It caught
+  each of three planted mistakes within 22 s: trusting an unbuilt index (6 anomalies), older rows without the default (926),
+  and no UNIQUE check for a group (242). Its first run also showed that `INSERT ... SELECT 1 ON CONFLICT` did not parse.
+- Found by reading: a function called by an UPDATE could change the same row after its old entries had been worked out, and
+  leave a stale one for good. Writing an indexed table from inside such a statement is now refused.
