@@ -109,8 +109,15 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
 fn time_to_answer(history: &History, attempt: &Attempt) -> Time {
     let stopped = history.record.phases.iter().filter(|phase| phase.faults.down.contains(&attempt.node));
     let excused = stopped.map(|phase| phase.start..phase.end).chain(history.record.blackouts.iter().cloned());
-    let overlaps = excused.map(|time| time.end.min(attempt.end).saturating_sub(time.start.max(attempt.start)));
-    (attempt.end - attempt.start).saturating_sub(overlaps.sum())
+    let mut excused: Vec<_> = excused.collect();
+    excused.sort_by_key(|time| time.start);
+    // They may overlap, and no moment is excused twice.
+    let (mut waited, mut counted_to) = (0, attempt.start);
+    for time in excused {
+        waited += time.start.min(attempt.end).saturating_sub(counted_to);
+        counted_to = counted_to.max(time.end);
+    }
+    waited + attempt.end.saturating_sub(counted_to)
 }
 
 fn phase_around<'a>(history: &History<'a>, start: Time, end: Time, grace: Time) -> Option<&'a Phase> {

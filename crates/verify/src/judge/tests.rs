@@ -236,6 +236,11 @@ fn a_node_that_keeps_silent_while_the_machine_runs() {
         record.blackouts.push(0..blackout_seconds * SECOND);
     };
     catches(Promise::DocumentedErrors, "silent", |record| silence(record, 2));
+    catches(Promise::DocumentedErrors, "silent", |record| {
+        silence(record, 4);
+        let faults = Faults { down: [attempt(record, 4).node].into(), ..Faults::default() };
+        record.phases.push(Phase { start: 0, end: 4 * SECOND, name: "pause".into(), faults });
+    });
     let mut record = sound();
     silence(&mut record, 10);
     assert!(judge(&record).anomalies.is_empty());

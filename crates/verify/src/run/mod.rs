@@ -65,10 +65,13 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     run.record(&Event::Layout(run.layout.clone()))?;
     let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
     let mut nemesis = Nemesis::new(&run, control, ChaCha8Rng::from_rng(&mut random));
+    // In a task of its own, so that a nemesis that blocks on a file does not pass for a machine that stands still.
+    let mut watch = JoinSet::new();
+    watch.spawn(note_blackouts(run.clone()));
     let recorded = tokio::select! {
         biased;
         stop = interrupted() => stop,
-        failed = note_blackouts(&run) => failed,
+        Some(failed) = watch.join_next() => failed?,
         recorded = exercise(&run, &mut nemesis, settings, &mut random) => recorded,
     };
     if recorded.is_err() {
@@ -124,7 +127,7 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
 }
 
 /// Never ends, unless the record cannot be written.
-async fn note_blackouts(run: &Run) -> Result<()> {
+async fn note_blackouts(run: Arc<Run>) -> Result<()> {
     let mut awake = run.now();
     loop {
         tokio::time::sleep(Duration::from_millis(50)).await;
