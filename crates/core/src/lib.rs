@@ -43,5 +43,5 @@ pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{CopyStatus, FenceStatus, Role, Status, StreamStatus};
+pub use status::{CopyStatus, FenceStatus, Role, Status, StreamStatus, TideStatus};
 pub use tuning::Tuning;

@@ -4,8 +4,9 @@
 //! feature would not do: features unify across a workspace, and would carry them into the release binary.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use tidemark_base::Position;
+use tidemark_base::{Position, Tick};
 
 use crate::context::Context;
 use crate::site::Inbox;
@@ -25,6 +26,8 @@ pub enum Mistake {
     VoteWithEmptyDisk,
     /// A holder acts on a lift at once, and takes the updates that it covered later.
     LiftBeforeUpdate,
+    /// A writer goes on using a fence for a little of the time by which it has postponed it.
+    WriteAfterPostponing,
 }
 
 thread_local! {
@@ -43,6 +46,11 @@ impl Mistake {
     pub(crate) fn is_planted(self) -> bool {
         PLANTED.get() == Some(self)
     }
+}
+
+/// What a writer tells its peers when it will next use a fence at `until`.
+pub(crate) fn overstate(until: Tick) -> Tick {
+    if Mistake::WriteAfterPostponing.is_planted() { until + Duration::from_millis(20) } else { until }
 }
 
 /// The mistakes that a holder can make with a packet that came straight from its writer or not, and its new `items`.

@@ -18,7 +18,7 @@ use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
     Apply, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status, Store, Term,
-    Ticket,
+    Ticket, TideStatus,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -190,9 +190,11 @@ impl Node {
             left_behind: Vec::new(),
             transactions_waiting: 0,
             fences_asked: 0,
+            transactions_shed: 0,
+            tides: TideStatus::default(),
         };
         if let Some(leader) = &self.leader {
-            leader.describe(now, &self.replica, &mut status);
+            leader.describe(now, self.time.at(now), &self.replica, &mut status);
         }
         status
     }

@@ -36,6 +36,22 @@ pub struct Status {
     pub left_behind: Vec<String>,
     pub transactions_waiting: usize,
     pub fences_asked: usize,
+    /// Refused since it took office, because it could not have run them in time.
+    pub transactions_shed: u64,
+    pub tides: TideStatus,
+}
+
+/// How hot rows are taking turns. The counts are since the leader took office.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TideStatus {
+    pub period_ms: u64,
+    /// Tides at which it held its clock for its own transactions, and those at which it then gave up.
+    pub holds: u64,
+    pub holds_expired: u64,
+    pub postponements: u64,
+    /// Its standing fences that are open now, and how often one has had to close.
+    pub fences_open: usize,
+    pub fences_closed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +78,8 @@ pub struct FenceStatus {
     pub writer: String,
     pub spans: usize,
     pub age_ms: u64,
+    /// Whether it covers a crowded fragment for all its writers, and is postponed instead of lifted.
+    pub standing: bool,
 }
 
 /// This site's stream to one holder.
@@ -106,6 +124,7 @@ impl View {
                 writer: self.context.name(writer).to_owned(),
                 spans: fence.spans.len(),
                 age_ms: self.time.at(now).since(fence.start.tick).as_millis() as u64,
+                standing: fence.is_standing,
             })
         };
         self.context.placement().sites().flat_map(of_writer).collect()

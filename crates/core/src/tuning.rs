@@ -20,6 +20,8 @@ pub struct Tuning {
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
+    /// How long a standing fence stays closed after a writer upstream has read behind it. Long, so that few find it open.
+    pub interest_max: Duration,
     /// How long a transaction may wait in the queue for rows that it selects `FOR UPDATE`...
     pub queue_max: Duration,
     /// ...how long it may then keep its place...
@@ -45,6 +47,11 @@ pub struct Tuning {
     pub transaction_bytes_max: usize,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
+    /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
+    /// all run at it, so this is the most that one site adds to a period.
+    pub waiting_work_max: Duration,
+    /// Fewer waiting transactions than this are never too many, however slow they were.
+    pub shed_from: usize,
     /// How much of the log is kept for a member that is away. One that is catching up gets 32 times as much.
     pub log_bytes_max: u64,
     /// How much log may pile up before the store is flushed and the log trimmed.
@@ -79,6 +86,7 @@ impl Default for Tuning {
             idle_mark_interval: Duration::from_millis(60),
             entry_interval: Duration::from_millis(4),
             hold_max: Duration::from_millis(600),
+            interest_max: Duration::from_secs(30),
             queue_max: Duration::from_secs(5),
             place_max: Duration::from_secs(1),
             shelter_max: Duration::from_millis(20),
@@ -92,6 +100,8 @@ impl Default for Tuning {
             transaction_rows_max: 400_000,
             transaction_bytes_max: 64 << 20,
             requests_max: 20_000,
+            waiting_work_max: Duration::from_millis(100),
+            shed_from: 500,
             log_bytes_max: 512 << 20,
             flush_bytes: 64 << 20,
             stream_bytes_max: 1 << 30,

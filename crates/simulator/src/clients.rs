@@ -36,6 +36,10 @@ impl Simulation {
         self.history.submissions[&id].ended.as_ref().map(|(_, outcome)| outcome)
     }
 
+    pub fn ended_at(&self, id: u64) -> Option<Duration> {
+        self.history.submissions[&id].ended.as_ref().map(|(at, _)| *at)
+    }
+
     /// Sends a transaction, and runs until it has its outcome.
     pub fn write(&mut self, node: NodeId, ops: Vec<Op>) -> Result<Outcome, Violation> {
         let id = self.submit(node, ops)?;

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use tidemark_core::Status;
+
 macro_rules! paths {
     ($($name:ident),* $(,)?) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,8 @@ paths! {
     LogWritesLost, BatchesLost, LogTrimmed, StoreCopied, VersionsCollected, TableReclaimed,
     OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,
     Pinned, LeftBehind, Bypassed, Reseeded,
+    FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
+    Shed, Warmed, WallClockJumped,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,6 +49,21 @@ impl Coverage {
         if is_reached {
             self.reach(path);
         }
+    }
+
+    /// These count the samples in which something is so, or has happened under the present leader.
+    pub(crate) fn note_status(&mut self, status: &Status) {
+        self.reach_if(status.pins > 0, Path::Pinned);
+        self.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
+        self.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
+        self.reach_if(status.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
+        self.reach_if(status.fences.iter().any(|fence| fence.standing), Path::FenceStanding);
+        self.reach_if(status.tides.postponements > 0, Path::FencePostponed);
+        self.reach_if(status.tides.fences_open > 0, Path::FenceOpen);
+        self.reach_if(status.tides.fences_closed > 0, Path::FenceClosed);
+        self.reach_if(status.tides.holds > 0, Path::TideHeld);
+        self.reach_if(status.tides.holds_expired > 0, Path::HoldExpired);
+        self.reach_if(status.transactions_shed > 0, Path::Shed);
     }
 
     pub(crate) fn add(&mut self, other: &Self) {

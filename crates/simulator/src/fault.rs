@@ -79,7 +79,10 @@ impl Simulation {
             Fault::DeclareLost(node) => {
                 self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
             }
-            Fault::ClockJump(node) => self.set_wall_clock(node, true),
+            Fault::ClockJump(node) => {
+                self.coverage.reach_if(self.machine(node).process.is_some(), Path::WallClockJumped);
+                self.set_wall_clock(node, true);
+            }
             Fault::HandOver(node) => {
                 self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
                 self.perform(node, Task::Input(Input::HandOver))?;

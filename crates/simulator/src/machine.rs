@@ -33,6 +33,10 @@ pub struct Machine {
     /// When it last was paused or had a slow disk.
     pub was_slow_until: Duration,
     pub is_disk_full: bool,
+    /// When it has swapped its store for a copy, and so skipped the outcomes in the log.
+    pub stores_copied: Vec<Duration>,
+    /// Of its tides, when it was last watched. Zero unless it led.
+    pub period_ms: u64,
 }
 
 pub struct Process {
@@ -78,6 +82,8 @@ struct Publication {
     outcomes: Vec<(Ticket, Outcome)>,
 }
 
+/// How long an input may wait for others before the node is polled.
+pub const POLL_DELAY_MAX: Duration = Duration::from_micros(500);
 const POLL_TIME: Duration = Duration::from_micros(20);
 const SPINS_MAX: u32 = 2000;
 
@@ -188,7 +194,7 @@ impl Simulation {
             return self.disk_failed(node, &error);
         }
         if self.dice.chance(self.mix.batching) {
-            let delay = self.dice.up_to(Duration::from_micros(500));
+            let delay = self.dice.up_to(POLL_DELAY_MAX);
             self.wake_by(node, now + delay);
             return Ok(());
         }
@@ -236,7 +242,7 @@ impl Simulation {
                 self.assign(node, delay, Task::CopyArrived(copy));
             }
             Output::RunAside(job) => {
-                self.coverage.reach(Path::RanAside);
+                self.coverage.reach(if job.is_brief() { Path::Warmed } else { Path::RanAside });
                 let delay = self.dice.millis(0..=30);
                 self.assign(node, delay, Task::RunAside(job));
             }
@@ -341,6 +347,8 @@ impl Simulation {
         self.coverage.reach(Path::StoreCopied);
         self.members.note_durable(node, applied);
         self.machine_mut(node).disk.install(store);
+        let now = self.now;
+        self.machine_mut(node).stores_copied.push(now);
         let process = self.process(node);
         process.applied = applied;
 

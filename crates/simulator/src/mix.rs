@@ -38,6 +38,8 @@ pub(crate) enum Theme {
     Outages,
     /// The members of a site restart again and again, while messages from their earlier runs are still on the way.
     Restarts,
+    /// A few rows are written all the time, and read round every cycle, so that fences stand and clocks are held.
+    HotRows,
 }
 
 impl Mix {
@@ -64,7 +66,7 @@ impl Mix {
 
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
-        let theme = dice.pick(&[Theme::Anything, Theme::Anything, Theme::Anything, Theme::Outages, Theme::Restarts]);
+        let theme = dice.pick(&[Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Outages, Theme::Restarts]);
         let plan = topology::draw(dice, theme);
         let sites = plan.placement.site_count();
         let mut mix = Self {
@@ -83,6 +85,7 @@ impl Mix {
             Theme::Anything => {}
             Theme::Outages => mix.arrange_outages(dice),
             Theme::Restarts => mix.arrange_restarts(dice),
+            Theme::HotRows => mix.arrange_hot_rows(dice),
         }
         mix
     }
@@ -108,6 +111,12 @@ impl Mix {
         self.faults.kinds.truncate(1);
         self.faults.kinds.extend([Kind::Outage; 4]);
         (self.faults.gap_max, self.faults.length_max) = (dice.millis(700..=2000), Duration::from_secs(4));
+    }
+
+    fn arrange_hot_rows(&mut self, dice: &mut Dice) {
+        self.length = self.length.min(Duration::from_secs(8));
+        self.habits.favour_hot_rows(dice);
+        self.faults.kinds.push(Kind::SlowSite);
     }
 
     fn arrange_restarts(&mut self, dice: &mut Dice) {
@@ -142,6 +151,9 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         shelter_max: dice.pick(&[usual.shelter_max, millis(60)]),
         transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
         requests_max: dice.pick(&[usual.requests_max, usual.requests_max, 8]),
+        waiting_work_max: dice.pick(&[usual.waiting_work_max, Duration::from_micros(20)]),
+        shed_from: dice.pick(&[usual.shed_from, 4]),
+        interest_max: dice.pick(&[usual.interest_max, millis(1000), millis(100)]),
         log_bytes_max: dice.pick(&[usual.log_bytes_max, 20_000, 1000]),
         flush_bytes: dice.pick(&[usual.flush_bytes, 10_000, 1000]),
         stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),

@@ -57,6 +57,11 @@ impl Simulation {
         self.network.tap = Some(Box::new(tap));
     }
 
+    /// Has a message that was once tapped arrive now.
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
+        self.schedule(Duration::ZERO, Event::Deliver { from, to, message });
+    }
+
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
         tracing::trace!("send to {}: {message:?}", self.name(to));
         if let Some(tap) = &mut self.network.tap {

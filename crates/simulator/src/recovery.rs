@@ -7,6 +7,8 @@ use tidemark_core::{Freshness, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::fault::{Fault, Return};
+use crate::history::Submission;
+use crate::machine::POLL_DELAY_MAX;
 use crate::network::Weather;
 use crate::program::{Observation, Op, Place, receipt_key};
 use crate::simulation::Simulation;
@@ -139,6 +141,17 @@ impl Simulation {
         for id in sent {
             let outcome = self.await_outcome(id)?;
             ensure!(outcome != Outcome::Refused(Refusal::TimedOut), Progress, "with no fault, T{id} got stuck");
+            // A log that is kept short can leave even a healthy node behind. Nothing else may hide an outcome.
+            let Submission { node, began, ended, .. } = &self.history.submissions[&id];
+            // The node gives such an answer at its next poll.
+            let is_just_before =
+                |at: &Duration| ended.as_ref().is_some_and(|(end, _)| (*at..=*at + POLL_DELAY_MAX).contains(end));
+            let was_skipped = self.machine(*node).stores_copied.iter().any(is_just_before);
+            ensure!(
+                outcome != Outcome::Unknown || was_skipped,
+                Progress,
+                "with no fault, T{id} from {began:?} was lost"
+            );
         }
         Ok(())
     }

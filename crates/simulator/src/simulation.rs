@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHasher;
 use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId};
-use tidemark_core::{Input, Message, Party, Role, Status};
+use tidemark_core::{HardState, Input, Message, Party, Role, Status};
 
 use crate::check::{self, Members, Violation};
 use crate::coverage::{Coverage, Path};
@@ -164,6 +164,11 @@ impl Simulation {
         self.machine(node).process.as_ref().map(|process| process.node.status(process.clock.read(self.now)))
     }
 
+    /// The term and vote that a node has synced.
+    pub fn hard_state(&self, node: NodeId) -> HardState {
+        self.machine(node).disk.log_state().hard_state
+    }
+
     /// Of the nodes that think they lead `site`, the one with the latest term.
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
         let statuses = self.placement().nodes(site).filter_map(|node| Some((node, self.status(node)?)));
@@ -228,10 +233,10 @@ impl Simulation {
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
                 self.tempt_fate(node);
             }
-            self.coverage.reach_if(status.pins > 0, Path::Pinned);
-            self.coverage.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
-            self.coverage.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);
-            self.coverage.reach_if(status.streams.iter().any(|stream| stream.reseeding), Path::Reseeded);
+            self.coverage.note_status(&status);
+            let period = status.tides.period_ms;
+            let before = std::mem::replace(&mut self.machine_mut(node).period_ms, period);
+            self.coverage.reach_if(0 < before && before < period, Path::PeriodLengthened);
         }
         self.schedule(WATCH_INTERVAL, Event::Watch);
         Ok(())

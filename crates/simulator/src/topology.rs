@@ -47,13 +47,14 @@ fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
     let count = match dice.below(100) {
         _ if theme == Theme::Restarts => 2,
         _ if theme == Theme::Outages => dice.within(3..=5),
+        _ if theme == Theme::HotRows => dice.within(2..=5),
         0..=79 => dice.within(2..=4),
         80..=96 => dice.within(5..=8),
         _ => dice.within(9..=20),
     };
     let sizes: &[u8] = match count {
         _ if theme == Theme::Restarts => &[3, 3, 5],
-        _ if theme == Theme::Outages => &[1, 1, 1, 3],
+        _ if matches!(theme, Theme::Outages | Theme::HotRows) => &[1, 1, 1, 3],
         9.. => &[1, 1, 1, 3],
         _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),
     };

@@ -78,6 +78,11 @@ impl Habits {
         }
     }
 
+    pub fn favour_hot_rows(&mut self, dice: &mut Dice) {
+        (self.gap_max, self.read_only) = (Duration::from_millis(dice.pick(&[4, 10])), 0.2);
+        (self.keys, self.burst) = (dice.pick(&[1, 3, 8]), 32);
+    }
+
     /// One copy sends a reader back in time, and it then looks at many others.
     pub fn favour_wide_reads(&mut self, dice: &mut Dice) {
         (self.gap_max, self.read_only, self.scans) = (Duration::from_millis(8), 0.6, 0.6);

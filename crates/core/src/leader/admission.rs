@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use tidemark_base::Moment;
 
-/// Those that wait for a tide all run at it, so this is also the most that one site adds to a period.
-const BACKLOG_MAX: Duration = Duration::from_millis(100);
+use crate::Tuning;
+
 const BURST: Duration = Duration::from_millis(1500);
 /// A backlog that has been short for this long is over.
 const CALM: Duration = Duration::from_millis(600);
-/// Fewer than this are never too many, however slow they were.
-const WAITING_MIN: usize = 500;
 
-#[derive(Default)]
 pub(super) struct Admission {
+    pub shed: u64,
+    work_max: Duration,
+    shed_from: usize,
     /// The time that a run takes, with its share of all else that the thread does.
     pace: Duration,
     /// When the last poll began, and how many it ran, if it had to leave others for the next.
@@ -27,6 +27,11 @@ pub(super) struct Admission {
 }
 
 impl Admission {
+    pub fn new(tuning: &Tuning) -> Self {
+        let Tuning { waiting_work_max: work_max, shed_from, .. } = *tuning;
+        Self { shed: 0, work_max, shed_from, pace: Duration::ZERO, cut_short: None, spell: None }
+    }
+
     /// The core has no clock of its own, but a poll that was cut short is followed at once by another.
     pub fn note_poll(&mut self, now: Moment) {
         if let Some((began, runs)) = self.cut_short.take().filter(|&(_, runs)| runs > 0) {
@@ -41,12 +46,14 @@ impl Admission {
     }
 
     pub fn admits(&mut self, now: Moment, waiting: usize) -> bool {
-        if waiting < WAITING_MIN || self.pace * waiting as u32 <= BACKLOG_MAX {
+        if waiting < self.shed_from || self.pace * waiting as u32 <= self.work_max {
             return true;
         }
         let first = self.spell.filter(|&(_, last)| now.since(last) < CALM).map_or(now, |(first, _)| first);
         self.spell = Some((first, now));
-        now.since(first) < BURST
+        let is_burst = now.since(first) < BURST;
+        self.shed += u64::from(!is_burst);
+        is_burst
     }
 }
 
@@ -56,7 +63,7 @@ mod tests {
 
     #[test]
     fn a_burst_is_admitted_but_a_lasting_excess_is_not() {
-        let (mut admission, at) = (Admission::default(), |millis: u64| Moment(millis * 1000));
+        let (mut admission, at) = (Admission::new(&Tuning::default()), |millis: u64| Moment(millis * 1000));
         for poll in 0..50 {
             admission.note_poll(at(poll * 5));
             admission.note_cut_short(at(poll * 5), 100);

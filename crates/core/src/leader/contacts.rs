@@ -84,7 +84,7 @@ impl Contacts {
 
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
     pub fn need_those_with_business(&mut self, now: Moment, state: &SiteState) {
-        self.interest.forget_old(now);
+        self.interest.forget_old(&self.context, now);
         for site in self.context.placement().sites() {
             let is_owed = state.outbox.holders.get(&site).is_some_and(|holder| holder.addressed > holder.confirmed);
             if is_owed || !state.frontier.inbox(site).fences.is_empty() {

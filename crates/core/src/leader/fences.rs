@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidemark_base::{FencePolicy, Fragment, Position, SiteId, Span, Tick};
 
 use super::ahead::Ahead;
@@ -16,9 +17,9 @@ use super::crowding::Crowding;
 use super::needs::Needs;
 use super::scheduler::Turn;
 use super::waiting::{Blocker, Waiting};
-use crate::Term;
 use crate::context::Context;
 use crate::stream::{FenceId, Notice, Sites};
+use crate::{Status, Term};
 
 pub(super) struct Fences {
     context: Arc<Context>,
@@ -30,6 +31,8 @@ pub(super) struct Fences {
     /// The rows that some transaction has a fence of its own for.
     taken: BTreeMap<Bytes, FenceId>,
     crowding: Crowding,
+    postponements: u64,
+    closings: u64,
 }
 
 struct Asked {
@@ -41,13 +44,15 @@ struct Asked {
     start: Position,
     /// The earliest start at any peer.
     earliest: Position,
+    is_open: bool,
 }
 
 /// One transaction's hold on fences.
 #[derive(Default)]
 pub(super) struct Claim {
     own: Option<FenceId>,
-    is_sharing: bool,
+    /// The fragments whose standing fences its last run relied on.
+    shared: SmallVec<[Fragment; 4]>,
     is_counted: bool,
     wrong_guesses: u8,
 }
@@ -55,12 +60,12 @@ pub(super) struct Claim {
 impl Claim {
     /// Whether it has asked for all that its last run needed.
     pub fn has_asked(&self) -> bool {
-        self.own.is_some() || self.is_sharing
+        self.own.is_some() || self.is_sharing()
     }
 
-    /// Whether it relies on a fence that may have been granted before the transaction began.
+    /// Whether it relies on standing fences.
     pub fn is_sharing(&self) -> bool {
-        self.is_sharing
+        !self.shared.is_empty()
     }
 }
 
@@ -74,11 +79,15 @@ impl Fences {
             standing: BTreeMap::new(),
             wanted: BTreeSet::new(),
             taken: BTreeMap::new(),
+            postponements: 0,
+            closings: 0,
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.asked.len()
+    pub fn describe(&self, status: &mut Status) {
+        status.fences_asked = self.asked.len();
+        status.tides.fences_open = self.standing.values().filter(|fence| self.asked[fence].is_open).count();
+        (status.tides.postponements, status.tides.fences_closed) = (self.postponements, self.closings);
     }
 
     /// `None` if the write rule allows `needs` at the site's next position. Otherwise asks for what is lacking, and
@@ -90,7 +99,7 @@ impl Fences {
         needs: &Needs,
         waiting: &mut Waiting,
     ) -> Option<Blocker> {
-        claim.is_sharing = false;
+        claim.shared.clear();
         if needs.keys.is_empty() {
             return None;
         }
@@ -112,7 +121,7 @@ impl Fences {
         let is_busy = needs.fragments.iter().any(|&fragment| !self.crowding.is_quiet(fragment));
         let all_stand = || needs.fragments.iter().all(|fragment| self.standing.contains_key(fragment));
         if may_share && (is_busy && needs.fragments.iter().any(is_shared) || all_stand()) {
-            claim.is_sharing = true;
+            claim.shared.clone_from(&needs.fragments);
             if is_busy {
                 self.wanted.extend(&needs.fragments);
             }
@@ -140,6 +149,11 @@ impl Fences {
         self.blocker(claim.own?, ahead)
     }
 
+    /// The same for those of the standing fences that it relied on that still stand.
+    pub fn shared_blocker(&self, claim: &Claim, ahead: &Ahead) -> Option<Blocker> {
+        claim.shared.iter().filter_map(|fragment| self.blocker(*self.standing.get(fragment)?, ahead)).max()
+    }
+
     /// Whether the claim has a fence of its own at `peer`.
     pub fn is_at(&self, claim: &Claim, peer: SiteId) -> bool {
         claim.own.is_some_and(|fence| self.asked[&fence].peers.contains(&peer))
@@ -149,9 +163,9 @@ impl Fences {
         self.taken.contains_key(row)
     }
 
-    /// A peer that has yet to grant `fence`.
-    pub fn missing_peer(&self, fence: FenceId) -> Option<SiteId> {
-        self.asked.get(&fence)?.missing.first().copied()
+    /// The peers that have yet to grant `fence`.
+    pub fn missing_peers(&self, fence: FenceId) -> impl Iterator<Item = SiteId> {
+        self.asked.get(&fence).into_iter().flat_map(|asked| asked.missing.iter().copied())
     }
 
     pub fn note_grant(
@@ -210,8 +224,11 @@ impl Fences {
     pub fn postpone_standing(&mut self, turn: &mut Turn) {
         for (&fragment, &fence) in &self.standing {
             let asked = self.asked.get_mut(&fence).expect("a standing fence is asked for");
-            let until = next_use(turn, fragment, &asked.peers);
+            let is_open = may_stay_open(turn, fragment, &asked.peers);
+            self.closings += u64::from(std::mem::replace(&mut asked.is_open, is_open) && !is_open);
+            let until = next_use(turn, is_open);
             if asked.earliest.min(asked.start).tick < until {
+                self.postponements += 1;
                 asked.postpone(fence, until, turn.ahead);
             }
         }
@@ -240,7 +257,7 @@ impl Fences {
             return fence;
         }
         let peers: Sites = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
-        let wanted = next_use(turn, fragment, &peers);
+        let wanted = next_use(turn, may_stay_open(turn, fragment, &peers));
         let fence = self.ask([fragment.span()].into(), peers, Some(wanted), turn.ahead);
         self.standing.insert(fragment, fence);
         fence
@@ -268,7 +285,14 @@ impl Fences {
         ahead.give_notice(peers.clone(), ask);
         self.asked.insert(
             fence,
-            Asked { spans, missing: peers.clone(), peers, start: Position::MIN, earliest: Position::MAX },
+            Asked {
+                spans,
+                missing: peers.clone(),
+                peers,
+                start: Position::MIN,
+                earliest: Position::MAX,
+                is_open: false,
+            },
         );
         fence
     }
@@ -289,12 +313,18 @@ impl Asked {
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
         let start = Position::start_of(until, ahead.frontier.position.site);
         (self.start, self.earliest) = (self.start.max(start), self.earliest.max(start));
+        #[cfg(debug_assertions)]
+        let until = crate::mistake::overstate(until);
         ahead.give_notice(self.peers.clone(), Notice::Postpone { fence, until });
     }
 }
 
-/// When a standing fence should next be used: at the tide, unless it may stay open (see [`super::interest`]).
-fn next_use(turn: &Turn, fragment: Fragment, peers: &[SiteId]) -> Tick {
-    let is_open = !peers.iter().any(|&peer| turn.contacts.has_interest(peer, fragment));
+/// See [`super::interest`].
+fn may_stay_open(turn: &Turn, fragment: Fragment, peers: &[SiteId]) -> bool {
+    !peers.iter().any(|&peer| turn.contacts.has_interest(peer, fragment))
+}
+
+/// When a standing fence should next be used.
+fn next_use(turn: &Turn, is_open: bool) -> Tick {
     if is_open { turn.ahead.frontier.clock() } else { turn.tide }
 }

@@ -5,14 +5,10 @@
 //! transactions. The first writer upstream to read the fragment waits one more round trip for the fence to close.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, SiteId};
 
 use crate::context::Context;
-
-/// Long, so that few transactions ever find a fence open.
-const MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Interest {
@@ -28,8 +24,8 @@ impl Interest {
         if is_news { below } else { &[] }
     }
 
-    pub fn forget_old(&mut self, now: Moment) {
-        self.read_at.retain(|_, read_at| now.since(*read_at) < MEMORY);
+    pub fn forget_old(&mut self, context: &Context, now: Moment) {
+        self.read_at.retain(|_, read_at| now.since(*read_at) < context.tuning.interest_max);
     }
 
     pub fn in_writer(&self, context: &Context, writer: SiteId) -> Vec<Fragment> {

@@ -69,6 +69,10 @@ impl LongRuns {
         self.alone.is_some()
     }
 
+    pub fn contains(&self, id: TransactionId) -> bool {
+        self.transactions.contains_key(&id)
+    }
+
     pub fn adopt(&mut self, id: TransactionId) {
         self.transactions.insert(id, Long::default());
     }

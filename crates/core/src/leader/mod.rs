@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, Position};
+use tidemark_base::{Moment, NodeId, Position, Tick};
 
 use self::ahead::Ahead;
 use self::clock::Clock;
@@ -297,10 +297,11 @@ impl Leader {
         Ok(())
     }
 
-    pub fn describe(&self, now: Moment, replica: &Replica, status: &mut Status) {
+    pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
         status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
         status.left_behind = self.clock.left_behind().map(|site| self.context.name(site).to_owned()).collect();
-        (status.transactions_waiting, status.fences_asked) = self.scheduler.counts();
+        self.scheduler.describe(status);
+        self.tides.describe(time, &mut status.tides);
     }
 
     /// Moves the clock as far as it may go, stopping at each tide, and runs what can run at each stop.

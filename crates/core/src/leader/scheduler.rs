@@ -29,7 +29,7 @@ use crate::message::{Forwarded, Origin};
 use crate::run::{Discipline, Keys, Ran, Reads, Run};
 use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Item, Notice, Sites, Update};
-use crate::{Budget, DiskError, Finished, Outcome, Output, Queueing, Refusal, Term, View};
+use crate::{Budget, DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
@@ -107,15 +107,14 @@ impl Scheduler {
             long: LongRuns::new(context.clone(), term),
             places: Places::new(context.clone()),
             fences: Fences::new(context.clone(), term),
+            admission: Admission::new(&context.tuning),
             context,
             next_id: 0,
             transactions: BTreeMap::new(),
             fresh: VecDeque::new(),
             waiting: Waiting::default(),
             warming: Warming::new(term),
-            admission: Admission::default(),
             runs: 0,
-
             spent: 0,
             sweep_at: Moment(0),
             tide_latecomers: None,
@@ -125,9 +124,9 @@ impl Scheduler {
         }
     }
 
-    /// How many transactions are waiting, and how many fences are asked for.
-    pub fn counts(&self) -> (usize, usize) {
-        (self.transactions.len(), self.fences.len())
+    pub fn describe(&self, status: &mut Status) {
+        (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
+        self.fences.describe(status);
     }
 
     pub fn has_work(&self) -> bool {
@@ -230,7 +229,6 @@ impl Scheduler {
     /// Drops every transaction, and returns whose they were.
     pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
         self.fresh.clear();
-        self.warming.clear();
         self.end_shelters(Moment::MAX, ahead);
         let all = std::mem::take(&mut self.transactions).into_iter();
         all.map(|(id, transaction)| self.forget(ahead, id, transaction)).collect()
@@ -336,6 +334,12 @@ impl Scheduler {
         if let Some(blocker) = self.fences.own_blocker(&transaction.claim, turn.ahead) {
             return Ok(Decision::Wait(blocker));
         }
+        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
+        if self.long.contains(id)
+            && let Some(blocker) = self.fences.shared_blocker(&transaction.claim, turn.ahead)
+        {
+            return Ok(Decision::Wait(blocker));
+        }
         if (transaction.claim.has_asked() || transaction.peers.is_empty())
             && let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
         {
@@ -387,7 +391,7 @@ impl Scheduler {
         let decision = match (unfenced, ran.limit) {
             (Some(blocker), _) => Decision::Wait(blocker),
             (None, Some(limit)) => self.wait_for_copy(turn, transaction, limit),
-            (None, None) if transaction.claim.is_sharing() && !Self::has_heard_from_peers(turn, transaction) => {
+            (None, None) if !Self::has_heard_from_peers(turn, transaction) => {
                 Decision::Wait(Blocker::Clock(turn.ahead.frontier.clock().next()))
             }
             (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
@@ -438,7 +442,8 @@ impl Scheduler {
         Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
     }
 
-    /// A standing fence proves nothing about its peers now, yet a write that begins well after a cut must be refused.
+    /// A fence that stands, or that a COMMIT has taken over, proves nothing about its peers now. Yet a write that begins
+    /// well after a cut must be refused.
     fn has_heard_from_peers(turn: &Turn, transaction: &Transaction) -> bool {
         transaction.peers.iter().all(|&peer| turn.contacts.was_reachable_at(transaction.arrived, peer))
     }
@@ -474,6 +479,7 @@ impl Scheduler {
         }
         self.pass_row_on(transaction.blocker);
         self.long.forget(id);
+        self.warming.forget(id);
         transaction.origin
     }
 
@@ -513,7 +519,11 @@ impl Scheduler {
     fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
         let refusal = match &transaction.blocker {
             _ if transaction.has_timeout => None,
-            Some(Blocker::Grants(fence)) => self.fences.missing_peer(*fence).map(Refusal::Unreachable),
+            // A peer that answers is only slow, or was asked too late because the transaction had queued.
+            Some(Blocker::Grants(fence)) => {
+                let is_unheard = |&peer: &SiteId| !turn.contacts.was_reachable_at(transaction.arrived, peer);
+                self.fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
+            }
             Some(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|limit| limit.refusal(turn.time)),
             Some(Blocker::Clock(_)) => {
                 let site = turn.clock.slowest().unwrap_or(self.context.site);

@@ -18,6 +18,7 @@ use std::time::Duration;
 use tidemark_base::{Moment, SiteId, Tick};
 
 use super::timetable::Timetable;
+use crate::TideStatus;
 use crate::context::Context;
 use crate::site::Frontier;
 
@@ -38,6 +39,8 @@ pub(super) struct Tides {
     /// By upstream site: each next tide that it has announced, with the latest mark that came with it.
     announced: BTreeMap<SiteId, VecDeque<(Tick, Tick)>>,
     rounds: VecDeque<Round>,
+    holds: u64,
+    holds_expired: u64,
 }
 
 /// From a tide's coming here until the last writer below has had its turn and said so.
@@ -60,7 +63,14 @@ impl Tides {
             pressed_until: Moment(0),
             announced: upstream.into_iter().map(|site| (site, VecDeque::new())).collect(),
             rounds: VecDeque::new(),
+            holds: 0,
+            holds_expired: 0,
         }
+    }
+
+    pub fn describe(&self, time: Tick, status: &mut TideStatus) {
+        status.period_ms = self.timetable.period(time).as_millis() as u64;
+        (status.holds, status.holds_expired) = (self.holds, self.holds_expired);
     }
 
     pub fn note_announcement(&mut self, writer: SiteId, mark: Tick, tide: Tick) {
@@ -117,7 +127,10 @@ impl Tides {
         for announced in self.announced.values_mut() {
             announced.retain(|&(mark, _)| mark >= next);
         }
-        tracing::trace!(tide = self.next.0, next = next.0, held = ?self.reached_at.map(|at| now.since(at)), "turning");
+        let held = self.reached_at.map_or(Duration::ZERO, |at| now.since(at));
+        self.holds += u64::from(held > self.work_allowance());
+        self.holds_expired += u64::from(held >= self.hold_max);
+        tracing::trace!(tide = self.next.0, next = next.0, ?held, "turning");
         (self.last, self.next, self.reached_at) = (self.next, next, None);
     }
 

@@ -14,6 +14,8 @@ use crate::context::Context;
 
 /// The most periods in an epoch. More would adapt in finer steps, but later.
 const PERIODS_MAX: u64 = 20;
+/// The last, the present, and the two to come that a site may be giving notice of.
+const EPOCHS_KEPT: u64 = 4;
 
 pub(super) struct Timetable {
     /// All in microseconds.
@@ -23,6 +25,8 @@ pub(super) struct Timetable {
     brisk_step: u64,
     /// How long news needs to reach every site.
     notice: Duration,
+    /// The furthest ahead that anyone asks for brisk clocks, with as much again for clocks that disagree.
+    brisk_max: Duration,
     news: News,
 }
 
@@ -46,6 +50,7 @@ impl Timetable {
             step: micros(tuning.idle_mark_interval),
             brisk_step: micros(tuning.mark_interval),
             notice: tuning.stall,
+            brisk_max: 2 * tuning.window,
             news: News::default(),
         }
     }
@@ -57,10 +62,11 @@ impl Timetable {
     /// Returns whether clocks have just become brisk, which should be passed on at once.
     pub fn hear(&mut self, time: Tick, news: &News) -> bool {
         let current = time.0 / self.epoch;
-        for (&epoch, &round) in news.rounds.range(current.saturating_sub(1)..current + 8) {
+        // News from further off is wrong, and every site would repeat it: it would crowd out the true, or never expire.
+        for (&epoch, &round) in news.rounds.range(current.saturating_sub(1)..current + EPOCHS_KEPT - 1) {
             self.expect(epoch, round);
         }
-        self.be_brisk(time, news.brisk_until)
+        self.be_brisk(time, Some(news.brisk_until).filter(|&until| until <= time + self.brisk_max).unwrap_or_default())
     }
 
     /// Returns whether clocks were not brisk before.
@@ -97,7 +103,7 @@ impl Timetable {
     fn expect(&mut self, epoch: u64, round: Duration) {
         let longest = self.news.rounds.entry(epoch).or_default();
         *longest = round.max(*longest);
-        while self.news.rounds.len() > 4 {
+        while self.news.rounds.len() as u64 > EPOCHS_KEPT {
             self.news.rounds.pop_first();
         }
     }
@@ -115,5 +121,29 @@ impl Timetable {
         let part = offset * parts / self.epoch;
         let end = |part: u64| Tick(start.saturating_add((part * self.epoch).div_ceil(parts)));
         (end(part), end(part + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn news_from_far_ahead_changes_nothing() {
+        let (second, time) = (Duration::from_secs(1), Tick(100_000_000));
+        let mut timetable = Timetable {
+            epoch: 2_000_000,
+            period_max: 600_000,
+            step: 60_000,
+            brisk_step: 10_000,
+            notice: second / 2,
+            brisk_max: 10 * second,
+            news: News::default(),
+        };
+        timetable.hear(time, &News { rounds: [(50, second / 5)].into(), brisk_until: Tick(0) });
+        let steps = timetable.steps_around(time);
+        timetable
+            .hear(time, &News { rounds: (53..60).map(|epoch| (epoch, second)).collect(), brisk_until: Tick(u64::MAX) });
+        assert_eq!((timetable.period(time), timetable.steps_around(time)), (second / 5, steps));
     }
 }

@@ -4,7 +4,7 @@
 //! to bring its rows into the cache. Many such runs wait for the disk side by side. When the rows are in memory anyway
 //! this would only be more work, so it is not done.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -19,21 +19,22 @@ const PROGRAMS_PER_JOB: usize = 4;
 
 pub(super) struct Warming {
     term: Term,
-    queue: VecDeque<(u64, Bytes)>,
+    queue: BTreeMap<u64, Bytes>,
     jobs: usize,
 }
 
 impl Warming {
     pub fn new(term: Term) -> Self {
-        Self { term, queue: VecDeque::new(), jobs: 0 }
+        Self { term, queue: BTreeMap::new(), jobs: 0 }
     }
 
     pub fn push(&mut self, id: TransactionId, program: Bytes) {
-        self.queue.push_back((id.0, program));
+        self.queue.insert(id.0, program);
     }
 
-    pub fn clear(&mut self) {
-        self.queue.clear();
+    /// Otherwise a disk that fell behind would go on warming for those that have ended, and never catch up.
+    pub fn forget(&mut self, id: TransactionId) {
+        self.queue.remove(&id.0);
     }
 
     pub fn note_finished(&mut self) {
@@ -43,7 +44,7 @@ impl Warming {
     pub fn start_jobs(&mut self, turn: &mut Turn) {
         while self.jobs < JOBS_MAX && !self.queue.is_empty() {
             self.jobs += 1;
-            let programs = self.queue.drain(..self.queue.len().min(PROGRAMS_PER_JOB)).collect();
+            let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
             let job = Job::Warming(WarmingJob { programs, view: turn.view.clone() });
             turn.outputs.push(Output::RunAside(AsideJob { term: self.term, job }));
         }

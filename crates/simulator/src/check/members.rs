@@ -16,8 +16,15 @@ pub struct Members {
     durable: BTreeMap<NodeId, LogIndex>,
     /// How far each node's site had applied when the node last started.
     owed: BTreeMap<NodeId, LogIndex>,
-    /// How far each node reached when it stood in each term. By the time a vote is cast, it may have lost that disk.
-    candidacies: BTreeMap<(NodeId, Term), LogIndex>,
+    /// By the time a vote is cast, the candidate may have lost the disk that it stood with.
+    candidacies: BTreeMap<(NodeId, Term), Candidacy>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidacy {
+    reach: LogIndex,
+    /// What its own swapped disk may have forgotten, if it had yet to catch up from one.
+    owed: LogIndex,
 }
 
 #[derive(Default)]
@@ -49,30 +56,32 @@ impl Members {
 }
 
 impl Simulation {
-    /// A node whose disk has forgotten entries must not help to elect one that lacks them too.
+    /// A node whose disk has forgotten entries must not help to elect one that lacks them too, itself included.
     pub(crate) fn check_vote(&mut self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
-        let machine = self.machine(node);
-        let (state, owed) = (machine.disk.log_state(), self.members.owed[&node]);
-        let Some(new) = write.hard_state.filter(|new| new.vote != 0 && *new != state.hard_state) else { return Ok(()) };
+        let saved = self.machine(node).disk.log_state().hard_state;
+        let Some(new) = write.hard_state.filter(|new| new.vote != 0 && *new != saved) else { return Ok(()) };
         let candidate = NodeId { site: node.site, member: (new.vote - 1) as u8 };
-        let (reach, is_damaged) = (self.reach(node), machine.damage.is_some());
-        // A node's vote for itself elects nobody. It is either standing, or spending its vote so as not to give it twice.
+        let mut own = self.candidacy(node);
+        // It is either standing, or spending its vote so as not to give it twice. Another's vote will show which.
         if candidate == node {
-            let stood_with = self.members.candidacies.entry((node, new.term)).or_default();
-            *stood_with = reach.max(*stood_with);
+            own.reach = write.entries.iter().map(|entry| entry.id.index).fold(own.reach, LogIndex::max);
+            let best = self.members.candidacies.entry((node, new.term)).or_insert(own);
+            *best = Candidacy { reach: best.reach.max(own.reach), owed: best.owed.min(own.owed) };
             return Ok(());
         }
         // A candidate that moved on to a later term in the same poll never wrote that it stood in this one.
-        let stood_with =
-            self.members.candidacies.get(&(candidate, new.term)).copied().unwrap_or_else(|| self.reach(candidate));
-        ensure!(
-            !is_damaged || reach >= owed || stood_with >= owed,
-            Membership,
-            "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which stood without it",
-            self.name(node),
-            owed.0,
-            self.name(candidate)
-        );
+        let unwritten = || Candidacy { owed: LogIndex(0), ..self.candidacy(candidate) };
+        let stood = self.members.candidacies.get(&(candidate, new.term)).copied().unwrap_or_else(unwritten);
+        for (voter, owed) in [(node, own.owed), (candidate, stood.owed)] {
+            ensure!(
+                stood.reach >= owed,
+                Membership,
+                "{} has yet to catch up to entry {} since its disk was swapped, but voted for {}, which stood without it",
+                self.name(voter),
+                owed.0,
+                self.name(candidate)
+            );
+        }
         Ok(())
     }
 
@@ -112,6 +121,11 @@ impl Simulation {
             ensure!(first == id.term, Membership, "{} applied {id:?}, where another applied one of {first:?}", name());
         }
         Ok(())
+    }
+
+    fn candidacy(&self, node: NodeId) -> Candidacy {
+        let owed = self.machine(node).damage.map_or(LogIndex(0), |_| self.members.owed[&node]);
+        Candidacy { reach: self.reach(node), owed }
     }
 
     /// The last entry that a node has in its log, synced or not, or in its store.

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tidemark_base::Mode;
-use tidemark_core::{Role, Status, StreamStatus};
+use tidemark_core::{FenceStatus, Role, Status, StreamStatus, TideStatus};
 use tidemark_server::{Faults, NodeStatus, Secrets};
 
 use crate::local::{Condition, Folder, FolderArgument, Processes};
@@ -117,11 +117,8 @@ fn show_site(name: &str, site: &Site) {
         show_list("clock", [format!("{} ms behind", core.clock_lag_ms)].into_iter().chain(left_behind));
         show_list("copies", describe_copies(core));
         show_list("streams", core.streams.iter().map(describe_stream));
-        let fences = core.fences.iter();
-        show_list(
-            "fences",
-            fences.map(|fence| format!("{} spans for {}, {} ms old", fence.spans, fence.writer, fence.age_ms)),
-        );
+        show_list("fences", core.fences.iter().map(describe_fence));
+        show_list("tides", describe_tides(&core.tides).into_iter());
         let queues = [
             format!("{} requests", site.statuses().map(|status| status.core.requests_open).sum::<usize>()),
             format!("{} set aside", core.transactions_waiting),
@@ -131,6 +128,19 @@ fn show_site(name: &str, site: &Site) {
         show_list("queues", queues.into_iter());
     }
     say!();
+}
+
+fn describe_fence(fence: &FenceStatus) -> String {
+    let what = if fence.standing { "standing".to_owned() } else { format!("{} spans", fence.spans) };
+    format!("{what} for {}, {} ms old", fence.writer, fence.age_ms)
+}
+
+fn describe_tides(tides: &TideStatus) -> [String; 3] {
+    [
+        format!("every {} ms", tides.period_ms),
+        format!("{} held ({} in vain)", tides.holds, tides.holds_expired),
+        format!("{} postponements ({} fences open)", tides.postponements, tides.fences_open),
+    ]
 }
 
 fn describe_node(node: &Node) -> String {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidemark_base::Moment;
 
 use super::{Ahead, Blocker, Scheduler, Transaction, Turn};
-use crate::{Party, Queueing};
+use crate::{Party, Queueing, Tuning};
 
 impl Scheduler {
     /// A COMMIT takes over its party's fences. A party that goes back to a queue holds none while it waits there.
@@ -13,8 +13,14 @@ impl Scheduler {
         transaction.claim = self.places.receive(turn.now, queueing);
         if transaction.joining().is_some() {
             self.fences.release(&mut std::mem::take(&mut transaction.claim), turn.ahead, &mut self.waiting);
-            let own = if transaction.has_timeout { transaction.deadline } else { Moment::MAX };
-            transaction.deadline = own.min(turn.now + self.context.tuning.queue_max);
+            let Tuning { queue_max, wait_max, .. } = self.context.tuning;
+            // Its deadline so far is `wait_max` after it began, so the time that it spent with an earlier leader counts.
+            let own = if transaction.has_timeout {
+                transaction.deadline
+            } else {
+                transaction.deadline + queue_max - wait_max
+            };
+            transaction.deadline = own.min(turn.now + queue_max);
         }
     }
 
