@@ -37,6 +37,11 @@ fn lifting_before_the_update_is_caught() {
     check(Mistake::LiftBeforeUpdate, WRONG_ANSWERS);
 }
 
+#[test]
+fn writing_under_a_fence_after_postponing_it_is_caught() {
+    check(Mistake::WriteAfterPostponing, WRONG_ANSWERS);
+}
+
 /// Some seed among the first few hundred must fail for one of `concerns`, and pass without the mistake.
 fn check(mistake: Mistake, concerns: &[Concern]) {
     let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());

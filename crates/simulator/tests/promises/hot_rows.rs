@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidemark_base::{NodeId, Placement, PlacementSpec};
 use tidemark_core::{Freshness, Outcome, Party, Queueing};
-use tidemark_simulator::{Observation, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Observation, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with};
 
@@ -84,5 +84,18 @@ fn a_party_that_vanishes_holds_up_writers_only_for_its_shelter_and_the_queue_for
     }
     assert!(simulation.outcome(second).is_none());
     assert!(matches!(simulation.await_outcome(second)?, Outcome::Finished(_)));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_failover_does_not_lengthen_the_wait_in_a_queue() -> Script {
+    let (mut simulation, pool) = start()?;
+    let [leader, gateway, _] = simulation.roles(TOP);
+    // Each vanishes once it has its place, and so holds up the rest for a second.
+    let requests: Result<Vec<_>, _> = (0..12).map(|party| join(&mut simulation, gateway, Party(party), pool)).collect();
+    simulation.run_for(millis(1500))?;
+    simulation.inject(Fault::Kill(leader))?;
+    simulation.run_for(millis(3600))?;
+    assert!(requests?.into_iter().all(|request| simulation.outcome(request).is_some()));
     simulation.finish().map(drop)
 }

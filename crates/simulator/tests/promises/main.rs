@@ -5,4 +5,6 @@ mod between_sites;
 mod bugs;
 mod cluster;
 mod hot_rows;
+mod restarts;
+mod tides;
 mod within_a_site;
