@@ -64,7 +64,11 @@ impl Evidence<'_> {
         };
         if is_missed || is_cut_off {
             let why = format!("Reads of {name}'s rows answer from the last complete position, and say how old it is.");
-            effects.push(Effect { sqlstate: None, what: "All other writes go on, and so do reads".into(), why });
+            effects.push(Effect {
+                sqlstate: None,
+                what: "Reads go on, and so do writes that do not need it".into(),
+                why,
+            });
         }
         Some(Trouble { site: name.clone(), title, effects })
     }

@@ -41,7 +41,7 @@ async function refresh() {
   find("main").classList.remove("stale");
   panels.showHealth(overview);
   panels.showFigures(figuresSoFar);
-  panels.showTroubles(overview);
+  panels.showTroubles(plan, overview);
   panels.showHotRows(overview);
   choose(chosen);
 }

@@ -42,7 +42,7 @@ export function showFigures(history) {
   );
 }
 
-export function showTroubles({ troubles, figures, sites }) {
+export function showTroubles(plan, { troubles, figures, sites }) {
   const effect = ({ sqlstate, what, why }) =>
     element(
       "div.effect",
@@ -50,9 +50,13 @@ export function showTroubles({ troubles, figures, sites }) {
       element("span", what),
       element("span.hint", why),
     );
+  const isBypassing = ({ writer, holder }) => {
+    const streams = sites.find((site) => site.name === writer).status?.streams ?? [];
+    return streams.some((stream) => stream.holder === holder && stream.bypassing && stream.reachable);
+  };
   const blocks = troubles.map(({ site, title, effects }) => {
-    const detours = sites.flatMap((site) => site.status?.streams ?? []).filter((it) => it.bypassing && it.reachable);
-    const detour = troubles.length === 1 && detours.length > 0 && {
+    const detours = plan.relays.filter((route) => route.through.includes(site) && isBypassing(route));
+    const detour = detours.length > 0 && {
       what: `${detours.length} lazy ${detours.length > 1 ? "streams go" : "stream goes"} around ${site}`,
       why: "So the ports below it in the tree stay fresh.",
     };
