@@ -25,7 +25,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "DIR")]
     pub tls: Option<PathBuf>,
 
-    /// All the memory that the node may use: for its store, its clients and its queues. A small budget limits connections
+    /// The node's memory budget, for its store, its clients and its queues. A small budget limits connections
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(16..1 << 30))]
     pub memory_mib: u64,
 
