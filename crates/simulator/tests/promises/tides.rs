@@ -132,11 +132,11 @@ fn a_write_to_two_fragments_that_are_going_quiet_gets_its_turn() -> Script {
     let ([berths, slots], low) = (["berths", "slots"].map(|table| cluster.place(table, "LOW")), SiteId(1));
     // A grant then takes more than two periods, so one fence can be lifted while the other is on its way.
     cluster.inject(Fault::SlowSite(TOP, millis(150)))?;
-    cluster.write(leader(&cluster, TOP), vec![Op::Get(berths, 0), Op::Get(slots, 0)])?;
     for round in 0..60 {
+        // This keeps the fences closed. It meets none, so the period stays short.
+        cluster.write(leader(&cluster, TOP), vec![Op::Get(berths, 0), Op::Get(slots, 0)])?;
         offer(&mut cluster, 4, |_| vec![(low, vec![Op::put(berths, 0)])])?;
         cluster.run_for(millis(3500 + 37 * round))?;
-        cluster.write(leader(&cluster, TOP), vec![Op::Get(berths, 0), Op::Get(slots, 0)])?;
         let waits = offer(&mut cluster, 1, |_| vec![(low, vec![Op::put(berths, 1), Op::put(slots, 1)])])?;
         longest_wait(&mut cluster, waits)?;
         cluster.settle()?;
