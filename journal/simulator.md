@@ -18,7 +18,7 @@ cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
   again on a model could not predict its answer.
 - **Each seed draws its own mix,** with the core's bounds shrunk. Five bounds were constants in the core (the log's tail in
   memory, the backlog, the size of an entry, the steps of scans and reseeds), and no short run got past them. They are now
-  in `Tuning`. The test of 1,000 seeds fails if any of 37 rare paths is never taken.
+  in `Tuning`. The test of 1,000 seeds fails if any of 49 rare paths is never taken.
 - **A bug is kept as a script, not as a seed.** Any change to the core or the mix makes a seed another run. Each script in
   `tests/promises/bugs.rs` was seen to fail with its fix taken out. Two first drafts did not, and were rewritten.
 
@@ -35,7 +35,7 @@ cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
 | A write waited out its timeout, with no fault | deadlock check | Its grant was in the part of the peer's stream that a reseed skipped. It is now refused when the reseed ends. |
 | The same, for a long run | deadlock check | The lift that it waited for had come while it ran. It now looks again. |
 | A request overran its limit by seconds | punctuality | Its link flapped in step with the repeats, and lost every one. An overdue request is now repeated at each heartbeat. |
-| A write never got its turn | deadlock check | It needed two fragments that had gone quiet. Each one's standing fence was lifted while it waited for the other's, and asked for again. It now takes fences of its own. This one has no script: it was seed 306682 at the commit before the fix. |
+| A write never got its turn | deadlock check | It needed two fragments that had gone quiet. Each one's standing fence was lifted while it waited for the other's, and asked for again. It now takes fences of its own. Its script is in `tides.rs`. |
 
 Only the first is a wrong row. The fifth to the eighth were there through 10,000 green seeds, because waits end in timeouts and a
 timeout is a legal answer. They showed once two checks were added: a read that demands nothing must never wait, and after
@@ -45,21 +45,57 @@ The simulator has been wrong itself. It took a node's spending its vote on itsel
 election, and it judged a late vote by a disk that the candidate had been given since it stood. And it drew windows shorter than a healthy report copy's lag, and then complained that the pin stayed. That is the
 design: a copy that trails by more than the window (5 s) is read at its pin until it is back inside.
 
+## An independent check
+
+Four fault tests were changed after they had failed, so each change had an independent check.
+
+| change | verdict |
+| --- | --- |
+| The vote check ignores votes for oneself, and judges a candidate by the log that it stood with | The second half is right. The first was **too lax**: a candidate's own vote counts toward its majority, so a node with an empty disk could be elected by a sound one that was behind, unseen. Its own vote is now judged once another joins it. A voter is also no longer excused by the length of its own log. |
+| Windows are drawn longer than a healthy copy's lag | **As strict as it can be.** Under a shorter one a healthy copy is read at its pin for ever, by design, so the checks of recovery would have to go. Slow and cut-off sites still take copies out of the window, and `ReadAtPin` must be reached. |
+| The burst after the heal accepts an unknown outcome, which copying a store causes | **Too lax**: it accepted any. It now accepts only one that the node gives at the poll after it installed a copy. |
+| `tidemark verify` excuses silence while the recorder did not run | Right in principle, but **too lax** twice. Time in which the node was down as well was excused double. And the watch shared a task with the nemesis, whose blocking on a file would have passed for a blackout. Both are mended. |
+
+The same check read the code for tides, open fences, shedding and warming, and gave a fifth of the seeds to hot rows. It found
+no wrong row and no lost write. Each script below failed before its fix:
+
+| what went wrong | found by | cause and fix |
+| --- | --- | --- |
+| A COMMIT that began 500 ms after a cut was not refused | reading | It had taken over its `FOR UPDATE`'s fence, and only standing fences asked for fresh proof of the peer. Now every write does. |
+| A long transaction on a hot row timed out | reading | It had the site to itself between tides, where it could not commit, and so might not at the tide. It now waits for its fences first. |
+| After a backlog of warming, new requests timed out | reading | Those that had ended stayed in the queue, which had no bound. They now leave it. |
+| `55T01` for a peer that was answering | known | A peer is now blamed only if it has answered no ping sent since just before the write came. Otherwise it is `57014`. |
+| A `FOR UPDATE` waited 2 s too long | punctuality, on a hot seed | A new leader started its time in the queue afresh. |
+
+Timetable news was also believed however far ahead it spoke of, and one wrong ping would have kept every clock brisk for good.
+Such news is now ignored; no sound node is known to send it.
+
+Two weaknesses were seen in the code, and neither tried nor mended. With leaving behind turned off, a writer whose clock has stalled
+turns no tide, so its standing fences stay and stop their holders' writers. And shedding counts every waiting transaction, so
+many that wait for one slow peer can have a write shed that needs none.
+
+`tidemark verify`'s default load does reach standing fences: `tidemark status` showed some in each of 30 samples, a second apart,
+during a run with faults. That was with readers upstream, and no sample that was looked at showed an open fence.
+
 ## Can it fail?
 
-The six mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When they were planted, four were
+The seven mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When they were planted, five were
 caught by the first seed, voting with an empty disk by the 12th, and reading past a mark on a bypass by the 29th.
 
 Those are blunt, so 24 subtler ones were tried once, each taking one safeguard out of the core. 600 seeds caught 13. Nearly
 all that concern a reseed's gap survived: it takes two long outages that overlap, prompt collection, and a reader of
 several copies. A fifth of the seeds now arrange that, and another fifth storms of restarts among late messages. 700 seeds
-then caught 5 of the other 11. These six survive, so the seeds say nothing about these safeguards:
+then caught 5 of the other 11. These six survived:
 
 - a node that joins spends its vote, and after a majority's restart takes the latest term (two mutants);
 - a stray hello from a member's earlier run is ignored;
 - the most advanced log is sought again when a member restarts;
 - a node serves only once it has *applied* the entry that admitted it, and not just synced it;
 - deletions are kept back to the lowest mark or fence (the pins seem to see to that anyway).
+
+The first five now have scripts in `restarts.rs`, each seen to fail with its safeguard taken out. The one for the vote and the
+term looks at the node's disk: it shows that the safeguard acts, and not the harm that it prevents. The sixth has none. A deletion
+goes only below the oldest pin, and each stalled mark or fence has a pin at or below it, so no script was found to tell the two apart.
 
 ## How much has run
 
