@@ -82,6 +82,7 @@ impl Reading {
         out.gauge("tidemark_fences_granted", "Fences granted here and not lifted.", core.fences.len() as f64)?;
         let oldest = core.fences.iter().map(|fence| fence.age_ms).max().unwrap_or(0);
         out.gauge("tidemark_fence_oldest_seconds", "The age of the oldest of those.", seconds(oldest))?;
+        out.gauge("tidemark_tide_period_seconds", "How often hot rows take turns.", seconds(core.tides.period_ms))?;
         out.gauge("tidemark_fences_asked", "Fences that this leader wants or holds.", core.fences_asked as f64)
     }
 

@@ -10,7 +10,10 @@ const all = (selector) => document.querySelectorAll(`#map ${selector}`);
 
 export function drawMap(picture, choose) {
   find("#map").append(new DOMParser().parseFromString(picture, "image/svg+xml").documentElement);
-  find("#map .legend > :last-child").append(" The green one leads. Labels: commits a second, and write p99.");
+  const note = find("#map .legend > :last-child");
+  // It fills its line, in whatever font the browser has.
+  note.setAttribute("textLength", 956);
+  note.append(" The green one leads. Labels: commits a second, and write p99.");
   const ink = [...all(".edge[data-from]")].flatMap(pointsOn);
   for (const site of all(".site")) {
     const name = site.dataset.site;

@@ -151,7 +151,7 @@ function describePlace(plan, name) {
   const place = plan.tree[name] ? `under ${plan.tree[name]} in the tree` : "at the top of the tree";
   const wait = peers.length
     ? `A write to rows held at ${list(peers)} waits for them, about ${duration(Math.max(...waits))}.`
-    : "All its edges are lazy, so its writes need no other port's consent.";
+    : "No backedge leaves it, so its writes need no other port's consent.";
   return `Number ${plan.order.indexOf(name) + 1} in the order, ${place}. ${wait}`;
 }
 
