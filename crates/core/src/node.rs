@@ -353,6 +353,9 @@ impl Node {
             }
         }
         if batch.applied > LogIndex(0) {
+            if let Some((retention, leader)) = batch.retention.as_mut().zip(self.leader.as_ref()) {
+                retention.settled = retention.settled.min(leader.oldest_overlaid());
+            }
             let view = self.replica.seal(&mut batch, self.time);
             outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
         }

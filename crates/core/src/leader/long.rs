@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Stop};
+use tidemark_base::{Moment, Position, Stop};
 
 use super::ahead::Ahead;
 use super::scheduler::{Transaction, Turn};
@@ -32,6 +32,8 @@ pub(super) struct LongRuns {
     alone: Option<TransactionId>,
     /// When one may next have it. The others get four fifths of the time at least.
     alone_from: Moment,
+    /// The oldest version in its copy of the overlay.
+    alone_oldest: Position,
 }
 
 #[derive(Default)]
@@ -61,7 +63,15 @@ pub(super) enum Next {
 
 impl LongRuns {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { context, term, transactions: BTreeMap::new(), running: 0, alone: None, alone_from: Moment(0) }
+        Self {
+            context,
+            term,
+            transactions: BTreeMap::new(),
+            running: 0,
+            alone: None,
+            alone_from: Moment(0),
+            alone_oldest: Position::MAX,
+        }
     }
 
     /// Whether a run has the site to itself, so that no other may run and the clock must stand.
@@ -71,6 +81,11 @@ impl LongRuns {
 
     pub fn contains(&self, id: TransactionId) -> bool {
         self.transactions.contains_key(&id)
+    }
+
+    /// The oldest version that a run on another thread reads from a copy of the overlay.
+    pub fn oldest_overlaid(&self) -> Position {
+        if self.has_site() { self.alone_oldest } else { Position::MAX }
     }
 
     pub fn adopt(&mut self, id: TransactionId) {
@@ -129,7 +144,7 @@ impl LongRuns {
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
-            self.alone = Some(id);
+            (self.alone, self.alone_oldest) = (Some(id), turn.ahead.overlay.oldest());
             client_deadline.unwrap_or(Moment::MAX).min(turn.now + tuning.exclusive_time_max)
         } else {
             long.stage = Stage::Optimistic(Some(turn.ahead.overlay.keys().cloned().collect()));

@@ -275,6 +275,12 @@ impl Leader {
         self.ahead.take_proposed(index)
     }
 
+    /// The store must keep every deletion from this position on. A group's version that came late may still be in the
+    /// overlay, and would come back to life if the newer deletion that hides it were collected.
+    pub fn oldest_overlaid(&self) -> Position {
+        self.ahead.overlay.oldest().min(self.scheduler.oldest_overlaid())
+    }
+
     pub fn note_record(&mut self, index: LogIndex, record: Record) {
         self.sender.note_record(index, record);
     }

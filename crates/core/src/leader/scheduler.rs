@@ -169,6 +169,10 @@ impl Scheduler {
         self.fences.turn_tide(turn, &mut self.waiting);
     }
 
+    pub fn oldest_overlaid(&self) -> Position {
+        self.long.oldest_overlaid()
+    }
+
     pub fn take_schema_changes(&mut self) -> Vec<Position> {
         std::mem::take(&mut self.schema_changes)
     }
@@ -340,8 +344,8 @@ impl Scheduler {
         {
             return Ok(Decision::Wait(blocker));
         }
-        if (transaction.claim.has_asked() || transaction.peers.is_empty())
-            && let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
+        if let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
+            && (transaction.claim.has_asked() || transaction.peers.is_empty() || self.must_give_way(limit))
         {
             return Ok(self.wait_for_copy(turn, transaction, limit));
         }
@@ -442,8 +446,8 @@ impl Scheduler {
         Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
     }
 
-    /// A fence that stands, or that a COMMIT has taken over, proves nothing about its peers now. Yet a write that begins
-    /// well after a cut must be refused.
+    /// A fence that stands, that a COMMIT has taken over, or whose grant came through relays, proves nothing about the
+    /// link to a peer now. Yet a write that begins well after a cut must be refused.
     fn has_heard_from_peers(turn: &Turn, transaction: &Transaction) -> bool {
         transaction.peers.iter().all(|&peer| turn.contacts.was_reachable_at(transaction.arrived, peer))
     }

@@ -30,6 +30,10 @@ impl Overlay {
         }
     }
 
+    pub fn oldest(&self) -> Position {
+        self.rows.values().map(|versions| versions[0].position).min().unwrap_or(Position::MAX)
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.rows.keys()
     }
