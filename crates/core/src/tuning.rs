@@ -100,7 +100,7 @@ impl Default for Tuning {
             transaction_rows_max: 400_000,
             transaction_bytes_max: 64 << 20,
             requests_max: 20_000,
-            waiting_work_max: Duration::from_millis(100),
+            waiting_work_max: Duration::from_millis(200),
             shed_from: 500,
             log_bytes_max: 512 << 20,
             flush_bytes: 64 << 20,

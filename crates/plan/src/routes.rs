@@ -8,6 +8,10 @@ use tidemark_base::{Placement, SiteId};
 use crate::Goal;
 use crate::graph::HOP;
 
+/// How much time a relayed stream must have to spare. One that comes together with the mark that its holder is waiting
+/// for must be taken in and passed on before that mark can be, and at peak that adds lag at every site of a chain.
+const RELAY_SLACK: i64 = 10_000;
+
 pub(crate) struct Routes {
     /// By site.
     pub parents: Vec<Option<SiteId>>,
@@ -49,7 +53,8 @@ pub(crate) fn route(placement: &Placement, round_trips: &[Vec<Duration>], goal: 
             if between.pop() != Some(writer) || between.is_empty() {
                 continue;
             }
-            if goal == Goal::Paper || lags[writer.index()] + tree.path(writer, holder) <= lags[holder.index()] {
+            let arrival = lags[writer.index()] + tree.path(writer, holder) + RELAY_SLACK;
+            if goal == Goal::Paper || arrival <= lags[holder.index()] {
                 between.reverse();
                 relays.insert((writer, holder), between);
             }

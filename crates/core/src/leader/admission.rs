@@ -45,6 +45,11 @@ impl Admission {
         self.cut_short = Some((now, runs));
     }
 
+    /// Whether the thread is busy enough that it pays to have others do its cold reads.
+    pub fn is_strained(&self, waiting: usize) -> bool {
+        waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6
+    }
+
     pub fn admits(&mut self, now: Moment, waiting: usize) -> bool {
         if waiting < self.shed_from || self.pace * waiting as u32 <= self.work_max {
             return true;
@@ -68,9 +73,9 @@ mod tests {
             admission.note_poll(at(poll * 5));
             admission.note_cut_short(at(poll * 5), 100);
         }
-        assert!([300, 800, 1300].into_iter().all(|millis| admission.admits(at(millis), 5000)));
-        assert!(!admission.admits(at(1800), 5000));
+        assert!([300, 800, 1300].into_iter().all(|millis| admission.admits(at(millis), 8000)));
+        assert!(!admission.admits(at(1800), 8000));
         assert!(admission.admits(at(1801), 1000), "what it can do in time is still taken");
-        assert!(admission.admits(at(3000), 5000), "the spell is over");
+        assert!(admission.admits(at(3000), 8000), "the spell is over");
     }
 }

@@ -33,6 +33,8 @@ use crate::{Budget, DiskError, Finished, Outcome, Output, Queueing, Refusal, Sta
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
+/// With this many set aside, the few milliseconds that larger entries cost the rest go unnoticed.
+const TIDAL_COUNT: usize = 16;
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -173,6 +175,11 @@ impl Scheduler {
         self.long.oldest_overlaid()
     }
 
+    /// Whether most writes here wait for a tide anyway.
+    pub fn is_tidal(&self) -> bool {
+        self.transactions.len() >= TIDAL_COUNT && !self.has_work() && self.places.is_empty()
+    }
+
     pub fn take_schema_changes(&mut self) -> Vec<Position> {
         std::mem::take(&mut self.schema_changes)
     }
@@ -202,7 +209,10 @@ impl Scheduler {
             limit: None,
             waited_for: Vec::new(),
         };
-        if turn.view.store.is_waiting_for_disk() || self.context.tuning.always_warms {
+        if turn.view.store.is_waiting_for_disk()
+            || self.admission.is_strained(waiting)
+            || self.context.tuning.always_warms
+        {
             self.warming.push(id, transaction.program.clone());
         } else {
             self.fresh.push_back(id);
@@ -303,12 +313,17 @@ impl Scheduler {
     }
 
     pub fn run(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
+        let is_in_batch = self.waiting.has_woken();
         while self.spent < self.context.tuning.serial_units_max
             && !turn.is_congested
             && !turn.ahead.is_full(&self.context.tuning)
             && !self.long.has_site()
         {
-            let Some(id) = self.waiting.next_woken().or_else(|| self.fresh.pop_front()) else { break };
+            // Other sites are waiting for this tide to turn, so latecomers get their first run only after it has.
+            let is_late = |id: &TransactionId| self.tide_latecomers.is_some_and(|first| *id >= first) && is_in_batch;
+            let Some(id) = self.waiting.next_woken().or_else(|| self.fresh.pop_front_if(|id| !is_late(id))) else {
+                break;
+            };
             let Some(mut transaction) = self.transactions.remove(&id) else { continue };
             let decision = self.attempt(turn, id, &mut transaction)?;
             self.carry_out(turn, id, transaction, decision);

@@ -12,15 +12,17 @@ use tidemark_base::Tick;
 
 use crate::context::Context;
 
-/// The most periods in an epoch. More would adapt in finer steps, but later.
-const PERIODS_MAX: u64 = 20;
 /// The last, the present, and the two to come that a site may be giving notice of.
 const EPOCHS_KEPT: u64 = 4;
+/// An epoch is at least this long, and has room for at least this many periods. Longer ones adapt in finer steps, but later.
+const EPOCH_MIN: Duration = Duration::from_secs(3);
+const PERIODS_MIN: u64 = 14;
 
 pub(super) struct Timetable {
     /// All in microseconds.
     epoch: u64,
     period_max: u64,
+    periods_max: u64,
     step: u64,
     brisk_step: u64,
     /// How long news needs to reach every site.
@@ -44,8 +46,10 @@ impl Timetable {
         let (tuning, micros) = (&context.tuning, |span: Duration| span.as_micros() as u64);
 
         let period = context.plan.longest_trip().max(tuning.idle_mark_interval);
+        let periods_max = micros(EPOCH_MIN).div_ceil(micros(period)).max(PERIODS_MIN);
         Self {
-            epoch: PERIODS_MAX * micros(period),
+            periods_max,
+            epoch: periods_max * micros(period),
             period_max: micros(tuning.hold_max.max(2 * period)),
             step: micros(tuning.idle_mark_interval),
             brisk_step: micros(tuning.mark_interval),
@@ -111,8 +115,9 @@ impl Timetable {
     fn periods(&self, at: Tick) -> u64 {
         let round = self.news.rounds.get(&(at.0 / self.epoch)).map_or(0, |round| round.as_micros());
         // With no news there is one period less than the plan allows, for the time that transactions take.
-        let period = u64::try_from(round).unwrap_or(u64::MAX).max(self.epoch / (PERIODS_MAX - 1)).min(self.period_max);
-        (self.epoch / period).clamp(1, PERIODS_MAX)
+        let period =
+            u64::try_from(round).unwrap_or(u64::MAX).max(self.epoch / (self.periods_max - 1)).min(self.period_max);
+        (self.epoch / period).clamp(1, self.periods_max)
     }
 
     /// The ends of the part that `tick` is in, if its epoch is cut into `parts`.

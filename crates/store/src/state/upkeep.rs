@@ -3,6 +3,7 @@
 //! Only a compaction collects, only flushes start one, and only a flush brings a retention into force. Left to fill
 //! its write buffers, a quiet store might do none of that for hours.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
@@ -71,7 +72,12 @@ impl Rounds {
 
 fn run(database: &Database, stopped: &Receiver<()>) {
     let mut rounds = Rounds::default();
-    for count in (1..).take_while(|_| stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout)) {
+    // Nodes that start together must not flush together, or they would all stall their logs at once.
+    let phase = RandomState::new().hash_one(0);
+    let _ = stopped.recv_timeout(SWEEP_INTERVAL / 1024 * (phase % 1024) as u32);
+    for count in (phase / 1024 % SWEEPS_A_ROUND..)
+        .take_while(|_| stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout))
+    {
         let swept = database.sweep();
         let flushed = if count % SWEEPS_A_ROUND == 0 { rounds.run_one(database) } else { Ok(()) };
         // If it matters, the node's own next read or write meets the same error.
