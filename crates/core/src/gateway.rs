@@ -13,7 +13,7 @@ use tidemark_base::{Moment, Position, Tick};
 
 use crate::context::Context;
 use crate::message::{Errand, Forwarded};
-use crate::{Outcome, Output, Refusal, Request, Term, Ticket};
+use crate::{Outcome, Output, Queueing, Refusal, Request, Term, Ticket};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
 const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
@@ -142,7 +142,7 @@ impl Gateway {
         let count = if leader.is_some() || !reach.has_majority || is_sweeping { self.held.len() } else { 0 };
         for _ in 0..count {
             let open = self.held.pop_front().expect("they were counted");
-            let is_late = now >= open.deadline;
+            let is_late = now >= open.deadline - self.head_start(&open.request);
             if open.is_cancelled || is_late && open.request.timeout.is_some() {
                 outputs.push(refuse(open.ticket, Refusal::TimedOut));
             } else if is_late || !reach.has_majority {
@@ -177,6 +177,14 @@ impl Gateway {
             }
         }
         errands
+    }
+
+    /// How much sooner than its deadline a request that is still held here is late. One that asks for a place in a queue
+    /// has the queue's limit, if that is the shorter.
+    fn head_start(&self, request: &Request) -> Duration {
+        let is_joining = request.timeout.is_none() && matches!(request.queueing, Some(Queueing::Join(..)));
+        let tuning = &self.context.tuning;
+        if is_joining { tuning.wait_max.saturating_sub(tuning.queue_max) } else { Duration::ZERO }
     }
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {

@@ -137,6 +137,7 @@ mod tests {
     fn news_from_far_ahead_changes_nothing() {
         let (second, time) = (Duration::from_secs(1), Tick(100_000_000));
         let mut timetable = Timetable {
+            periods_max: 20,
             epoch: 2_000_000,
             period_max: 600_000,
             step: 60_000,
