@@ -132,6 +132,13 @@ impl Contacts {
         self.sites.get(&site).is_some_and(|contact| moment.since(contact.echo) < self.context.tuning.silence)
     }
 
+    /// Whether `site` is so far away that no hold at a tide would last until its answer. Waiting for it, or lengthening
+    /// the period for it, would only spread its trouble to healthy sites.
+    pub fn is_too_slow(&self, site: SiteId) -> bool {
+        let limit = self.context.tuning.hold_max.max(2 * self.context.plan.round_trip(self.context.site, site));
+        self.round_trip(site).is_some_and(|round_trip| round_trip > limit)
+    }
+
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
         Some(self.sites.get(&site)?.heard.as_ref()?.leader)
     }

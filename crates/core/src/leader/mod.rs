@@ -325,7 +325,9 @@ impl Leader {
                 return Ok(());
             }
             if self.ahead.frontier.clock() == self.tides.next {
-                if self.scheduler.holds_tide(self.tides.is_pressed(around.now)) && self.tides.may_hold(around.now) {
+                if self.scheduler.holds_tide(self.tides.is_pressed(around.now), |site| self.contacts.is_too_slow(site))
+                    && self.tides.may_hold(around.now)
+                {
                     return Ok(());
                 }
                 let time = around.time.at(around.now);

@@ -88,7 +88,7 @@ impl Leader {
                     self.contacts.ping_all_soon(now);
                 }
             }
-            Notice::Postpone { fence: id, .. } | Notice::Lift(id) => {
+            Notice::Postpone { fence: id, .. } | Notice::Lift(id) if !self.contacts.is_too_slow(writer) => {
                 if let Some(fence) = self.ahead.frontier.inbox(writer).fences.iter().find(|fence| fence.id == *id) {
                     self.tides.note_turn_taken(now, fence.start.tick);
                 }

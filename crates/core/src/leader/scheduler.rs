@@ -147,11 +147,12 @@ impl Scheduler {
 
     /// Whether the tide, which the clock has reached, should not turn yet. It waits for those that could run now,
     /// and if the site `is_pressed`, for those that wait on fences from below.
-    pub fn holds_tide(&mut self, is_pressed: bool) -> bool {
+    pub fn holds_tide(&mut self, is_pressed: bool, is_too_slow: impl Fn(SiteId) -> bool) -> bool {
         // Those that came later than the tide are not waited for, or a busy site would never move on.
         let latecomers = *self.tide_latecomers.get_or_insert(TransactionId(self.next_id));
         let has_runnable = self.waiting.has_woken() || self.fresh.front().is_some_and(|&first| first < latecomers);
-        has_runnable || is_pressed && self.waiting.is_fenced_from_below(self.context.site)
+        has_runnable
+            || is_pressed && self.waiting.fencing_from_below(self.context.site).any(|writer| !is_too_slow(writer))
     }
 
     /// Whether, since the last call, fences have got in transactions' way so much that some might starve.

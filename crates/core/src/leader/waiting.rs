@@ -69,10 +69,16 @@ impl Waiting {
         self.wake_range((first, TransactionId(0))..=(last, TransactionId(u64::MAX)), usize::MAX);
     }
 
-    /// Whether any transaction is waiting on a fence of a site below `site`.
-    pub fn is_fenced_from_below(&self, site: SiteId) -> bool {
-        let first = Blocker::Lift(SiteId(site.0 + 1), FenceId { term: crate::Term(0), serial: 0 });
-        matches!(self.blocked.range((first, TransactionId(0))..).next(), Some((Blocker::Lift(..), _)))
+    /// The sites below `site` whose fences any transaction is waiting on.
+    pub fn fencing_from_below(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        let next_after = |site: &SiteId| {
+            let first = Blocker::Lift(SiteId(site.0 + 1), FenceId { term: crate::Term(0), serial: 0 });
+            match self.blocked.range((first, TransactionId(0))..).next() {
+                Some((Blocker::Lift(writer, _), _)) => Some(*writer),
+                _ => None,
+            }
+        };
+        std::iter::successors(Some(site), next_after).skip(1)
     }
 
     pub fn has_woken(&self) -> bool {
