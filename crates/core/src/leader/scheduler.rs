@@ -4,21 +4,22 @@
 //! what it was waiting for has happened, or refused when that cannot happen in time. One that has its fences waits
 //! only for sites lower in the order, so nothing deadlocks.
 
+mod judging;
 mod parties;
+mod refusals;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
+use tidemark_base::{Moment, Position, SiteId, Tick};
 
 use super::admission::Admission;
 use super::ahead::Ahead;
 use super::clock::Clock;
 use super::contacts::Contacts;
 use super::fences::{Claim, Fences};
-use super::long::{LongRuns, Next};
-use super::needs::Needs;
+use super::long::LongRuns;
 use super::places::Places;
 use super::sender::Sender;
 use super::waiting::{Blocker, TransactionId, Waiting};
@@ -26,10 +27,10 @@ use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::run::{Discipline, Keys, Ran, Reads, Run};
+use crate::run::Reads;
 use crate::site::{Event, Frontier, Limit};
-use crate::stream::{Item, Notice, Sites, Update};
-use crate::{Budget, DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term, View};
+use crate::stream::{Notice, Sites};
+use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
@@ -227,20 +228,6 @@ impl Scheduler {
         self.fresh.extend(ids.into_iter().map(TransactionId));
     }
 
-    pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
-        self.refuse_where(turn, |_, _, transaction| (transaction.origin == origin).then_some(Refusal::TimedOut));
-    }
-
-    /// Refuses every transaction that needs `peer`, and so gives up every fence there.
-    pub fn give_up_on(&mut self, turn: &mut Turn, peer: SiteId) {
-        self.end_shelters(Moment::MAX, turn.ahead);
-        self.fences.lift_standing_at(peer, turn.ahead, &mut self.waiting);
-        self.refuse_where(turn, |this, _, transaction| {
-            let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
-            needs_peer.then_some(Refusal::Unreachable(peer))
-        });
-    }
-
     /// Drops every transaction, and returns whose they were.
     pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
         self.fresh.clear();
@@ -335,144 +322,6 @@ impl Scheduler {
         Ok(())
     }
 
-    fn attempt(
-        &mut self,
-        turn: &mut Turn,
-        id: TransactionId,
-        transaction: &mut Transaction,
-    ) -> Result<Decision, DiskError> {
-        let at = turn.ahead.frontier.next_position();
-        self.spent += 1;
-        transaction.limit = None;
-        if at <= transaction.floor {
-            return Ok(Decision::Wait(Blocker::Clock(transaction.floor.tick.next())));
-        }
-        if let Some(blocker) = self.queue(turn, transaction) {
-            return Ok(Decision::Wait(blocker));
-        }
-        // Looking at what the last run needed is much cheaper than another run.
-        if let Some(blocker) = self.fences.own_blocker(&transaction.claim, turn.ahead) {
-            return Ok(Decision::Wait(blocker));
-        }
-        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
-        if self.long.contains(id)
-            && let Some(blocker) = self.fences.shared_blocker(&transaction.claim, turn.ahead)
-        {
-            return Ok(Decision::Wait(blocker));
-        }
-        if let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
-            && (transaction.claim.has_asked() || transaction.peers.is_empty() || self.must_give_way(limit))
-        {
-            return Ok(self.wait_for_copy(turn, transaction, limit));
-        }
-        let ran = match self.long.next(turn, id, transaction) {
-            Next::Wait(blocker) => return Ok(Decision::Wait(blocker)),
-            Next::Refuse(refusal) => return Ok(Decision::End(Outcome::Refused(refusal))),
-            Next::Judge(ran) => ran,
-            Next::RunHere => {
-                let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
-                let Ahead { frontier, overlay, .. } = &*turn.ahead;
-                let mut run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
-                if let Some((_, keys)) = transaction.joining() {
-                    keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
-                }
-                let ran = run.execute(&transaction.program)?;
-                self.spent += ran.spent;
-                self.runs += 1;
-                if ran.result == Err(Stop::OutOfTime) {
-                    self.long.adopt(id);
-                    return self.attempt(turn, id, transaction);
-                }
-                ran
-            }
-        };
-        Ok(self.judge(turn, id, transaction, ran))
-    }
-
-    /// Commits a run made at the site's next position, if both rules allow it.
-    fn judge(&mut self, turn: &mut Turn, id: TransactionId, transaction: &mut Transaction, ran: Ran) -> Decision {
-        let needs = match transaction.joining() {
-            Some((_, keys)) if ran.writes.is_empty() => Needs::of(&self.context, keys.iter()),
-            _ => Needs::of(&self.context, ran.writes.keys()),
-        };
-        if transaction.blocker.is_none() || ran.limit.is_some() {
-            ran.reads.fragments().for_each(|fragment| turn.contacts.note_read(turn.now, fragment));
-        }
-        transaction.peers.clone_from(&needs.peers);
-        needs.peers.iter().for_each(|&peer| turn.contacts.need(turn.now, peer));
-        transaction.limit = ran.limit;
-        if let Some(refusal) = self.hopeless(turn, transaction) {
-            return Decision::End(Outcome::Refused(refusal));
-        }
-        let unfenced = match ran.limit {
-            Some(limit) if self.must_give_way(limit) => None,
-            _ => self.fences.cover(turn, &mut transaction.claim, &needs, &mut self.waiting),
-        };
-        let decision = match (unfenced, ran.limit) {
-            (Some(blocker), _) => Decision::Wait(blocker),
-            (None, Some(limit)) => self.wait_for_copy(turn, transaction, limit),
-            (None, None) if !Self::has_heard_from_peers(turn, transaction) => {
-                Decision::Wait(Blocker::Clock(turn.ahead.frontier.clock().next()))
-            }
-            (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
-        };
-        transaction.reads = self.long.keep(id, ran);
-        decision
-    }
-
-    fn commit(&mut self, turn: &mut Turn, transaction: &mut Transaction, ran: Ran) -> Outcome {
-        let verdict = match ran.result {
-            Ok(verdict) => verdict,
-            Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
-            Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
-        };
-        let position = turn.ahead.frontier.next_position();
-        if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
-            self.schema_changes.push(position);
-        }
-        turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
-        self.grant_place(turn, transaction);
-        let mut waited_for = std::mem::take(&mut transaction.waited_for);
-        waited_for.extend(&transaction.peers);
-        waited_for.sort();
-        waited_for.dedup();
-        Outcome::Finished(Finished {
-            answer: verdict.answer,
-            position,
-            lag: transaction.began.since(position.tick),
-            waited_for,
-        })
-    }
-
-    fn wait_for_copy(&mut self, turn: &mut Turn, transaction: &mut Transaction, limit: Limit) -> Decision {
-        if self.must_give_way(limit) {
-            self.fences.release(&mut transaction.claim, turn.ahead, &mut self.waiting);
-        }
-        self.fences.stand_back(&transaction.claim, limit.through, turn.ahead);
-        if let Some(fence) = limit.fence {
-            self.fenced_count += 1;
-            self.is_pressed |= self.fenced_count >= PRESSING_COUNT
-                || turn.now.since(transaction.arrived) > self.context.tuning.stall / 2
-                || turn.ahead.frontier.inbox(limit.writer).is_standing(fence);
-        }
-        transaction.limit = Some(limit);
-        if !transaction.waited_for.contains(&limit.writer) {
-            transaction.waited_for.push(limit.writer);
-        }
-        Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
-    }
-
-    /// A fence that stands, that a COMMIT has taken over, or whose grant came through relays, proves nothing about the
-    /// link to a peer now. Yet a write that begins well after a cut must be refused.
-    fn has_heard_from_peers(turn: &Turn, transaction: &Transaction) -> bool {
-        transaction.peers.iter().all(|&peer| turn.contacts.was_reachable_at(transaction.arrived, peer))
-    }
-
-    /// Only a change to the schema puts a fence at a site below. Whoever meets one must hold no fence while it waits.
-    fn must_give_way(&self, limit: Limit) -> bool {
-        limit.fence.is_some() && limit.writer < self.context.site
-    }
-
     fn carry_out(&mut self, turn: &mut Turn, id: TransactionId, mut transaction: Transaction, decision: Decision) {
         match decision {
             Decision::Wait(blocker) => {
@@ -510,47 +359,5 @@ impl Scheduler {
         {
             self.waiting.wake_first(Blocker::Row(row));
         }
-    }
-
-    fn refuse_where(&mut self, turn: &mut Turn, refusal: impl Fn(&Self, &Turn, &Transaction) -> Option<Refusal>) {
-        let refused =
-            self.transactions.iter().filter_map(|(&id, transaction)| Some((id, refusal(self, turn, transaction)?)));
-        for (id, refusal) in refused.collect::<Vec<_>>() {
-            let transaction = self.transactions.remove(&id).expect("it was just listed");
-            self.carry_out(turn, id, transaction, Decision::End(Outcome::Refused(refusal)));
-        }
-    }
-
-    /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
-    fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
-        let is_lost = |&&peer: &&SiteId| turn.contacts.is_silent(turn.now, peer) || turn.sender.is_reseeding(peer);
-        if let Some(&peer) = transaction.peers.iter().find(is_lost) {
-            return Some(Refusal::Unreachable(peer));
-        }
-        let limit = transaction.limit?;
-        let has_stalled = match limit.fence {
-            Some(_) => turn.contacts.is_silent(turn.now, limit.writer),
-            None => turn.clock.has_given_up_on(turn.now, turn.time, limit.writer),
-        };
-        has_stalled.then(|| limit.refusal(turn.time))
-    }
-
-    /// The refusal for a transaction whose time is up.
-    fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
-        let refusal = match &transaction.blocker {
-            _ if transaction.has_timeout => None,
-            // A peer that answers is only slow, or was asked too late because the transaction had queued.
-            Some(Blocker::Grants(fence)) => {
-                let is_unheard = |&peer: &SiteId| !turn.contacts.was_reachable_at(transaction.arrived, peer);
-                self.fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
-            }
-            Some(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|limit| limit.refusal(turn.time)),
-            Some(Blocker::Clock(_)) => {
-                let site = turn.clock.slowest().unwrap_or(self.context.site);
-                Some(Refusal::Behind { owner: None, site, lag: turn.time.since(turn.ahead.frontier.clock()) })
-            }
-            Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) | None => None,
-        };
-        refusal.unwrap_or(Refusal::TimedOut)
     }
 }

@@ -1,0 +1,70 @@
+//! Ends the waits that cannot succeed, and says whose fault that is.
+
+use tidemark_base::{Moment, SiteId};
+
+use super::{Decision, Scheduler, Transaction, Turn};
+use crate::leader::waiting::Blocker;
+use crate::message::Origin;
+use crate::{Outcome, Refusal};
+
+impl Scheduler {
+    pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
+        self.refuse_where(turn, |_, _, transaction| (transaction.origin == origin).then_some(Refusal::TimedOut));
+    }
+
+    /// Refuses every transaction that needs `peer`, and so gives up every fence there.
+    pub fn give_up_on(&mut self, turn: &mut Turn, peer: SiteId) {
+        self.end_shelters(Moment::MAX, turn.ahead);
+        self.fences.lift_standing_at(peer, turn.ahead, &mut self.waiting);
+        self.refuse_where(turn, |this, _, transaction| {
+            let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
+            needs_peer.then_some(Refusal::Unreachable(peer))
+        });
+    }
+
+    pub(super) fn refuse_where(
+        &mut self,
+        turn: &mut Turn,
+        refusal: impl Fn(&Self, &Turn, &Transaction) -> Option<Refusal>,
+    ) {
+        let refused =
+            self.transactions.iter().filter_map(|(&id, transaction)| Some((id, refusal(self, turn, transaction)?)));
+        for (id, refusal) in refused.collect::<Vec<_>>() {
+            let transaction = self.transactions.remove(&id).expect("it was just listed");
+            self.carry_out(turn, id, transaction, Decision::End(Outcome::Refused(refusal)));
+        }
+    }
+
+    /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
+    pub(super) fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
+        let is_lost = |&&peer: &&SiteId| turn.contacts.is_silent(turn.now, peer) || turn.sender.is_reseeding(peer);
+        if let Some(&peer) = transaction.peers.iter().find(is_lost) {
+            return Some(Refusal::Unreachable(peer));
+        }
+        let limit = transaction.limit?;
+        let has_stalled = match limit.fence {
+            Some(_) => turn.contacts.is_silent(turn.now, limit.writer),
+            None => turn.clock.has_given_up_on(turn.now, turn.time, limit.writer),
+        };
+        has_stalled.then(|| limit.refusal(turn.time))
+    }
+
+    /// The refusal for a transaction whose time is up.
+    pub(super) fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
+        let refusal = match &transaction.blocker {
+            _ if transaction.has_timeout => None,
+            // A peer that answers is only slow, or was asked too late because the transaction had queued.
+            Some(Blocker::Grants(fence)) => {
+                let is_unheard = |&peer: &SiteId| !turn.contacts.was_reachable_at(transaction.arrived, peer);
+                self.fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
+            }
+            Some(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|limit| limit.refusal(turn.time)),
+            Some(Blocker::Clock(_)) => {
+                let site = turn.clock.slowest().unwrap_or(self.context.site);
+                Some(Refusal::Behind { owner: None, site, lag: turn.time.since(turn.ahead.frontier.clock()) })
+            }
+            Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) | None => None,
+        };
+        refusal.unwrap_or(Refusal::TimedOut)
+    }
+}
