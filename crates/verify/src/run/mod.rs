@@ -104,7 +104,7 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
         clients.spawn(tagger().work(Tagger::write, settings.pause * 2));
         clients.spawn(tagger().work(Tagger::read, settings.pause * 2));
         if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
-            clients.spawn(tagger().work(Tagger::alter, SCHEMA_PAUSE * run.layout.sites.len() as u32));
+            clients.spawn(tagger().work(Tagger::alter, SCHEMA_PAUSE * run.layout.sites.len() as u32 / 4));
         }
     }
     let faults = async {

@@ -33,8 +33,16 @@ pub fn create_table() -> String {
     )
 }
 
-/// The final reads of one node.
+/// The final reads of one node, once its indexes are built: scans would give the right answers without them.
 pub async fn read_everything(run: &Run, session: &mut Session) -> Result<Result<(), Failed>> {
+    match session.query("SELECT min(index_name || ' of ' || owner) FROM tidemark.indexes WHERE state <> 'ready'").await
+    {
+        Ok(ref answer) if let Some(index) = answer.outcomes.first().and_then(|outcome| outcome.value()) => {
+            return Ok(Err(Outcome::Refused { code: "unbuilt".into(), message: index.to_owned() }));
+        }
+        Ok(_) => {}
+        Err(failed) => return Ok(Err(failed)),
+    }
     let site = run.layout.nodes[session.node].site;
     for (index, fragment) in run.layout.tags.iter().enumerate().filter(|(_, one)| one.readable_at(site, true)) {
         for action in [TagAction::ByTag { from: 0, to: i64::MAX }, TagAction::ByBucket { bucket: -1 }] {
