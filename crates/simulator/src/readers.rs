@@ -48,7 +48,8 @@ impl Simulation {
         self.new_reader(node, vec![ops], freshness).map_or(Ok(()), |reader| self.perform(node, Task::Read(reader)))
     }
 
-    pub(crate) fn begin_snapshot(
+    /// Begins a block. Its first statement runs now, and the others at random intervals.
+    pub fn begin_snapshot(
         &mut self,
         node: NodeId,
         statements: Vec<Vec<Op>>,

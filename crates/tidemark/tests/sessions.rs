@@ -181,6 +181,17 @@ fn a_block_that_a_stalled_copy_sent_back_is_retried_from_the_older_prefix() {
     assert!(wire.error[&'M'].contains("site A has stalled"), "{:?}", wire.error);
     assert!(wire.query(&format!("{stalled}; COMMIT")).replies().ends_with("COMMIT; idle"));
     assert_eq!(wire.value(own), "2");
+
+    // A block that begins otherwise is no retry, and nor is one that follows another transaction.
+    let write = "INSERT INTO notes VALUES ('B', 3) ON CONFLICT DO NOTHING";
+    for (between, first, expected) in [("", format!("{own} AND true"), "2"), (write, own.into(), "3")] {
+        assert_eq!(wire.value(&format!("BEGIN READ ONLY; {own}")), "2");
+        assert!(wire.query(stalled).replies().ends_with("!40001; failed"));
+        wire.check("ROLLBACK", "ROLLBACK; idle");
+        eventually(|| wire.query(between).replies(), |replies| !replies.contains('!'));
+        assert_eq!(wire.value(&format!("BEGIN READ ONLY; {first}")), expected);
+        wire.check("COMMIT", "COMMIT; idle");
+    }
 }
 
 #[test]

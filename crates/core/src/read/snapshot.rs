@@ -21,6 +21,9 @@ pub struct Snapshot {
     writes: WriteSet,
     newest_seen: Position,
     seen: Vec<(Bytes, Position)>,
+    /// The newest version that a finished statement has read at this position. It outlasts a wait.
+    newest_answered: Position,
+    hold_until: Moment,
 }
 
 /// What came of one statement on a [`Snapshot`].
@@ -46,7 +49,15 @@ impl Snapshot {
             writes: WriteSet::default(),
             newest_seen: Position::MIN,
             seen: Vec::new(),
+            newest_answered: Position::MIN,
+            hold_until: Moment::MAX,
         }
+    }
+
+    /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
+    /// complete through the snapshot's position. It does so until the copy counts as stalled, or until `moment`.
+    pub fn hold_until(&mut self, moment: Moment) {
+        self.hold_until = moment;
     }
 
     /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.
@@ -58,6 +69,7 @@ impl Snapshot {
         statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Step<T> {
         let before = std::mem::replace(self, Self::new(self.request, self.can_write));
+        self.hold_until = before.hold_until;
         let at = before.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
@@ -69,12 +81,23 @@ impl Snapshot {
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         let result = statement(&mut run);
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
-        match (result, view.accept(now, self.request, run.at, run.limit)) {
+        let accepted = view.accept(now, self.request, run.at, run.limit);
+        // A position that is not accepted is given up for a newer one, which may change answers just as well.
+        let would_change = run.at < before.newest_answered || accepted.is_err();
+        let may_hold = before.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
+        let awaited = run.limit.filter(|_| run.at < at && would_change && may_hold);
+        match (result, accepted) {
             (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
             (Err(stop @ Stop::OutOfTime), _) => {
                 // The caller will try again with more time, and the earlier statements should see what they saw.
                 (self.position, self.limit, self.pin) = (before.position, before.limit, before.pin);
+                self.newest_answered = before.newest_answered;
                 Step::Refused(Refusal::Stopped(stop))
+            }
+            _ if let Some(limit) = awaited => {
+                (self.position, self.limit, self.pin) = (before.position, before.limit, before.pin);
+                self.newest_answered = before.newest_answered;
+                Step::Wait(limit.refusal(view.time.at(now)))
             }
             (_, Err(refusal)) => Step::Wait(refusal),
             (Err(Stop::Incomplete), Ok(())) => {
@@ -84,6 +107,7 @@ impl Snapshot {
             (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
             (Ok(value), Ok(())) => {
                 (self.position, self.limit, self.pin) = (Some(run.at), run.limit, pin);
+                self.newest_answered = run.newest_seen.max(before.newest_answered.min(run.at));
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
                 Step::Done(value)

@@ -75,7 +75,7 @@ impl View {
         limit: Option<Limit>,
     ) -> Result<(), Refusal> {
         let lag = self.time.at(now).since(at.tick);
-        let has_stalled = lag > 2 * self.context.tuning.stall;
+        let has_stalled = self.has_stalled(now, at);
         let floor = request.freshness.floor(self.time.at(request.began));
         if at > Position::MIN && at >= floor && (at >= request.previous || has_stalled) && self.readers.is_kept(at) {
             return Ok(());
@@ -84,6 +84,11 @@ impl View {
             Some(limit) => limit.refusal(self.time.at(now)),
             None => Refusal::Behind { owner: None, site: self.site(), lag },
         })
+    }
+
+    /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
+    pub(super) fn has_stalled(&self, now: Moment, at: Position) -> bool {
+        self.time.at(now).since(at.tick) > 2 * self.context.tuning.stall
     }
 
     pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {

@@ -15,6 +15,7 @@ mod extended;
 mod pending;
 mod place;
 mod scope;
+mod setback;
 mod setting_call;
 mod settle;
 mod show;
@@ -38,7 +39,7 @@ use self::work::Work;
 use crate::errors;
 use crate::listener::Front;
 use crate::memory::Share;
-use crate::program::{Identity, Program};
+use crate::program::Identity;
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, Socket};
 use crate::registry::Registration;
@@ -83,9 +84,8 @@ pub struct Session {
     last: Option<Standing>,
     /// The highest position that this client has seen anything of. No read goes below it unless a copy has stalled.
     floor: Position,
-    /// The statements that sent the last read-only transaction back to an older prefix. Its retry runs them first, so
-    /// as to start from there.
-    setback: Option<Box<Program>>,
+    /// From a read-only block's `40001` until the next transaction begins.
+    setback: Option<Box<setback::Setback>>,
     /// Whether the calls being settled are known to be able to write, for the tally.
     may_write: bool,
     /// After an error in the extended protocol, until the next Sync.

@@ -8,6 +8,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::compute::{Look, Patience, Try};
 use super::place::Place;
+use super::setback::Setback;
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
@@ -118,9 +119,7 @@ impl Session {
                 let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(&key, access)));
                 let has_only_read = !work.can_write && work.open.as_ref().is_some_and(|open| !open.needs_leader);
                 if has_only_read && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
-                    work.program.calls.drain(..work.answered);
-                    work.program.calls.iter_mut().for_each(|call| call.read_only = true);
-                    self.setback = Some(Box::new(work.program));
+                    self.setback = Setback::new(work.program, work.answered, self.front.backend.now()).map(Box::new);
                 }
                 return (Vec::new(), Some(errors::answer_changed(call + 1, row)));
             }

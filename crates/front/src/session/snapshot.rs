@@ -36,11 +36,12 @@ impl Session {
                 is_long: false,
                 needs_leader: false,
                 reads: Vec::new(),
-                setback: self.setback.take(),
             }));
         }
-        let is_long =
-            work.unanswered_bytes > Look::INLINE_BYTES_MAX || work.open.as_ref().is_some_and(|open| open.is_long);
+        let open = work.open.as_mut().expect("it has just been made");
+        // Moving back may still give the same answers, so some time is left for that.
+        open.snapshot.hold_until(patience.began + patience.timeout.unwrap_or(self.front.limits.wait_max) * 3 / 4);
+        let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX || open.is_long;
         self.compute(work, is_long, patience, |work, look| work.advance(look)).await
     }
 }
@@ -67,7 +68,7 @@ impl Work {
         loop {
             let from = if open.must_replay { 0 } else { self.answered };
             let step = open.snapshot.run(look.view, look.now, look.budget, &mut |access| {
-                if let Some(setback) = open.setback.as_ref().filter(|_| from == 0) {
+                if let Some(setback) = self.setback.as_ref().filter(|_| from == 0) {
                     match run.program(setback, 0, access) {
                         Ok(_) | Err(Stop::NotHeld(_)) => {}
                         Err(stop) => return Err(stop),

@@ -32,6 +32,8 @@ pub struct Work {
     pub open: Option<Box<Open>>,
     /// Once it has queued for rows.
     pub place: Option<Place>,
+    /// What to run first, if this is a retry: see [`super::setback`].
+    pub setback: Option<Box<Program>>,
 }
 
 /// What a transaction needs once the client has asked for an answer before its end.
@@ -45,8 +47,6 @@ pub struct Open {
     pub needs_leader: bool,
     /// By answered call, for the first few.
     pub reads: Vec<Reads>,
-    /// See [`Session::setback`].
-    pub setback: Option<Box<Program>>,
 }
 
 impl Work {
@@ -66,7 +66,7 @@ impl Session {
     ) -> Result<()> {
         self.hold(CALL_OVERHEAD_BYTES)?;
         let read_only = *self.read_only.insert(self.is_read_only());
-        let mut work = self.work.take().unwrap_or_else(|| self.begin_work());
+        let mut work = self.work.take().unwrap_or_else(|| self.begin_work(&statement));
         (work.request.freshness, work.timeout) = (self.settings.freshness, self.settings.statement_timeout);
         match can_write {
             _ if read_only => {}
@@ -88,7 +88,7 @@ impl Session {
         ReadRequest { began: self.front.backend.now(), freshness: Default::default(), previous: self.floor }
     }
 
-    fn begin_work(&mut self) -> Box<Work> {
+    fn begin_work(&mut self, first: &Statement) -> Box<Work> {
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let program = Program {
             now: Timestamp::from_unix_micros(wall.as_micros() as i64),
@@ -110,6 +110,7 @@ impl Session {
             schema_changes: Vec::new(),
             open: None,
             place: None,
+            setback: self.setback.take().and_then(|setback| setback.for_retry(first, self.front.backend.now())),
         })
     }
 }

@@ -198,3 +198,24 @@ fn worst_lag_below(cluster: &mut Simulation) -> Result<Duration, Violation> {
     assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
     Ok(worst)
 }
+
+#[test]
+fn a_block_waits_for_a_healthy_copy_rather_than_change_an_earlier_answer() -> Script {
+    let mut cluster = start()?;
+    let (notes, slots) = (cluster.place("notes", "TOP"), cluster.place("slots", "LOW"));
+    let (reader, writer) = (cluster.roles(TOP)[0], cluster.roles(LOW)[0]);
+    for round in 0..40 {
+        // The row that the block reads first is written while LOW's fence stands.
+        let id = cluster.submit(writer, vec![Op::put(slots, 0)])?;
+        cluster.run_for(millis(90 + round % 4 * 20))?;
+        cluster.commit(reader, notes, 0)?;
+        let statements = vec![vec![Op::scan_all(notes)], vec![Op::scan_all(slots)]];
+        cluster.begin_snapshot(reader, statements, Freshness::default(), round % 2 == 0)?;
+        cluster.await_outcome(id)?;
+        cluster.run_for(millis(2500))?;
+    }
+    let count = |path| cluster.coverage().count(path);
+    assert_eq!((count(Path::SnapshotAnswered), count(Path::SnapshotConflicted)), (40, 0));
+    assert!(count(Path::ReadWaited) > 0);
+    cluster.finish().map(drop)
+}
