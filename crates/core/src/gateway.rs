@@ -37,6 +37,7 @@ pub(crate) struct Gateway {
 pub(crate) struct Reach {
     /// The term of a leader that can be reached.
     pub leader: Option<Term>,
+    /// Counting only members that could help to commit.
     pub has_majority: bool,
     /// Then the log may not get here, nor the outcomes in it.
     pub is_disk_full: bool,

@@ -126,7 +126,7 @@ impl Node {
         let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
         let reach = Reach {
             leader: has_leader.then(|| self.consensus.term()),
-            has_majority: self.consensus.reaches_majority(now) || now < self.dazed_until,
+            has_majority: self.consensus.reaches_quorum(now) || now < self.dazed_until,
             is_disk_full: self.consensus.is_disk_full,
         };
         for errand in self.gateway.poll(now, reach, outputs) {

@@ -85,6 +85,10 @@ impl Members {
         Some(self.get(member)?.hello.standing)
     }
 
+    pub fn is_admitted(&self, member: u8) -> bool {
+        self.get(member).is_some_and(|known| !known.hello.wants_admission)
+    }
+
     pub fn is_reachable(&self, now: Moment, member: u8) -> bool {
         self.get(member).is_some_and(|known| now.since(known.hello.echo) < self.silence)
     }

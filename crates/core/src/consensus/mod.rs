@@ -130,6 +130,21 @@ impl Consensus {
         self.members.reaches_majority(now)
     }
 
+    /// Whether the members within reach could commit anything without another's return. One that has restarted is
+    /// no help, unless it has been admitted and has a leader to catch up from, or every member is there.
+    pub fn reaches_quorum(&self, now: Moment) -> bool {
+        let members = &self.members;
+        let has_leader = self.reachable_leader(now).is_some();
+        let counts = |&member: &u8| {
+            let is_voter = members.standing(member).is_some_and(|it| it.is_voter);
+            members.is_reachable(now, member) && (is_voter || has_leader && members.is_admitted(member))
+        };
+        let own = usize::from(self.is_voter() || has_leader && !self.wants_admission());
+        let is_accounted_for = |member| members.is_reachable(now, member) || self.recovery.is_lost(member);
+        own + members.others().filter(counts).count() >= members.majority()
+            || self.reaches_majority(now) && members.others().all(is_accounted_for)
+    }
+
     /// Whether this node, and enough others to make a majority, have room on their disks, as far as it has heard.
     pub fn has_room(&self) -> bool {
         let is_full = |&member: &u8| self.members.standing(member).is_some_and(|it| it.is_disk_full);

@@ -48,6 +48,10 @@ impl Recovery {
         self.is_voter
     }
 
+    pub fn is_lost(&self, member: u8) -> bool {
+        self.lost_members.contains(&member)
+    }
+
     pub fn may_vote_for(&self, candidate_last: EntryId) -> bool {
         #[cfg(debug_assertions)]
         if crate::Mistake::VoteWithEmptyDisk.is_planted() {
@@ -81,7 +85,7 @@ impl Recovery {
             return None;
         }
         let mut all = vec![own];
-        for member in members.others().filter(|member| !self.lost_members.contains(member)) {
+        for member in members.others().filter(|&member| !self.is_lost(member)) {
             all.push(members.standing(member)?);
         }
         if all.iter().filter(|standing| standing.is_voter).count() >= members.majority() {

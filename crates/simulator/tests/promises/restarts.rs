@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use tidemark_core::HardState;
+use tidemark_core::{HardState, Outcome, Refusal};
 use tidemark_simulator::{Fault, Op, Return};
 
 use crate::cluster::*;
@@ -72,5 +72,43 @@ fn a_node_that_has_synced_more_than_it_applies_at_once_serves_only_after_all_of_
     cluster.inject(Fault::SlowDisk(emptied, millis(200)))?;
     cluster.inject(Fault::Start(emptied, Return::Empty))?;
     cluster.settle()?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_write_is_refused_at_once_beside_one_dead_node_and_one_that_cannot_vote_yet() -> Script {
+    for (role, disk) in [(0, Return::Intact), (1, Return::Intact), (1, Return::Empty), (2, Return::Intact)] {
+        let mut cluster = start()?;
+        let (notes, mut nodes) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        nodes.rotate_left(role);
+        let [survivor, restarted, dead] = nodes;
+        [dead, restarted].into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
+        cluster.inject(Fault::Start(restarted, disk))?;
+        cluster.run_for(millis(500))?;
+        for _ in 0..4 {
+            let id = cluster.submit(survivor, vec![Op::put(notes, 0)])?;
+            cluster.run_for(millis(20))?;
+            assert_eq!(cluster.outcome(id), Some(&Outcome::Refused(Refusal::Unreachable(TOP))), "role {role}");
+            cluster.run_for(millis(300))?;
+        }
+        cluster.inject(Fault::Start(dead, Return::Intact))?;
+        cluster.run_for(millis(200))?;
+        cluster.commit(survivor, notes, 1)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_write_is_refused_while_the_others_restart_one_after_another() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, follower, node]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    for restarted in [follower, leader, follower] {
+        cluster.inject(Fault::Kill(restarted))?;
+        cluster.commit(node, notes, 0)?;
+        cluster.inject(Fault::Start(restarted, Return::Intact))?;
+        cluster.commit(node, notes, 1)?;
+        assert!(cluster.run_until(millis(2000), |cluster| cluster.status(restarted).is_some_and(|it| it.voter))?);
+    }
     cluster.finish().map(drop)
 }
