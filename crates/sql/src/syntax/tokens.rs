@@ -6,7 +6,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::cursor::is_word;
 use super::scan::{self, Piece};
-use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex};
+use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
 
 /// Stands for PL/pgSQL's `..`, which the tokenizer would take for parts of the numbers in `1..9`.
 pub const RANGE: Token = Token::Backslash;
@@ -22,7 +22,11 @@ pub fn tokenize(source: &str) -> Checked<(String, Vec<TokenWithSpan>)> {
     let text = respace(source)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, &text).tokenize_with_location();
     let tokens = tokens.map_err(|error| syntax_error(format!("syntax error: {error}")))?;
-    Ok((text, mend(tokens)))
+    let tokens = mend(tokens);
+    if tokens.windows(2).any(|pair| is_word(&pair[0].token, "between") && is_word(&pair[1].token, "symmetric")) {
+        return Err(unsupported("BETWEEN SYMMETRIC", "Write BETWEEN least(a, b) AND greatest(a, b)."));
+    }
+    Ok((text, tokens))
 }
 
 /// A bound on the depth of any tree over `tokens`. The parser limits its own recursion, but it builds chains such as
@@ -108,6 +112,8 @@ fn mend(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 mended.extend(["IS", "NULL"].map(|word| added(Token::make_keyword(word))));
                 continue;
             }
+            // It only spells out the default.
+            word if is_word(word, "asymmetric") && is_word(back(0), "between") => continue,
             // Right after a select list, ON would be taken for an alias.
             on if is_word(on, "on")
                 && rest.peek().is_some_and(|next| is_word(&next.token, "conflict"))
