@@ -32,3 +32,6 @@ saved about a fifth, and the second nothing measurable once the copies were gone
 microsecond a row in one stretch, so 300,000 rows caused an election on that machine, and 500,000 and 900,000 ended in
 `40003`. The limit came down from a million rows to 400,000, so that those get `54000` instead. Other writes wait while
 the batch is stored: the worst took 1 to 2.5 s. The cure for both is to carry a large update in pieces, ahead of its commit.
+
+**Later.** Index entries count toward that limit, so four indexes broke the promise of 100,000 rows. It is now 2,000,000, and
+the leader announces a large commit so that nobody replaces it: see [the independent review](independent-review.md).

@@ -41,6 +41,8 @@ pub(crate) struct Reach {
     pub has_majority: bool,
     /// Then the log may not get here, nor the outcomes in it.
     pub is_disk_full: bool,
+    /// The leader has said that a large commit may keep it silent.
+    pub is_strained: bool,
 }
 
 struct Open {
@@ -193,7 +195,7 @@ impl Gateway {
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let grace = if is_with_leader && !reach.is_disk_full {
+            let grace = if (is_with_leader || reach.is_strained) && !reach.is_disk_full {
                 tuning.wait_max + 2 * tuning.aside_time_max
             } else {
                 Duration::ZERO

@@ -17,8 +17,8 @@ use crate::replica::Replica;
 use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
-    Apply, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status, Store, Term,
-    Ticket, TideStatus,
+    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status,
+    Store, Term, Ticket, TideStatus,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -39,6 +39,8 @@ pub struct Node {
     /// When the node last ran, and until when it is still getting over a stall of its own.
     ran_at: Moment,
     dazed_until: Moment,
+    /// Large results, each held back until word of it has had time to leave.
+    announced: Vec<(Moment, AsideResult)>,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -67,6 +69,7 @@ impl Node {
             is_flushing: false,
             ran_at: setup.now,
             dazed_until: Moment(0),
+            announced: Vec::new(),
             outbox: Vec::new(),
         })
     }
@@ -104,6 +107,12 @@ impl Node {
                 self.is_flushing = false;
             }
             Input::SnapshotFailed => self.consensus.snapshot_failed(),
+            Input::AsideFinished(result)
+                if result.rows_written() >= self.context.tuning.strain_from_rows && self.leader.is_some() =>
+            {
+                self.consensus.announce_strain(now, result.rows_written());
+                self.announced.push((now + self.context.tuning.heartbeat / 2, result));
+            }
             Input::AsideFinished(result) => {
                 self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
             }
@@ -122,12 +131,16 @@ impl Node {
         self.consensus.tick(now, self.time);
         self.resign_if_deposed(now);
         self.take_office(now);
+        for (_, result) in self.announced.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
+            self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
+        }
 
         let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
         let reach = Reach {
             leader: has_leader.then(|| self.consensus.term()),
             has_majority: self.consensus.reaches_quorum(now) || now < self.dazed_until,
             is_disk_full: self.consensus.is_disk_full,
+            is_strained: self.consensus.is_strained(now),
         };
         for errand in self.gateway.poll(now, reach, outputs) {
             self.send_to_leader(now, errand);

@@ -42,8 +42,11 @@ pub struct Tuning {
     pub aside_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
     pub exclusive_time_max: Duration,
-    /// Committing costs the node's own thread about a microsecond a row, which must stay within [`Self::election`].
+    /// Index entries count too. There is room for as many small ones as fit in the 32 MiB that users are promised.
     pub transaction_rows_max: usize,
+    /// Committing costs each node's own thread a microsecond or more a row, which could outlast [`Self::election`]. From
+    /// this many rows on, the leader first tells the others to expect its silence.
+    pub strain_from_rows: usize,
     pub transaction_bytes_max: usize,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
@@ -97,7 +100,8 @@ impl Default for Tuning {
             always_warms: false,
             aside_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
-            transaction_rows_max: 400_000,
+            transaction_rows_max: 2_000_000,
+            strain_from_rows: 100_000,
             transaction_bytes_max: 64 << 20,
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),

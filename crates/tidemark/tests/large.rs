@@ -46,3 +46,21 @@ fn many_rows_and_many_bytes_commit_whole_while_others_go_on() {
     cluster.await_rows("B", "SELECT count(*) FROM notes WHERE owner = 'A' AND id < 0", &small_count.to_string());
     cluster.await_rows("B", "SELECT sum(length(body)) FROM notes WHERE id > 200000", &(32 << 20).to_string());
 }
+
+#[test]
+fn index_entries_do_not_use_up_the_promised_rows() {
+    let columns = ["a", "b", "c", "d"];
+    let schema = "CREATE TABLE notes (owner text, id integer, a integer, b integer, c integer, d integer,
+        PRIMARY KEY (owner, id));";
+    let indexes = columns.map(|column| format!("CREATE INDEX ON notes ({column});")).concat();
+    let cluster = Cluster::start(THREE_SITES, &format!("{schema}{indexes}"));
+    let insert = "INSERT INTO notes SELECT 'A', i, i, i, i, i FROM generate_series(1, 100000) i";
+    // Each entry is deleted and added again.
+    let update = "UPDATE notes SET a = -a, b = -b, c = -c, d = -d WHERE owner = 'A'";
+    for (id, write) in [insert, update].into_iter().enumerate() {
+        let write = format!("SET tidemark.request_id = '{id}'; {write}");
+        let is_final = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|it| it.starts_with("54000"));
+        assert_eq!(eventually(|| cluster.try_sql("A", &write), is_final), Ok(String::new()));
+    }
+    cluster.await_rows("B", "SELECT count(*) FROM notes WHERE owner = 'A' AND d < 0", "100000");
+}

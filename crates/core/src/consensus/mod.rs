@@ -27,6 +27,9 @@ use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::{DiskError, EntryId, LogIndex, Output, Role, Setup, Term, Tuning};
 
+/// Several times what committing a row takes, for a busy machine's sake.
+const STRAIN_PER_ROW: Duration = Duration::from_micros(5);
+
 pub(crate) struct Consensus {
     raft: RawNode<LogWindow>,
     node: NodeId,
@@ -38,6 +41,8 @@ pub(crate) struct Consensus {
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
     campaign_at: Option<Moment>,
+    /// Until then, silence is put down to a large commit. A closed connection still starts an election at once.
+    strained_until: Moment,
     is_fetching_snapshot: bool,
     is_leaving: bool,
     pub is_disk_full: bool,
@@ -84,6 +89,7 @@ impl Consensus {
             syncs,
             tick_at: setup.now,
             campaign_at: None,
+            strained_until: Moment(0),
             is_fetching_snapshot: false,
             is_leaving: false,
             is_disk_full: false,
@@ -206,6 +212,19 @@ impl Consensus {
         LogIndex(self.raft.raft.raft_log.last_index())
     }
 
+    /// Holds off elections for as long as a commit of `rows` may keep the members busy.
+    pub fn announce_strain(&mut self, now: Moment, rows: usize) {
+        let rows = u32::try_from(rows).unwrap_or(u32::MAX);
+        self.expect_strain(now, rows);
+        for member in self.members.others() {
+            self.send(member, Letter::Strain(rows));
+        }
+    }
+
+    pub fn is_strained(&self, now: Moment) -> bool {
+        now < self.strained_until && self.leader().is_some()
+    }
+
     pub fn send_errand(&mut self, member: u8, errand: Errand) {
         self.send(member, Letter::Errand(errand));
     }
@@ -244,7 +263,8 @@ impl Consensus {
                     self.raft.raft.raft_log.maybe_commit(entry.index.0, entry.term.0);
                 }
             }
-            Letter::Committed(_) => {}
+            Letter::Strain(rows) if self.leader() == Some(member) => self.expect_strain(now, rows),
+            Letter::Committed(_) | Letter::Strain(_) => {}
             Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }
         None
@@ -293,6 +313,10 @@ impl Consensus {
             return;
         }
         self.tick_at = now + self.tuning.heartbeat;
+        // A leader that is handing over needs the count, to give up on a successor.
+        if self.is_strained(now) && self.raft.raft.lead_transferee.is_none() {
+            self.raft.raft.election_elapsed = 0;
+        }
         if self.is_leader() {
             self.raft.tick();
             self.offer_snapshots();
@@ -355,6 +379,12 @@ impl Consensus {
         let last = EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) };
         let (is_voter, is_disk_full) = (self.is_voter(), self.is_disk_full);
         Standing { is_voter, is_disk_full, has_set_aside: self.has_set_aside && !is_voter, term: self.term(), last }
+    }
+
+    /// The commit may first wait for its fences.
+    fn expect_strain(&mut self, now: Moment, rows: u32) {
+        let span = self.tuning.wait_max + STRAIN_PER_ROW * rows.min(self.tuning.transaction_rows_max as u32);
+        self.strained_until = self.strained_until.max(now + span);
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.

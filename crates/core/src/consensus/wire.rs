@@ -22,6 +22,8 @@ pub(super) enum Letter {
         base: EntryId,
     },
     Errand(Errand),
+    /// The leader is about to commit this many rows at once, and may fall silent meanwhile.
+    Strain(u32),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
