@@ -27,7 +27,7 @@ pub struct Mix {
     /// The chance that an input waits for others before the node is polled.
     pub(crate) batching: f64,
     /// The chance that old versions are collected after a batch.
-    pub(crate) collection: f64,
+    pub collection: f64,
 }
 
 /// Some states need several unlikely things at once. A share of the seeds is spent on arranging those.

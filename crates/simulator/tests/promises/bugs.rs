@@ -240,6 +240,42 @@ fn a_link_that_flaps_in_step_with_the_repeats_does_not_hold_a_request_up() -> Sc
     Ok(())
 }
 
+#[test]
+fn a_late_version_of_a_group_row_does_not_outlive_the_deletion_that_hides_it() -> Script {
+    let spec = PlacementSpec {
+        sites: ["LATE", "PROMPT", "HOLDER"].map(|site| (site.into(), 1)).into(),
+        groups: [("GROUP".into(), ["LATE".into(), "PROMPT".into()].into())].into(),
+        copies: [("berths".into(), [("GROUP".into(), ["HOLDER".into()].into())].into())].into(),
+        ..PlacementSpec::default()
+    };
+    let mut mix = Mix::quiet(Plan {
+        placement: Placement::new(spec),
+        round_trips: [[0, 20, 20], [20, 0, 20], [20, 20, 0]].map(|row| row.map(millis).into()).into(),
+        relays: [].into(),
+        lags: [0, 15, 30].map(millis).into(),
+        settings: Settings::default(),
+    });
+    (mix.tuning.window, mix.collection) = (millis(100), 0.2);
+    let mut cluster = start_with(mix)?;
+    let [late, prompt, holder] = ["LATE", "PROMPT", "HOLDER"].map(|name| only_node(&cluster, name));
+    let berths = cluster.place("berths", "GROUP");
+    // A slow disk applies several entries together. The leader then hears of it late, though only now and then.
+    cluster.inject(Fault::SlowDisk(holder, millis(200)))?;
+    for key in 0..40 {
+        cut_from_holder(&mut cluster, "LATE", true)?;
+        cluster.commit(late, berths, key)?;
+        cluster.run_for(millis(200))?;
+        cluster.write(prompt, vec![Op::Delete(berths, key)])?;
+        cluster.run_for(millis(1500))?;
+        cut_from_holder(&mut cluster, "LATE", false)?;
+        for _ in 0..200 {
+            cluster.submit(holder, vec![Op::Get(berths, key)])?;
+            cluster.run_for(millis(5))?;
+        }
+    }
+    cluster.finish().map(drop)
+}
+
 /// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
 /// last site copies their `slots`.
 fn star(order: &[&str]) -> Result<Simulation, Violation> {
