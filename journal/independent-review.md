@@ -1,0 +1,54 @@
+# An independent review of the running system
+
+Someone who had written none of it listed 25 promises from the brief and the documents, recorded what clients sent and got
+back while nodes failed under load, and judged the record with a checker of their own.
+
+**What was checked.** 5 runs on 15 nodes, with 144 fault episodes: kills, pauses, one-way cuts, slow sites, and old, empty or
+damaged disks. Among 546,000 acknowledged writes and 1.83 million reads there was no lost write, no cycle and no gap. The
+checker caught all ten anomalies planted in a record. One run, at a load average of 100 to 200 on 32 cores, missed two timing
+promises: lag below a dead site reached 4.7 s, and 10 of 92 checks that unaffected writes go on failed. We put that down to the
+load, without proof. Full scale, power loss, full disks, wrong clocks and reseeding were not checked.
+
+## Findings
+
+| what was wrong | the fix | its test |
+| --- | --- | --- |
+| After a read-only `40001`, the next BEGIN got the older prefix however late or unrelated, and missed the connection's own write. | Only the next transaction gets it, within 2 s, and with the same first statement. | `a_block_that_a_stalled_copy_sent_back_is_retried_from_the_older_prefix` |
+| Beside one dead node and one restarted, a write was held for 2 s, and committed if the dead one returned. | The gateway counts only members that could form a quorum: voters, admitted members while there is a leader, or everyone. | `a_write_is_refused_at_once_beside_one_dead_node_and_one_that_cannot_vote_yet`, `no_write_is_refused_while_the_others_restart_one_after_another` |
+| With no fault, 6 of 12 read-only blocks that read a hot row and then a report copy got `40001`. | The statement waits for a healthy copy, and moves back only if it has stalled or time is short. Now 0 of 12. | `a_block_waits_for_a_healthy_copy_rather_than_change_an_earlier_answer` |
+| `BETWEEN SYMMETRIC` was a syntax error. | `0A000`, with a hint. | `tests/sql/tidemark/refused.slt` |
+| Four indexes took 100,000 rows past the limit of 400,000 keys. | See below. | `index_entries_do_not_use_up_the_promised_rows`, `a_leader_that_a_large_commit_keeps_silent_is_not_replaced_unless_it_dies` |
+| A COMMIT that needs a cut-off peer may get `40001` rather than `55T01`. | Documented, not changed. The answer really has changed, and only the leader knows which peers are reachable. | |
+| The list of missing SQL was out of date. Nothing said that a statement with no owner leaves out report copies unless it is read-only, what `leave_behind = false` does to eager writes, or that a copy over 5 s behind is read frozen. | The documents say so. | |
+
+The reviewer's directed cases all pass with the first four fixes. The runs under load have not been repeated since.
+
+## Room for index entries
+
+A cap on indexes would not do: changing an indexed column writes two entries, so 400,000 keys allow one index. Raising the limit
+alone failed too. 500,000 keys kept the leader's thread busy for longer than an election takes, and ended in `40003`.
+
+So from 100,000 keys on, the leader first tells the other members, and they put off elections for 2 s plus 5 microseconds a key.
+A closed connection still starts one at once. On three nodes and a holder, at a load average of about 30, with no election:
+
+| 4 indexes | keys | result |
+| --- | --- | --- |
+| insert 100,000 rows | 500,000 | 4.0 s |
+| change all four columns of them | 900,000 | 5.5 s |
+| insert 399,000 rows | 1,995,000 | committed |
+| insert 499,000 rows | 2,495,000 | `54000` |
+
+The price is a slower failover if the leader hangs or is cut off just then. Entries still count toward the 64 MiB, so 100,000
+rows with very many or very wide indexes get `54000`. The site still stalls while it saves such a commit; carrying it in pieces
+remains the cure.
+
+## The checker's own changes
+
+It was changed in four places after its first run, and someone else read them.
+
+- **The bound on `_version`** is exact: a new row is at least one above its key's last. No check holds it to 1 where nothing was deleted.
+- **A DELETE that found no row needs no eager peer.** Sound: it is excused only if the feed shows no deletion, and the feed must equal the replay.
+- **The BEGIN after a read-only `40001` may be stale.** Too loose. The excuse outlasts other transactions and any delay, so it
+  hides the first finding. It should end as the fix does.
+- **A held write has its own verdict.** It still fails the run, but only if the write commits and began over 500 ms before the
+  fault ended. One that is held for 2 s and then refused passes.
