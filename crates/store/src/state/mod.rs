@@ -31,7 +31,7 @@ use crate::files::{FolderLock, Scratch};
 
 /// The fields are dropped in this order.
 pub struct DiskStore {
-    _upkeep: Option<Upkeep>,
+    upkeep: Option<Upkeep>,
     database: Arc<Database>,
     /// Set once a snapshot has replaced this store.
     retired: OnceLock<Scratch>,
@@ -83,12 +83,12 @@ impl DiskStore {
     pub(crate) fn open(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
         let database = Arc::new(Database::open(path, budget, Mode::Write)?);
         let upkeep = Upkeep::start(database.clone()).at(path)?;
-        Ok(Self { _upkeep: Some(upkeep), database, retired: OnceLock::new(), _lock: lock })
+        Ok(Self { upkeep: Some(upkeep), database, retired: OnceLock::new(), _lock: lock })
     }
 
     pub(crate) fn open_read_only(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
         let database = Arc::new(Database::open(path, budget, Mode::Read)?);
-        Ok(Self { _upkeep: None, database, retired: OnceLock::new(), _lock: lock })
+        Ok(Self { upkeep: None, database, retired: OnceLock::new(), _lock: lock })
     }
 
     /// Flushes, and makes a new folder at `path` that shares this store's files.
@@ -104,5 +104,17 @@ impl DiskStore {
     /// Has the store's files deleted when it is dropped.
     pub(crate) fn retire(&self) {
         self.retired.get_or_init(|| Scratch(self.database.rocks.path().into()));
+    }
+}
+
+/// RocksDB flushes as it closes, but forgets to if a write came in while an earlier flush was running.
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        if self.upkeep.take().is_some()
+            && self.retired.get().is_none()
+            && let Err(error) = self.database.flush()
+        {
+            tracing::warn!(%error, "could not flush the store as it closed; the log will make up for it");
+        }
     }
 }
