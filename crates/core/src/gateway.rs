@@ -78,7 +78,9 @@ impl Gateway {
     }
 
     pub fn submit(&mut self, now: Moment, began: Tick, ticket: Ticket, request: Request) {
-        let deadline = now + request.timeout.unwrap_or(self.context.tuning.wait_max);
+        let (tuning, is_joining) = (&self.context.tuning, matches!(request.queueing, Some(Queueing::Join(..))));
+        let usual = if is_joining { tuning.wait_max.min(tuning.queue_max) } else { tuning.wait_max };
+        let deadline = now + request.timeout.unwrap_or(usual);
         self.held.push_back(Open { ticket, request, began, deadline, is_cancelled: false });
     }
 
@@ -145,7 +147,7 @@ impl Gateway {
         let count = if leader.is_some() || !reach.has_majority || is_sweeping { self.held.len() } else { 0 };
         for _ in 0..count {
             let open = self.held.pop_front().expect("they were counted");
-            let is_late = now >= open.deadline - self.head_start(&open.request);
+            let is_late = now >= open.deadline;
             if open.is_cancelled || is_late && open.request.timeout.is_some() {
                 outputs.push(refuse(open.ticket, Refusal::TimedOut));
             } else if is_late || !reach.has_majority {
@@ -180,14 +182,6 @@ impl Gateway {
             }
         }
         errands
-    }
-
-    /// How much sooner than its deadline a request that is still held here is late. One that asks for a place in a queue
-    /// has the queue's limit, if that is the shorter.
-    fn head_start(&self, request: &Request) -> Duration {
-        let is_joining = request.timeout.is_none() && matches!(request.queueing, Some(Queueing::Join(..)));
-        let tuning = &self.context.tuning;
-        if is_joining { tuning.wait_max.saturating_sub(tuning.queue_max) } else { Duration::ZERO }
     }
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {

@@ -134,6 +134,8 @@ impl Scheduler {
         }
         self.fences.stand_back(&transaction.claim, limit.through, turn.ahead);
         if let Some(fence) = limit.fence {
+            // However long it waits, its writer must go on hearing that someone is.
+            turn.contacts.note_read(turn.now, limit.fragment);
             self.fenced_count += 1;
             self.is_pressed |= self.fenced_count >= PRESSING_COUNT
                 || turn.now.since(transaction.arrived) > self.context.tuning.stall / 2

@@ -14,11 +14,11 @@ impl Scheduler {
         if transaction.joining().is_some() {
             self.fences.release(&mut std::mem::take(&mut transaction.claim), turn.ahead, &mut self.waiting);
             let Tuning { queue_max, wait_max, .. } = self.context.tuning;
-            // Its deadline so far is `wait_max` after it began, so the time that it spent with an earlier leader counts.
+            // Its deadline so far counts from when it began, so the time that it spent with an earlier leader counts.
             let own = if transaction.has_timeout {
                 transaction.deadline
             } else {
-                transaction.deadline + queue_max - wait_max
+                transaction.deadline + queue_max.saturating_sub(wait_max)
             };
             transaction.deadline = own.min(turn.now + queue_max);
         }
