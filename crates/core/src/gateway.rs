@@ -41,6 +41,8 @@ pub(crate) struct Reach {
     pub has_majority: bool,
     /// Then the log may not get here, nor the outcomes in it.
     pub is_disk_full: bool,
+    /// How far the published view has got. No answer may be ahead of it.
+    pub published: Position,
     /// The leader has said that a large commit may keep it silent.
     pub is_strained: bool,
 }
@@ -208,7 +210,9 @@ impl Gateway {
             }
             true
         });
-        let overdue = self.spreading.extract_if(.., |(.., deadline)| now >= *deadline);
+        let overdue = self.spreading.extract_if(.., |(.., position, deadline)| {
+            now >= *deadline && (*position <= reach.published || reach.is_disk_full)
+        });
         outputs.extend(overdue.map(|(ticket, outcome, ..)| Output::Answer { ticket, outcome }));
     }
 }

@@ -140,6 +140,7 @@ impl Node {
             leader: has_leader.then(|| self.consensus.term()),
             has_majority: self.consensus.reaches_quorum(now) || now < self.dazed_until,
             is_disk_full: self.consensus.is_disk_full,
+            published: self.replica.view.position(),
             is_strained: self.consensus.is_strained(now),
         };
         for errand in self.gateway.poll(now, reach, outputs) {
