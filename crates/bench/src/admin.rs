@@ -70,6 +70,19 @@ impl Admin {
         Ok(bar.position())
     }
 
+    /// Counts at all sites at once, since each count is a long scan.
+    pub async fn count_bookings(&self, sites: &[String]) -> Result<Vec<i64>> {
+        let start = |site: &String| {
+            let (mut admin, site) = (self.clone(), site.clone());
+            tokio::spawn(async move { invariants::count_bookings(&mut admin, &site).await })
+        };
+        let mut counts = Vec::new();
+        for count in Vec::from_iter(sites.iter().map(start)) {
+            counts.push(count.await??);
+        }
+        Ok(counts)
+    }
+
     /// Checks each site until its invariants hold or `patience` ends, since copies may trail. Returns what is wrong.
     /// Each site comes with the bookings that it began with, and what its terminals were told since.
     pub async fn settle(

@@ -26,7 +26,7 @@ use tokio::time::Instant;
 
 use crate::admin::Admin;
 use crate::fleet::Fleet;
-use crate::freight::{Freight, invariants};
+use crate::freight::Freight;
 pub use crate::options::Options;
 use crate::report::Report;
 use crate::tally::Ledger;
@@ -112,15 +112,12 @@ impl<'a> Bench<'a> {
 
     async fn measure(&self, endpoints_file: &Path) -> Result<Results<'a>> {
         let (options, endpoints) = (self.options, Endpoints::read(endpoints_file)?);
-        let mut admin = Admin::new(&endpoints)?;
+        let admin = Admin::new(&endpoints)?;
         let load = self.prepare(&admin).await?;
-        let mut bookings_before = Vec::new();
-        for site in &options.sites {
-            bookings_before.push(match load {
-                Some(_) => self.freight.initial_bookings(),
-                None => invariants::count_bookings(&mut admin, site).await?,
-            });
-        }
+        let bookings_before = match load {
+            Some(_) => vec![self.freight.initial_bookings(); options.sites.len()],
+            None => admin.count_bookings(&options.sites).await?,
+        };
         let check = async |ledgers: &BTreeMap<String, Ledger>| {
             eprintln!("checking the invariants");
             let ledger = |site| ledgers.get(site).copied().unwrap_or_default();

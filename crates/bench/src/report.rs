@@ -232,7 +232,9 @@ impl fmt::Display for Moment {
         let [p50, p99] =
             [self.booking_p50, self.booking_p99].map(|time| time.map_or("-".into(), |ms| format!("{ms:.1}")));
         write!(out, "{second:5} s {completed:7} done {refused:6} refused {waiting:6} waiting")?;
-        write!(out, "   bookings: p50 {p50:>6}  p99 {p99:>6} ms   servers: {server_cores:4.1} cores")
+        write!(out, "   bookings: p50 {p50:>6}  p99 {p99:>6} ms")?;
+        // Servers on other machines cannot be measured from here.
+        if *server_cores > 0.0 { write!(out, "   servers: {server_cores:4.1} cores") } else { Ok(()) }
     }
 }
 
