@@ -23,6 +23,9 @@ load, without proof. Full scale, power loss, full disks, wrong clocks and reseed
 
 The reviewer's directed cases all pass with the first four fixes. The runs under load have not been repeated since.
 
+The fixes changed what each simulator seed means, and seed 627 then found an older fault: a paused node answered an overdue
+schema change before its own readers could see it. The answer now waits for the store.
+
 ## Room for index entries
 
 A cap on indexes would not do: changing an indexed column writes two entries, so 400,000 keys allow one index. Raising the limit

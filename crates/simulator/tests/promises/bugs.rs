@@ -276,6 +276,23 @@ fn a_late_version_of_a_group_row_does_not_outlive_the_deletion_that_hides_it() -
     cluster.finish().map(drop)
 }
 
+#[test]
+fn an_overdue_schema_change_is_not_answered_before_its_node_can_read_it() -> Script {
+    let mut cluster = start()?;
+    let (node, layout) = (cluster.roles(TOP)[1], cluster.placement().layout("berths"));
+    cluster.inject(Fault::SlowDisk(node, millis(400)))?;
+    // Some of the pauses fall between the entry's being applied and its being stored.
+    for delay in (100..900).step_by(5) {
+        cluster.submit(node, vec![Op::CreateOrDrop { name: 0, layout }])?;
+        cluster.run_for(millis(delay))?;
+        cluster.inject(Fault::Pause(node))?;
+        cluster.run_for(millis(2100))?;
+        cluster.inject(Fault::Resume(node))?;
+        cluster.run_for(millis(1000))?;
+    }
+    cluster.finish().map(drop)
+}
+
 /// Sites of one node in this order, with short streams and a short window. HOLDER copies all others' `berths`, and the
 /// last site copies their `slots`.
 fn star(order: &[&str]) -> Result<Simulation, Violation> {
