@@ -39,6 +39,11 @@ pub trait Access {
         Ok(())
     }
 
+    /// Whether the caller may be shown what is kept of roles' passwords, as for a backup.
+    fn may_see_verifiers(&self) -> bool {
+        false
+    }
+
     /// Inserts or replaces a row, and returns the `_version` that it will have. Every write also reads its key.
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
 

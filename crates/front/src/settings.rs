@@ -16,6 +16,8 @@ const CUSTOM_SETTINGS_MAX: usize = 100;
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub freshness: Freshness,
+    /// Makes transactions read-only, and has them read exactly there.
+    pub at: Option<Position>,
     /// For the next transaction, which takes it away.
     pub request_id: Option<String>,
     pub statement_timeout: Option<Duration>,
@@ -81,6 +83,7 @@ pub const KNOWN: &[Known] = &[
     quiet("statement_timeout", Kind::Field),
     quiet("synchronous_commit", Kind::OneOf(&["on", "off", "local", "remote_write"])),
     quiet("tidemark.after", Kind::Field),
+    quiet("tidemark.at", Kind::Field),
     quiet("tidemark.lag_ms", Kind::Session),
     quiet("tidemark.max_lag", Kind::Field),
     quiet("tidemark.position", Kind::Session),
@@ -124,6 +127,7 @@ impl Settings {
         match name {
             "tidemark.max_lag" => self.freshness.max_lag = given.map(|lag| parse_duration(name, lag)).transpose()?,
             "tidemark.after" => self.freshness.after = given.map(|after| parse_position(name, after)).transpose()?,
+            "tidemark.at" => self.at = given.map(|at| parse_position(name, at)).transpose()?,
             "tidemark.request_id" => self.request_id = given.map(str::to_owned),
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
@@ -146,6 +150,7 @@ impl Settings {
         Some(match name {
             "tidemark.max_lag" => self.freshness.max_lag.map(show_duration).unwrap_or_default(),
             "tidemark.after" => self.freshness.after.map(|after| after.to_string()).unwrap_or_default(),
+            "tidemark.at" => self.at.map(|at| at.to_string()).unwrap_or_default(),
             "tidemark.request_id" => self.request_id.clone().unwrap_or_default(),
             "statement_timeout" => show_duration(self.statement_timeout.unwrap_or_default()),
             "idle_in_transaction_session_timeout" => {

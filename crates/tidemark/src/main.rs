@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{demo, deploy, down, fault, guard, load, plan, status, up};
+use crate::commands::{backup, demo, deploy, down, fault, guard, load, plan, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -37,6 +37,10 @@ enum Command {
     Fault(fault::Arguments),
     /// Load a CSV or text file into a table, each row at the site that owns it. Run it again to resume
     Load(load::Arguments),
+    /// Copy the schema, the roles and every site's rows, as of one position, into a folder while the cluster runs
+    Backup(backup::take::Arguments),
+    /// Check a backup, and load it into an empty cluster, whose file may differ. Run it again to resume
+    Restore(backup::restore::Arguments),
     /// Load the freight workload, offer it at a fixed rate and report latency. Starts and stops its own cluster
     Bench(tidemark_bench::Options),
     /// Record what clients see while faults strike, and judge the record against each promise
@@ -59,6 +63,8 @@ fn main() -> ExitCode {
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Load(arguments) => load::run(arguments),
+        Command::Backup(arguments) => block_on(backup::take::run(arguments)),
+        Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Bench(options) => tidemark_bench::run(options),
         Command::Verify(options) => tidemark_verify::run(options),
         Command::Deploy(arguments) => deploy::run(arguments),

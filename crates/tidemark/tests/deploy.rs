@@ -4,10 +4,13 @@ mod support;
 
 use std::net::Ipv4Addr;
 use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use serde_json::Value;
 use support::{Cluster, NOTES, THREE_SITES, eventually, up};
-use tidemark_harness::{Endpoints, Failure, Target};
+use tidemark_harness::{Address, Endpoints, Failure, Target, Writer};
 use tidemark_server::{AdminClient, Secrets};
 
 struct Node(Child);
@@ -73,6 +76,72 @@ fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
 
     cluster.write("cluster.toml", &file.replace("notes", "others"));
     cluster.check_fails(deploy, "would refuse their data");
+}
+
+#[test]
+fn a_machine_is_replaced_at_a_new_address_under_load_with_no_restart_of_the_others() {
+    let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
+    let new_host = Ipv4Addr::from(0x7f80_0000 | std::process::id());
+    let sites = format!("A = ['{host}:21011', '{host}:21012', '{host}:21013']\n");
+    let sites = format!("{sites}B = ['{host}:21014', '{host}:21015', '{host}:21016']");
+    let mut file = format!("[sites]\n{sites}\n[links]\nA = {{ B = 10 }}\n[copies.totals]\nA = ['B']\n");
+    let cluster = Cluster::new(&file, "");
+    let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64";
+    cluster.run(deploy);
+    std::os::unix::fs::symlink("out/operator", cluster.path("data")).unwrap();
+    let start = |name: &str| {
+        let mut command = Command::new(cluster.path(&format!("out/nodes/{name}/start")));
+        command.env("TIDEMARK", env!("CARGO_BIN_EXE_tidemark")).current_dir(cluster.path(""));
+        Some(Node(command.env("RUST_LOG", "error").spawn().unwrap()))
+    };
+    let names = ["A-1", "A-2", "A-3", "B-1", "B-2", "B-3"];
+    let mut nodes = names.map(start);
+    let target = |site| Endpoints::read(&cluster.path("data/endpoints.json")).unwrap().direct(site).unwrap();
+    let schema = "CREATE TABLE totals (owner text PRIMARY KEY, total bigint); INSERT INTO totals VALUES ('A', 0)";
+    await_value(&target("A"), &format!("SET tidemark.request_id = 'schema'; {schema}; SELECT 1"), "1");
+
+    // The client knows the old and the new addresses from the start.
+    let mut everywhere = target("A");
+    everywhere.addresses.extend(target("A").addresses.iter().map(|old| Address { host: new_host.to_string(), ..*old }));
+    let (total, is_over) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(false)));
+    let (written, stop, mut writer) = (total.clone(), is_over.clone(), Writer::new(everywhere, 0));
+    let load = std::thread::spawn(move || {
+        block_on(async {
+            while !stop.load(SeqCst) {
+                let id = written.load(SeqCst).to_string();
+                writer.write(&id, "UPDATE totals SET total = total + 1 WHERE owner = 'A'", &[]).await.unwrap();
+                written.fetch_add(1, SeqCst);
+            }
+        })
+    });
+    let goes_on = || {
+        let before = total.load(SeqCst);
+        eventually(|| total.load(SeqCst), |&now| now > before + 20);
+    };
+    // All in turn: so some are leaders, the new ones must form the majorities, and the stream must find them.
+    for (at, name) in names.into_iter().enumerate() {
+        for name in names {
+            eventually(|| cluster.node_status(name), |status| status["voter"] == true);
+        }
+        nodes[at] = None;
+        std::fs::remove_dir_all(cluster.path(&format!("disk/{name}"))).unwrap();
+        goes_on();
+        file = file.replace(&format!("{host}:{}", 21011 + at), &format!("{new_host}:{}", 21011 + at));
+        cluster.write("cluster.toml", &file);
+        cluster.run(deploy);
+        nodes[at] = start(name);
+        goes_on();
+    }
+    is_over.store(true, SeqCst);
+    load.join().unwrap();
+    let nodes_of = |site: Target| {
+        site.addresses.clone().into_iter().map(move |one| Target { addresses: vec![one], ..site.clone() })
+    };
+    for node in ["A", "B"].map(target).into_iter().flat_map(nodes_of) {
+        await_value(&node, "SELECT total FROM totals", &total.load(SeqCst).to_string());
+    }
+    // A deployed cluster's backup, over TLS.
+    assert!(cluster.run("backup saved").contains("Saved 1 rows"));
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub struct Snapshot {
     /// The newest version that a finished statement has read at this position. It outlasts a wait.
     newest_answered: Position,
     hold_until: Moment,
+    /// The only position at which it may read, if the client has named one.
+    exactly: Option<Position>,
 }
 
 /// What came of one statement on a [`Snapshot`].
@@ -51,7 +53,15 @@ impl Snapshot {
             seen: Vec::new(),
             newest_answered: Position::MIN,
             hold_until: Moment::MAX,
+            exactly: None,
         }
+    }
+
+    /// A read-only snapshot that waits for `at` and never moves, so that it needs no replay. It is refused if `at` is no
+    /// longer kept.
+    pub fn exactly_at(at: Position, began: Moment) -> Self {
+        let request = ReadRequest { began, freshness: Default::default(), previous: Position::MIN };
+        Self { position: Some(at), exactly: Some(at), ..Self::new(request, false) }
     }
 
     /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
@@ -68,6 +78,9 @@ impl Snapshot {
         budget: Budget,
         statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Step<T> {
+        if let Some(at) = self.exactly {
+            return self.run_exactly_at(at, view, now, budget, statement);
+        }
         let before = std::mem::replace(self, Self::new(self.request, self.can_write));
         self.hold_until = before.hold_until;
         let at = before.position.unwrap_or(view.position());
@@ -132,5 +145,36 @@ impl Snapshot {
     /// position of the version seen. It serves to name the row in a `40001`.
     pub fn seen(&self) -> &[(Bytes, Position)] {
         &self.seen
+    }
+
+    fn run_exactly_at<T>(
+        &mut self,
+        at: Position,
+        view: &View,
+        now: Moment,
+        budget: Budget,
+        statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
+    ) -> Step<T> {
+        let behind = |at: Position| {
+            let lag = view.time.at(now).since(at.tick);
+            Refusal::Behind { owner: None, site: view.site(), lag }
+        };
+        if view.position() < at {
+            return Step::Wait(behind(view.position()));
+        }
+        // Taken anew each time, since a new store knows nothing of the old pin.
+        self.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
+        if self.pin.is_none() {
+            return Step::Refused(behind(at));
+        }
+        let mut run = Run::on_snapshot(view, now, at, budget);
+        match (statement(&mut run), run.limit) {
+            (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime)), _) | (Err(stop), None) => {
+                Step::Refused(Refusal::Stopped(stop))
+            }
+            // A copy sent the run back, so what it read is of no use.
+            (_, Some(limit)) => Step::Wait(limit.refusal(view.time.at(now))),
+            (Ok(value), None) => Step::Done(value),
+        }
     }
 }

@@ -113,6 +113,10 @@ impl Access for Guard<'_> {
         if self.read_only || self.rights < Rights::Writer { Err(Stop::ReadOnly) } else { Ok(()) }
     }
 
+    fn may_see_verifiers(&self) -> bool {
+        self.rights == Rights::Administrator
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         in_storage(|| self.writable(Fragment::of(&key).is_schema())?.put(key, value))
     }

@@ -66,7 +66,7 @@ impl Session {
         if ending == Ending::Open {
             return Box::pin(self.run_in_turn(work, patience)).await;
         }
-        if ending == Ending::Rollback && work.open.is_some() {
+        if work.at.is_some() || (ending == Ending::Rollback && work.open.is_some()) {
             return Box::pin(self.run_on_snapshot(work, patience)).await;
         }
         let needs_leader = work.program.request_id.is_some()

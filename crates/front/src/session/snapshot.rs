@@ -12,6 +12,7 @@ use crate::program::{Answer, End, Program};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
+const EXACT_HINT: &str = "tidemark.at names a position that is not complete here yet, or is no longer kept.";
 
 impl Session {
     pub(super) async fn run_on_snapshot(
@@ -31,7 +32,10 @@ impl Session {
             }
             let read_only = work.program.calls.iter().all(|call| call.read_only);
             work.open = Some(Box::new(Open {
-                snapshot: Snapshot::new(work.request, !read_only),
+                snapshot: match work.at {
+                    Some(at) => Snapshot::exactly_at(at, work.request.began),
+                    None => Snapshot::new(work.request, !read_only),
+                },
                 must_replay: true,
                 is_long: false,
                 needs_leader: false,
@@ -42,7 +46,10 @@ impl Session {
         // Moving back may still give the same answers, so some time is left for that.
         open.snapshot.hold_until(patience.began + patience.timeout.unwrap_or(self.front.limits.wait_max) * 3 / 4);
         let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX || open.is_long;
-        self.compute(work, is_long, patience, |work, look| work.advance(look)).await
+        let is_exact = work.at.is_some();
+        self.compute(work, is_long, patience, |work, look| work.advance(look)).await.map_err(|error| {
+            if is_exact && error.code.as_str() == "55T02" { error.with_hint(EXACT_HINT) } else { error }
+        })
     }
 }
 
@@ -68,7 +75,7 @@ impl Work {
         loop {
             let from = if open.must_replay { 0 } else { self.answered };
             let step = open.snapshot.run(look.view, look.now, look.budget, &mut |access| {
-                if let Some(setback) = self.setback.as_ref().filter(|_| from == 0) {
+                if let Some(setback) = self.setback.as_ref().filter(|_| from == 0 && self.at.is_none()) {
                     match run.program(setback, 0, access) {
                         Ok(_) | Err(Stop::NotHeld(_)) => {}
                         Err(stop) => return Err(stop),
@@ -76,7 +83,7 @@ impl Work {
                 }
                 run.program(&self.program, from, access)
             });
-            open.must_replay = !matches!(step, Step::Done(_));
+            open.must_replay = self.at.is_none() && !matches!(step, Step::Done(_));
             return match step {
                 Step::Done(report) => {
                     let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use tidemark_base::Position;
 use tidemark_core::{ReadRequest, Snapshot};
 use tidemark_value::{Result, Timestamp};
 
@@ -17,6 +18,8 @@ const CALL_OVERHEAD_BYTES: usize = 192;
 pub struct Work {
     pub program: Program,
     pub request: ReadRequest,
+    /// `tidemark.at`, at the first call.
+    pub at: Option<Position>,
     /// The `statement_timeout` at the latest call.
     pub timeout: Option<Duration>,
     /// The calls before this one have been answered from the snapshot.
@@ -67,6 +70,7 @@ impl Session {
         self.hold(CALL_OVERHEAD_BYTES)?;
         let read_only = *self.read_only.insert(self.is_read_only());
         let mut work = self.work.take().unwrap_or_else(|| self.begin_work(&statement));
+        let read_only = read_only || work.at.is_some();
         (work.request.freshness, work.timeout) = (self.settings.freshness, self.settings.statement_timeout);
         match can_write {
             _ if read_only => {}
@@ -102,6 +106,7 @@ impl Session {
         Box::new(Work {
             program,
             request: self.read_request(),
+            at: self.settings.at,
             timeout: None,
             answered: 0,
             can_write: false,

@@ -6,6 +6,7 @@
 //! system table: it is never given an answer to a question that it did not ask.
 
 mod clauses;
+mod dump;
 mod records;
 mod topics;
 
@@ -47,6 +48,9 @@ enum Test {
 
 /// Gives nothing unless `text` is recognised. The columns of the answer are all text.
 pub fn compile(text: &str) -> Option<Compiled> {
+    if text == dump::QUERY {
+        return Some(dump::compile());
+    }
     if text.len() > QUERY_BYTES_MAX || !text.contains("FROM pg_catalog.pg_") {
         return None;
     }

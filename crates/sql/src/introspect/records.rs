@@ -132,7 +132,7 @@ fn oid(id: TableId) -> u64 {
     2 * u64::from(id.serial)
 }
 
-fn argument(argument: &Argument) -> String {
+pub(super) fn argument(argument: &Argument) -> String {
     let mode = match (argument.input, argument.output) {
         (true, true) => "INOUT ",
         (false, _) => "OUT ",
@@ -143,7 +143,7 @@ fn argument(argument: &Argument) -> String {
     format!("{mode}{name}{}{default}", argument.of)
 }
 
-fn quoted(name: &str) -> String {
+pub(super) fn quoted(name: &str) -> String {
     quote_identifier(name).expect("a name is short")
 }
 

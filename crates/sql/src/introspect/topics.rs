@@ -35,6 +35,8 @@ pub const ABSENT: [(&str, &str); 4] = [
 pub const NOTHING: Topic =
     Topic { from: "", joins: &[], truths: &[], orders: &[], records: |_, _| Ok(Vec::new()), varying: &[], fixed: &[] };
 
+pub const DUMP: Topic = Topic { records: super::dump::records, ..NOTHING };
+
 const TRUE: Option<&str> = Some("t");
 const FALSE: Option<&str> = Some("f");
 const EMPTY: Option<&str> = Some("");

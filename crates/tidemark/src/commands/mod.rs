@@ -1,5 +1,6 @@
 //! One file for each command: its arguments, and a `run`.
 
+pub mod backup;
 pub mod demo;
 pub mod deploy;
 pub mod down;

@@ -19,8 +19,9 @@ use tidemark_harness::{Endpoints, Topology, Writer};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
-use self::progress::Progress;
-use self::records::{Format, Records};
+pub use self::progress::Progress;
+pub use self::records::Format;
+use self::records::Records;
 use crate::local::{Folder, FolderArgument};
 use crate::output::say;
 use crate::source::Source;
@@ -63,6 +64,18 @@ pub struct Arguments {
     progress: Option<PathBuf>,
 }
 
+/// One file to load.
+pub struct Job {
+    /// The `COPY ... FROM STDIN`.
+    pub statement: String,
+    pub file: File,
+    pub format: Format,
+    pub header: bool,
+    /// Counting from 0.
+    pub owner_field: usize,
+    pub connections: u8,
+}
+
 /// Rows for one site, in the order of the file.
 #[derive(Default)]
 struct Batch {
@@ -76,7 +89,7 @@ struct Batch {
 /// What the connections share.
 struct Load {
     statement: String,
-    progress: Progress,
+    progress: Arc<Progress>,
     bar: ProgressBar,
 }
 
@@ -90,24 +103,41 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let format = arguments.format.unwrap_or(if is_csv { Format::Csv } else { Format::Text });
     let statement = format!("COPY {} FROM STDIN WITH (FORMAT {})", arguments.table, format.name());
     let progress_file = arguments.progress.clone().unwrap_or_else(|| path.with_added_extension("progress"));
+    let progress = Arc::new(Progress::open(&progress_file, &statement)?);
+    let Arguments { header, connections, .. } = arguments;
+    let job = Job { statement, file, format, header, owner_field: arguments.owner_field.get() - 1, connections };
+    let rows = send_file(job, &endpoints, &topology, &progress)
+        .map_err(|error| anyhow!("{}: {error:#}\nRun the same command again to load the rest.", path.display()))?;
+    progress.finish()?;
+    let seconds = began.elapsed().as_secs_f64();
+    say!("Loaded {rows} rows in {seconds:.1} s, {:.0} a second.", rows as f64 / seconds);
+    Ok(())
+}
+
+/// Returns the number of rows that were not known to be loaded already. Several jobs may share one `progress`.
+pub fn send_file(
+    job: Job,
+    endpoints: &Endpoints,
+    topology: &Topology,
+    progress: &Arc<Progress>,
+) -> anyhow::Result<u64> {
     let style = ProgressStyle::with_template("loading {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
-    let bar = ProgressBar::new(file.metadata()?.len()).with_style(style);
-    let load = Arc::new(Load { progress: Progress::open(&progress_file, &statement)?, statement, bar });
+    let bar = ProgressBar::new(job.file.metadata()?.len()).with_style(style);
+    let load = Arc::new(Load { progress: progress.clone(), statement: job.statement.clone(), bar });
 
     let runtime = tokio::runtime::Runtime::new()?;
     let (mut queues, mut tasks) = (BTreeMap::new(), JoinSet::new());
     for site in &topology.sites {
         let (queue, batches) = mpsc::channel(BATCHES_QUEUED);
         let batches = Arc::new(Mutex::new(batches));
-        for node in 0..arguments.connections.into() {
+        for node in 0..job.connections.into() {
             let writer = Writer::new(endpoints.direct(site)?, node);
             tasks.spawn_on(load.clone().send(site.clone(), writer, batches.clone()), runtime.handle());
         }
         queues.insert(site.clone(), queue);
     }
-    let records = Records::new(BufReader::with_capacity(1 << 20, file), format);
-    let name = path.display().to_string();
-    tasks.spawn_blocking_on(move || cut(records, &arguments, &topology, &queues).map(|()| 0), runtime.handle());
+    let topology = topology.clone();
+    tasks.spawn_blocking_on(move || cut(&job, &topology, &queues).map(|()| 0), runtime.handle());
     let loaded = runtime.block_on(async {
         let mut rows = 0;
         while let Some(sent) = tasks.join_next().await {
@@ -116,11 +146,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         anyhow::Ok(rows)
     });
     load.bar.finish_and_clear();
-    let rows = loaded.map_err(|error| anyhow!("{name}: {error:#}\nRun the same command again to load the rest."))?;
-    load.progress.finish()?;
-    let seconds = began.elapsed().as_secs_f64();
-    say!("Loaded {rows} rows in {seconds:.1} s, {:.0} a second.", rows as f64 / seconds);
-    Ok(())
+    loaded
 }
 
 impl Load {
@@ -134,7 +160,7 @@ impl Load {
         let mut rows = 0;
         loop {
             let Some(batch) = batches.lock().await.recv().await else { return Ok(rows) };
-            let id = self.progress.request_id(&site, batch.number, &batch.data);
+            let id = self.progress.request_id(&format!("{site} {}", self.statement), batch.number, &batch.data);
             if !self.progress.is_done(&id) {
                 let written = writer.write(&id, &self.statement, &batch.data).await;
                 written
@@ -148,22 +174,18 @@ impl Load {
 }
 
 /// A group's rows go to its first member. It stops quietly if a site's connections have failed: they will say why.
-fn cut(
-    mut records: Records<BufReader<File>>,
-    arguments: &Arguments,
-    topology: &Topology,
-    queues: &BTreeMap<String, mpsc::Sender<Batch>>,
-) -> anyhow::Result<()> {
+fn cut(job: &Job, topology: &Topology, queues: &BTreeMap<String, mpsc::Sender<Batch>>) -> anyhow::Result<()> {
+    let mut records = Records::new(BufReader::with_capacity(1 << 20, &job.file), job.format);
     let mut open: Vec<_> = queues.values().map(|queue| (queue, Batch::default())).collect();
     let place = |site: &String| queues.keys().position(|known| known == site);
     let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
     let places: HashMap<_, _> =
         owners.filter_map(|owner| Some((owner.as_bytes(), place(&topology.writers(owner)[0])?))).collect();
-    if arguments.header {
+    if job.header {
         records.advance()?;
     }
     while records.advance()? {
-        let (owner, line) = (records.field(arguments.owner_field.get() - 1), records.line());
+        let (owner, line) = (records.field(job.owner_field), records.line());
         let Some(&place) = places.get(owner) else {
             let owner = String::from_utf8_lossy(&owner[..owner.len().min(80)]);
             bail!("line {line}: {owner:?} is not a site or a group; see --owner-field and --header");

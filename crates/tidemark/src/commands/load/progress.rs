@@ -45,9 +45,9 @@ impl Progress {
         open().with_context(|| format!("cannot note the progress in {}; see --progress", path.display()))
     }
 
-    pub fn request_id(&self, site: &str, number: u64, data: &[u8]) -> String {
+    pub fn request_id(&self, destination: &str, number: u64, data: &[u8]) -> String {
         let mut hash = digest::Context::new(&digest::SHA256);
-        hash.update(format!("{}\n{site} {number}\n", self.first_line).as_bytes());
+        hash.update(format!("{}\n{destination} {number}\n", self.first_line).as_bytes());
         hash.update(data);
         let start = *hash.finish().as_ref().first_chunk().expect("a digest has 32 bytes");
         format!("load {:032x}", u128::from_le_bytes(start))

@@ -1,0 +1,21 @@
+//! `tidemark backup` and `tidemark restore`: a logical copy of all sites at one position, over the PostgreSQL protocol.
+//!
+//! It holds statements and rows, and nothing of the plan, so it can be restored under another cluster file.
+
+mod manifest;
+mod pages;
+pub mod restore;
+pub mod take;
+
+use std::time::Duration;
+
+use tidemark_harness::{Answer, Connection, Failure};
+
+const SCHEMA_QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+/// A node gives up on a statement long before, so this only ends the wait for one that is paused or cut off.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn ask(connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
+    let answer = tokio::time::timeout(ANSWER_TIMEOUT, connection.query(sql)).await;
+    answer.unwrap_or_else(|late| Err(Failure::Lost(late.into())))
+}

@@ -1,0 +1,84 @@
+//! Reads one owner's rows of one table in key order, a page at a time, so that neither end ever holds many.
+//!
+//! After the key (a, b, c) come the rows with the same a and b and a higher c, then those with the same a and a higher b,
+//! and then those with a higher a. Each of these is one seek.
+
+use tidemark_harness::{Connection, Failure, Row};
+
+use super::ask;
+use super::manifest::Table;
+
+const FIRST_PAGE_ROWS: usize = 16;
+const PAGE_BYTES: usize = 1 << 20;
+
+pub struct Pages<'a> {
+    table: &'a Table,
+    /// The last key that was read, as literals. At first, only the owner.
+    last: Vec<String>,
+    /// How many key columns the next page shares with `last`. None is left when it is 0.
+    shared: usize,
+    rows: usize,
+    rows_max: usize,
+}
+
+pub struct Page {
+    pub rows: u64,
+    /// In COPY's text format.
+    pub data: Vec<u8>,
+}
+
+impl<'a> Pages<'a> {
+    pub fn new(table: &'a Table, owner: &str, rows_max: usize) -> Self {
+        Self { table, last: vec![literal(owner)], shared: 1, rows: FIRST_PAGE_ROWS.min(rows_max), rows_max }
+    }
+
+    /// A page may be empty without being the last.
+    pub async fn next(&mut self, connection: &mut Connection) -> Result<Option<Page>, Failure> {
+        if self.shared == 0 {
+            return Ok(None);
+        }
+        let rows = ask(connection, &self.query()).await?.outcomes.pop().unwrap_or_default().rows;
+        let mut data = Vec::new();
+        rows.iter().for_each(|row| encode(row, &mut data));
+        match rows.last().filter(|_| rows.len() == self.rows) {
+            Some(row) => {
+                self.last = self.table.key.iter().map(|&at| literal(row[at].as_deref().unwrap_or_default())).collect();
+                self.shared = self.last.len() - 1;
+                self.rows = (rows.len() * PAGE_BYTES / data.len()).clamp(1, self.rows_max.min(4 * self.rows));
+            }
+            None => self.shared -= 1,
+        }
+        Ok(Some(Page { rows: rows.len() as u64, data }))
+    }
+
+    fn query(&self) -> String {
+        let Table { name, columns, key, .. } = self.table;
+        let key: Vec<_> = key.iter().map(|&at| columns[at].as_str()).collect();
+        let term = |(at, value)| format!("{} {} {value}", key[at], if at < self.shared { "=" } else { ">" });
+        let terms: Vec<_> = self.last.iter().take(self.shared + 1).enumerate().map(term).collect();
+        let (columns, terms, key) = (columns.join(", "), terms.join(" AND "), key.join(", "));
+        format!("SELECT {columns} FROM {name} WHERE {terms} ORDER BY {key} LIMIT {}", self.rows)
+    }
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn encode(row: &Row, out: &mut Vec<u8>) {
+    for (at, field) in row.iter().enumerate() {
+        for byte in field.as_deref().unwrap_or_default().bytes() {
+            match byte {
+                b'\\' => out.extend(b"\\\\"),
+                b'\t' => out.extend(b"\\t"),
+                b'\n' => out.extend(b"\\n"),
+                b'\r' => out.extend(b"\\r"),
+                _ => out.push(byte),
+            }
+        }
+        if field.is_none() {
+            out.extend(b"\\N");
+        }
+        out.push(if at + 1 == row.len() { b'\n' } else { b'\t' });
+    }
+}

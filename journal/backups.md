@@ -1,0 +1,46 @@
+# Backups, and replacing a machine
+
+## One position at all sites
+
+A port leases slots from its lane's pool in one transaction, but the pool is read at one site and the lease at another. A
+backup whose sites differ by one transaction loses slots or sells them twice.
+
+We did not build a copy of the data folders: their keys hold owners' numbers from the plan, so it could not be restored with
+another port. The backup is statements and rows, read over the PostgreSQL protocol, and `load` puts them back.
+
+| how the sites' blocks are opened | under six clients that lease from one pool |
+| --- | --- |
+| `tidemark.after` the same position | Pool and leases disagreed, by 2 to 4, in each of 3 runs of up to 30 backups. |
+| `tidemark.at` the same position | They agreed in all 30 backups of each run. |
+
+`tidemark.at` is a snapshot that waits where another would move back. Its pin is the one that any open block has, so nothing
+new is replicated. The price is that the pin dies with its node, and the backup then starts again.
+
+**Our first test could not tell the two apart.** It took one backup, and passed with `after` too. It now takes 30.
+
+## Measured
+
+Three sites and five nodes on one shared machine, a development build, 1,500,000 rows (74 MB) with a unique index, no other
+clients; one run each. We have not measured 14 ports, or what a backup does to the bookings' p99.
+
+| | seconds |
+| --- | --- |
+| `load` of the rows | 11.6 |
+| `backup` | 1.6 |
+| `backup`, with a node that it was reading killed after 0.4 s | 2.9 |
+| `restore` | 12.5 |
+
+The sorted rows of both backups, and of a backup of the restored cluster, had the checksum of the original file.
+
+## The schema's order
+
+A default may call a function that reads a table, and functions may call each other. Rather than work out an order, the dump
+declares each function with a body that only fails. Tables and declarations are tried until none is left, and then the bodies
+replace them. Indexes come before rows, since UNIQUE that is added later cannot vouch for all older ones.
+
+## A machine at a new address
+
+We guessed that the other nodes would have to learn the address first, and wrote a reload of the cluster file after each failed
+call. The test passed with the reload taken out: the new node calls the others, and a connection carries both directions.
+So we dropped it. The test replaces all six nodes of two sites in turn, under a writer, restarts no other, and counts every
+write once. Only a snapshot takes a connection of its own, which is why the steps still end with a rolling restart.
