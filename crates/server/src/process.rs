@@ -18,6 +18,8 @@ pub const STACK_BYTES: usize = 16 << 20;
 /// The name of the threads that serve clients.
 pub const CLIENT_THREAD: &str = "client";
 
+const URGENT_NICENESS: i32 = -15;
+
 pub fn prepare(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
     // A log that cannot be written, as on a full disk, must not stop the node.
@@ -54,6 +56,16 @@ pub fn open_files_max() -> usize {
 /// Starts a thread that nobody joins.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
     std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(work).map(drop)
+}
+
+/// As [`spawn`], for a thread that other nodes wait on. If the system allows, it goes ahead of other work on a busy
+/// machine, so that a crowd of clients cannot make the node look dead.
+pub fn spawn_urgent(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    spawn(name, || {
+        // On Linux this is the calling thread's alone. Without the right to, it simply stays as it is.
+        let _ = rustix::process::setpriority_process(None, URGENT_NICENESS);
+        work();
+    })
 }
 
 /// Ends the process without running exit handlers: the storage engine's would race with its own threads.

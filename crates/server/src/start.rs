@@ -94,7 +94,7 @@ impl Parts {
             writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone())?,
             aside: AsidePool::start(arguments.aside_threads.get(), &mailbox)?,
         };
-        process::spawn("core", move || Driver::new(node, around).run())?;
+        process::spawn_urgent("core", move || Driver::new(node, around).run())?;
 
         let front_config = front_config(&config);
         let admin = Admin {

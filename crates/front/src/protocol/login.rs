@@ -12,6 +12,7 @@ use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
 use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
 use tidemark_sql::Verifier;
 use tidemark_value::{SqlError, sqlstate};
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Frame, Hangup, Socket, reply};
@@ -25,7 +26,14 @@ const AUTHENTICATION_SASL: u32 = 10;
 const AUTHENTICATION_SASL_CONTINUE: u32 = 11;
 const AUTHENTICATION_SASL_FINAL: u32 = 12;
 
+/// Answering a challenge costs a client milliseconds of CPU. When thousands log in at once from this machine, they would
+/// starve the node of it, so only this many are challenged at a time...
+const CHALLENGES_MAX: usize = 1;
+/// ...but nobody waits longer than this for one that is slow or far away.
+const CHALLENGE_TURN: Duration = Duration::from_millis(4);
+
 pub struct Gate {
+    challenges: Semaphore,
     tls: Option<TlsAcceptor>,
     patience: Duration,
 }
@@ -40,7 +48,11 @@ pub enum Greeting {
 
 impl Gate {
     pub fn new(config: &FrontConfig) -> Self {
-        Self { tls: config.tls.clone().map(TlsAcceptor::from), patience: config.limits.login_time_max }
+        Self {
+            challenges: Semaphore::new(CHALLENGES_MAX),
+            tls: config.tls.clone().map(TlsAcceptor::from),
+            patience: config.limits.login_time_max,
+        }
     }
 
     /// Settles encryption, and reads the client's first real message.
@@ -93,7 +105,14 @@ impl Gate {
         let (challenge, waiting) = ScramServerAuth::new()
             .on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret)
             .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
-        let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes()).await?;
+        let turn = self.challenges.acquire().await.expect("the semaphore is never closed");
+        let proof = {
+            let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes());
+            tokio::pin!(proof);
+            let prompt = tokio::time::timeout(CHALLENGE_TURN, &mut proof).await;
+            drop(turn);
+            if let Ok(proof) = prompt { proof } else { proof.await }?
+        };
         let Ok(signature) = waiting.on_client_final_message(&proof.body) else {
             let message = format!("password authentication failed for user \"{user}\"");
             return Err(SqlError::new(sqlstate::INVALID_PASSWORD, message).into());

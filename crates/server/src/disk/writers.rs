@@ -38,9 +38,9 @@ impl Writers {
         let writers = Self::default();
         let share = || (writers.clone(), disk.clone(), mailbox.clone());
         let (own, disk, mailbox) = share();
-        process::spawn("log", move || own.run_log(&disk, &mailbox))?;
+        process::spawn_urgent("log", move || own.run_log(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
-        process::spawn("apply", move || own.run_applies(&disk, &mailbox, &views, &hot_rows))?;
+        process::spawn_urgent("apply", move || own.run_applies(&disk, &mailbox, &views, &hot_rows))?;
         let (own, disk, mailbox) = share();
         process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
         Ok(writers)
