@@ -15,8 +15,6 @@ pub(super) struct Ahead {
     pub overlay: Overlay,
     /// The keys written since they were last taken, while any long transaction must know.
     pub written: Option<Vec<Bytes>>,
-    /// Whether entries may be further apart than usual. Each costs every member a sync and several wake-ups.
-    pub is_leisurely: bool,
     events: Vec<Event>,
     bytes: usize,
     /// Whether anyone is waiting on one of the events.
@@ -35,7 +33,6 @@ impl Ahead {
             frontier: state.frontier.clone(),
             overlay: Overlay::default(),
             written: None,
-            is_leisurely: false,
             events: Vec::new(),
             bytes: 0,
             is_urgent: false,
@@ -91,7 +88,7 @@ impl Ahead {
         match () {
             () if self.events.is_empty() => Moment::MAX,
             () if self.is_full(tuning) => Moment(0),
-            () if self.is_urgent => self.sealed_at + tuning.entry_interval * if self.is_leisurely { 3 } else { 1 },
+            () if self.is_urgent => self.sealed_at + tuning.entry_interval,
             () => self.sealed_at + 2 * tuning.idle_mark_interval,
         }
     }

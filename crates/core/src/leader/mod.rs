@@ -255,7 +255,6 @@ impl Leader {
         self.follow_schema_changes(now);
         self.tidy(now);
 
-        self.ahead.is_leisurely = self.scheduler.is_tidal();
         let entry = self.ahead.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };

@@ -54,10 +54,6 @@ impl Places {
         Self { context, queues: BTreeMap::new(), places: BTreeMap::new(), shelters: BTreeMap::new(), held: None }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
-    }
-
     /// Takes note of a request as it arrives, and returns the fences that its party had.
     pub fn receive(&mut self, now: Moment, queueing: &mut Queueing) -> Claim {
         let (Queueing::Join(party, _) | Queueing::Leave(party)) = *queueing;

@@ -34,8 +34,6 @@ use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
-/// With this many set aside, the few milliseconds that larger entries cost the rest go unnoticed.
-const TIDAL_COUNT: usize = 16;
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -175,11 +173,6 @@ impl Scheduler {
 
     pub fn oldest_overlaid(&self) -> Position {
         self.long.oldest_overlaid()
-    }
-
-    /// Whether most writes here wait for a tide anyway.
-    pub fn is_tidal(&self) -> bool {
-        self.transactions.len() >= TIDAL_COUNT && !self.has_work() && self.places.is_empty()
     }
 
     pub fn take_schema_changes(&mut self) -> Vec<Position> {
