@@ -24,8 +24,8 @@ use crate::site::Frontier;
 
 /// How many of an upstream site's tides are remembered while this site is behind it.
 const ANNOUNCED_MAX: usize = 256;
-/// The median of this many rounds counts, so that one hiccup does not lengthen the period.
-const ROUNDS_MEASURED: usize = 5;
+/// The median of this many rounds counts. With few, chance lengthens the period, and with it the batches.
+const ROUNDS_MEASURED: usize = 15;
 
 pub(super) struct Tides {
     pub timetable: Timetable,
