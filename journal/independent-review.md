@@ -5,9 +5,8 @@ back while nodes failed under load, and judged the record with a checker of thei
 
 **What was checked.** 5 runs on 15 nodes, with 144 fault episodes: kills, pauses, one-way cuts, slow sites, and old, empty or
 damaged disks. Among 546,000 acknowledged writes and 1.83 million reads there was no lost write, no cycle and no gap. The
-checker caught all ten anomalies planted in a record. One run, at a load average of 100 to 200 on 32 cores, missed two timing
-promises: lag below a dead site reached 4.7 s, and 10 of 92 checks that unaffected writes go on failed. We put that down to the
-load, without proof. Full scale, power loss, full disks, wrong clocks and reseeding were not checked.
+checker caught all ten anomalies planted in a record. One run had `leave_behind = false`. There, as that setting implies, lag below a dead site
+grew, and 10 of 92 checks that unaffected writes go on failed, which is finding 7. Full scale, power loss, full disks, wrong clocks and reseeding were not checked.
 
 ## Findings
 

@@ -99,8 +99,20 @@ goes only below the oldest pin, and each stalled mark or fence has a pin at or b
 
 ## How much has run
 
-About 85,000 seeds over several commits, most with row fences alone: 23,000 since the standing fences came, and 13,000,
-all green, since the last fix. Bugs were still turning up at about one in 10,000 seeds, so 100,000 on one commit is still owed.
+About 85,000 seeds while the simulator was being built, and then runs of 100,000 on one commit each. The first two were not clean:
+
+| run | failures | cause |
+| --- | --- | --- |
+| 1 | 2 **wrong answers** | A group's version that came late was still in the leader's overlay when the store collected it with the newer deletion. The overlay brought the row back. |
+| | 1 | A grant that came through relays let a write commit after a one-way cut. |
+| | 1 | A long transaction that had given way to DDL kept taking the site for itself. |
+| 2 | 3 | The gateway did not keep to a queue's own time limit. |
+| | 1 | A waiting transaction did not count as interest, so an open fence never closed. |
+| 3, on 6b19beb | none | |
+FINAL_SEEDS
+The first guess at the wrong answers was the validation of long runs, since both involved one. It was sound; they only kept a copy of the
+overlay for longer. Each fix was checked on the commit that failed, with the seed that failed. The real store collects only after a flush,
+so the window there is far narrower, but it was open.
 
 ## What it cannot see
 

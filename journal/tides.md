@@ -37,14 +37,39 @@ short then slows the rounds instead of starving the readers, which is the cliff 
 3. *I expected holding alone to find the best pace,* as a self-timed circuit does. It finds the best mean. But the rounds
    come alternately short and long, and the p99 is the long one. So the period must be long enough that holding is rare.
 
-So sites time their rounds and pass around the longest, and each epoch of about 2 s is cut into as many periods as that allows.
+So sites time their rounds and pass around the longest, and each epoch of about 3 s is cut into as many periods as that allows.
 With one port made 100 ms slower in mid-run, the p99 of each second went 125, 261, 214, and then stayed at 233, with none refused.
 
 ## Taking turns
 
 With no period, each site holds as soon as a transaction is blocked and goes on when the postponements come. It is the
 same mechanism with the period set to one step of the clock. It is in commit 3a776d3, as `fences = "turns"`.
-TURNS_RESULT
+
+At peak on a quiet 32-core machine, one run each of the same build: **turns 173 ms** (mean 60, copies 385 ms old at p99), **a period
+152 ms** (mean 52, 253 ms). Turns lost for the reason in 3 above, and because a clock that mostly stands makes every copy older.
+Commit 7323b7d removed it, with the baseline's exclusive rows.
+
+## On 32 cores: the batches are on the critical path
+
+The model has free CPU, and gave 117 ms. On real nodes each site on a cycle must run its batch before the next can: CNSHA, KRPUS
+and USLAX are 100 ms around, and a second run of a booking takes about 43 µs there. By profile, that is 22% the row cache, 21% the
+one scan in `cancel` and about 35% the SQL engine. So period = trip + commits + c × period, where c is the share of a core that the cycle's
+batches take together.
+
+| change | p99 at peak, ms | |
+| --- | --- | --- |
+| first measurement | 152 | |
+| log entries 12 ms apart while most writes wait anyway; relays only with 10 ms to spare; 3 s epochs | 162 | CPU fell only from 429 to 408 µs. The entries were taken back in 633b163; the loser is 7197440. |
+| median of 5 rounds, again | 206, 160 | These two rows were run alternately, on a machine with other work. |
+| **median of 15 rounds** | 147, 140 | The longest of many short medians is mostly chance, and a longer period makes longer batches. |
+
+*I expected `dense.toml` to be slow because every site relayed all the streams above it just as the tide came.* Sending them direct
+took it only from 815 to 785 ms. There one cycle passes through all 14 sites, so c is the whole cluster's work, about 0.65 by estimate, and the
+period runs to its cap. It needs c below 0.15.
+
+Cutting a batch into parts, so that the next site can start on the first, was worked through and fails: a holder's second part would come after its
+writer's first, and so have to wait for it. Keeping a first run's reads for the second would save about a third, by the profile; it was not built.
+
 
 ## Which fragments stand
 
