@@ -20,7 +20,7 @@ grew, and 10 of 92 checks that unaffected writes go on failed, which is finding 
 | A COMMIT that needs a cut-off peer may get `40001` rather than `55T01`. | Documented, not changed. The answer really has changed, and only the leader knows which peers are reachable. | |
 | The list of missing SQL was out of date. Nothing said that a statement with no owner leaves out report copies unless it is read-only, what `leave_behind = false` does to eager writes, or that a copy over 5 s behind is read frozen. | The documents say so. | |
 
-The reviewer's directed cases all pass with the first four fixes. The runs under load have not been repeated since.
+The reviewer's directed cases all pass with the first four fixes. 
 
 The fixes changed what each simulator seed means, and seed 627 then found an older fault: a paused node answered an overdue
 schema change before its own readers could see it. The answer now waits for the store.
@@ -54,3 +54,17 @@ It was changed in four places after its first run, and someone else read them.
   hides the first finding. It should end as the fix does.
 - **A held write has its own verdict.** It still fails the run, but only if the write commits and began over 500 ms before the
   fault ended. One that is held for 2 s and then refused passes.
+
+## Repeated after the last fix, on 50c1a39
+
+A second reviewer tightened the last two rules above, and ran three new seeds once each, with 29 fault episodes a seed on 15 nodes.
+Among 384,822 acknowledged writes, 74,858 refusals and 1.2 million reads, no promise of safety or timing was broken. All 12 planted anomalies were caught.
+A write without a majority was refused within 37 ms, and copies below a dead or slow site were at most 249 and 1,038 ms behind.
+58 more directed cases held, for roles, UNIQUE races, index builds across a failover and rolling kills.
+
+Two probes failed, since they still expected `0A000` for ADD COLUMN and CREATE INDEX. They were replaced by DROP COLUMN and a partial index.
+A third reader found all four changes at least as strict as before, and ran the first seed again with them: it passed. The bound of 500 ms
+on a refusal's arrival is the review's own, and stricter than the documents.
+
+Found and left: an expired `tidemark.at` gets the right code with a message that blames a lagging site, and a partial index is refused
+as "WHERE is not supported". As before, full scale, power loss, full disks, wrong clocks and reseeding were outside this review.

@@ -109,7 +109,7 @@ About 85,000 seeds while the simulator was being built, and then runs of 100,000
 | 2 | 3 | The gateway did not keep to a queue's own time limit. |
 | | 1 | A waiting transaction did not count as interest, so an open fence never closed. |
 | 3, on 6b19beb | none | |
-FINAL_SEEDS
+| 4, on 50c1a39 | none | |
 The first guess at the wrong answers was the validation of long runs, since both involved one. It was sound; they only kept a copy of the
 overlay for longer. Each fix was checked on the commit that failed, with the seed that failed. The real store collects only after a flush,
 so the window there is far narrower, but it was open.

@@ -1,0 +1,46 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and the choice.
+
+**The protocol**
+
+- [The shape of the core](core-structure.md)
+- [The baseline, and why it convoys](baseline.md)
+- [Choosing the order of sites](site-order.md)
+- [Hot rows: standing fences, tides, and a period that sets itself](tides.md)
+- [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
+- [One group row, written from four ports](hot-group-rows.md)
+
+**A node**
+
+- [Threads and connections](node-threads.md)
+- [The Raft log on disk](log-on-disk.md)
+- [Rows in RocksDB](state-store.md)
+- [One memory budget, and bulk loads](memory-and-loading.md)
+- [Too much work, and too many logins](overload.md)
+- [A large transaction must not look like a dead node](large-transactions.md)
+- [TLS between nodes, and who a peer is](tls.md)
+
+**SQL**
+
+- [The engine](sql-engine.md) and its [values](values.md)
+- [Sessions run statements late](sessions.md)
+- [Indexes, joins and added columns](indexes.md)
+- [Roles, psql's catalog queries, and the drivers](roles-and-drivers.md)
+
+**Faults, and the evidence**
+
+- [Damaged disks and snapshots](damaged-disks.md)
+- [Ten minutes without a port, and a power cut](long-outages.md)
+- [The simulator](simulator.md)
+- [The model check and the fuzzers](model-check-and-fuzzing.md)
+- [Judging a real cluster from outside](verify.md)
+- [An independent review](independent-review.md)
+
+**Running and measuring**
+
+- [A cluster on one machine](local-clusters.md)
+- [The load generator](load-generator.md)
+- [600 million records on separate machines](full-scale.md)
+- [Watching a cluster](watching.md)
+- [Backups, and replacing a machine](backups.md)
