@@ -155,7 +155,7 @@ impl Clock {
     /// A mark is one tick below its site's clock, so steps fall a tick for each site past the round figure: the wave is
     /// still past that figure when it reaches the bottom of the order.
     fn past(&self, figure: Tick) -> Tick {
-        Tick(figure.0 + self.context.placement().site_count() as u64)
+        Tick(figure.0.saturating_add(self.context.placement().site_count() as u64))
     }
 
     /// Where a free clock stands at `time`, and when it next moves.
