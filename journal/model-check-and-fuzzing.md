@@ -77,3 +77,6 @@ faults. It found four things beside them. Each has a script in the simulator's `
 - A site with *all* its disks put back to an old state reused the numbers of its stream, and holders silently dropped
   its new writes. It now stops when a holder shows that it is ahead. This is a guard and no promise: if the site commits
   past the holder's number before hearing from it, nothing shows.
+
+**Later.** A change in timing gave the peer fuzzer's seed 98 a new meaning, and it found that a time near the largest number
+overflowed the clock's next step. That sum now saturates, like the timetable's. Such a time is still believed.
