@@ -68,3 +68,5 @@ on a refusal's arrival is the review's own, and stricter than the documents.
 
 Found and left: an expired `tidemark.at` gets the right code with a message that blames a lagging site, and a partial index is refused
 as "WHERE is not supported". As before, full scale, power loss, full disks, wrong clocks and reseeding were outside this review.
+
+One more new seed passed on de0e792, the last change to the code: 127,715 acknowledged writes through 29 fault episodes.
