@@ -84,3 +84,8 @@ Every step of a free clock is a log entry at every site. At 10 ms, an idle clust
 fence needs small steps, so they are now 60 ms unless one has been asked for in the last 5 s: 0.5 cores. The price is up to
 60 ms more for the first such write after a quiet spell. Log entries went from 1 ms to 4 ms apart at the least, since 42 nodes were using all
 the syncs that the disk had; an entry that carries a step or a tide still goes at once.
+
+## Where it ended
+
+Three runs of 50c1a39 at peak, alternating with the baseline's, gave 146, 154 and 154 ms. The baseline refused a fifth of the bookings each time.
+So the 140 above was a lucky run, and the target of 150 is missed by 3%. [docs/performance.md](../docs/performance.md) has every case.
