@@ -34,3 +34,9 @@ The finished log, with frames, checksums and a thread that makes the next segmen
 **What follows.** Idle syncs cost a third of a core in all. This disk gives about 30,000 syncs a second, whoever asks, and
 at that rate they cost about 2.2 cores: nearly 90 µs for each of 25,000 transactions. Only fewer, larger entries can
 lower that. Reading entries back always goes to the disk, so recent ones are best kept in memory above the log.
+
+**A bug that reading found.** The thread made the next spare as soon as the last was taken. A kill before the first frame
+reached the taken one then left two segments without a frame, which recovery calls damage: a replicated node set its
+sound data aside, and a lone one would not start. A large entry makes the window wide, since it always starts a segment
+and is slow to encode; a test that kills during a 200 MB write failed on its first run. The spare is now ordered only after
+that first frame is durable, so recovery is as strict as it was. The older kill test wrote 3 kB frames, and never hit it.

@@ -89,7 +89,11 @@ impl DiskLog {
             tail.partial_block.clear();
             self.index.write().segments.push_back(tail.segment.clone());
         }
+        let is_first_in_segment = tail.offset == BLOCK_BYTES as u64;
         let frame = tail.append(outline, writes)?;
+        if is_first_in_segment {
+            self.supply.order(tail.segment.number + 1);
+        }
         let mut index = self.index.write();
         index.apply(tail.segment.number, &frame);
         while let Some(segment) = index.pop_unused() {

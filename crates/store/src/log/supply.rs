@@ -2,6 +2,8 @@
 //!
 //! Trimmed segments are reused, which saves filling new ones with zeros. Until then they stay under their names, oldest
 //! going first, so that the files on disk are always consecutive.
+//!
+//! At most one segment on disk is without a frame. Recovery relies on that to tell a spare from one that is damaged.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -28,8 +30,8 @@ pub struct Supply {
 
 struct Stock {
     spare: Option<Segment>,
-    /// The number that the spare has, or will have.
-    number: u64,
+    /// The number of the spare that is to be made, if one is.
+    ordered: Option<u64>,
     /// Oldest first.
     trimmed: VecDeque<Arc<Segment>>,
     failure: Option<DiskError>,
@@ -38,7 +40,8 @@ struct Stock {
 
 impl Supply {
     pub fn start(folder: &Path, bytes: u64, number: u64, spare: Option<Segment>) -> Result<Self, DiskError> {
-        let stock = Stock { spare, number, trimmed: VecDeque::new(), failure: None, is_stopping: false };
+        let ordered = spare.is_none().then_some(number);
+        let stock = Stock { spare, ordered, trimmed: VecDeque::new(), failure: None, is_stopping: false };
         let shared = Arc::new((Mutex::new(stock), Condvar::new()));
         let (theirs, path) = (shared.clone(), PathBuf::from(folder));
         let work = move || theirs.0.lock().failure = keep_stocked(&path, bytes, &theirs.0, &theirs.1).err();
@@ -46,14 +49,16 @@ impl Supply {
         Ok(Self { shared, thread: Some(thread) })
     }
 
-    /// The next segment, if it is ready.
+    /// The next segment, if it is ready. There is no other until [`Supply::order`].
     pub fn take(&self) -> Result<Option<Segment>, DiskError> {
         let mut stock = self.shared.0.lock();
-        if stock.spare.is_some() {
-            stock.number += 1;
-            self.shared.1.notify_one();
-        }
         stock.failure.clone().map_or(Ok(stock.spare.take()), Err)
+    }
+
+    /// Has segment `number` made. The one before it must hold a durable frame.
+    pub fn order(&self, number: u64) {
+        self.shared.0.lock().ordered = Some(number);
+        self.shared.1.notify_one();
     }
 
     /// The frame that trimmed the segment must be durable.
@@ -74,10 +79,10 @@ impl Drop for Supply {
 fn keep_stocked(folder: &Path, bytes: u64, stock: &Mutex<Stock>, changed: &Condvar) -> Result<(), DiskError> {
     let mut stock = stock.lock();
     while !stock.is_stopping {
-        if stock.spare.is_none() {
-            let (number, used) = (stock.number, stock.trimmed.pop_front());
+        if let Some(number) = stock.ordered {
+            let used = stock.trimmed.pop_front();
             match MutexGuard::unlocked(&mut stock, || prepare(folder, number, bytes, used)) {
-                Ok(segment) => stock.spare = Some(segment),
+                Ok(segment) => (stock.spare, stock.ordered) = (Some(segment), None),
                 Err(DiskError::Full(_)) => drop(changed.wait_for(&mut stock, RETRY_INTERVAL)),
                 Err(error) => return Err(error),
             }
