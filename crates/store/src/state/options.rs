@@ -73,6 +73,8 @@ fn column_family(budget: &Budget) -> Options {
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_target_file_size_base(2 * buffer_bytes);
     options.set_target_file_size_multiplier(2);
+    // This cuts a thin file that spans many below it. Uncut, one hot row's tombstones would rewrite them all.
+    options.set_max_compaction_bytes(4 * buffer_bytes);
     options.set_max_bytes_for_level_base(4 * buffer_bytes);
     options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILES);
     // Slower reads during a bulk load are better than a stall in applying the log.
