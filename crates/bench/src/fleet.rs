@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, getrlimit};
@@ -67,7 +68,8 @@ impl Fleet {
             let first_site = freight.topology.sites.iter().take_while(|site| **site != sites[0].site).count();
             let seed = seed ^ (index as u64) << 48 ^ (first_site as u64) << 32;
             let (freight, traffic) = (freight.clone(), traffic.clone());
-            workers.push(Worker::start(&Setup { freight, traffic, protocol: endpoints.protocol, parts, seed }).await?);
+            let (protocol, answer_timeout) = (endpoints.protocol, Duration::from_secs(options.timeout));
+            workers.push(Worker::start(&Setup { freight, traffic, protocol, answer_timeout, parts, seed }).await?);
         }
         Ok(Self { workers, terminals })
     }

@@ -46,6 +46,9 @@ pub struct Options {
     /// Seconds of load before the window
     #[arg(long, default_value_t = 10)]
     pub warmup: u64,
+    /// Seconds that a terminal waits for an answer. Then the outcome is unknown, and it connects again
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub timeout: u64,
     /// Seconds that the copies get to catch up before an invariant counts as broken
     #[arg(long, default_value_t = 60)]
     pub settle: u64,

@@ -20,6 +20,7 @@ pub struct Setup {
     pub freight: Freight,
     pub traffic: Traffic,
     pub protocol: Protocol,
+    pub answer_timeout: Duration,
     pub parts: Vec<Part>,
     pub seed: u64,
 }

@@ -36,6 +36,7 @@ pub struct Site {
     pub share: f64,
     target: Target,
     protocol: Protocol,
+    answer_timeout: Duration,
     terminals: Vec<usize>,
     generator: Generator,
     /// Cleared once the server turns out not to be Tidemark.
@@ -71,6 +72,7 @@ impl Site {
             share: part.share,
             target: part.target.clone(),
             protocol: setup.protocol,
+            answer_timeout: setup.answer_timeout,
             terminals: part.terminals.clone(),
             generator: Generator::new(&setup.freight, &part.site, &setup.traffic),
             reports_age: Cell::new(true),
@@ -161,7 +163,7 @@ impl Site {
 
         let sampled = || self.reports_age.get() && self.state.borrow_mut().random.random_ratio(1, AGE_SAMPLE_EVERY);
         if kind == Kind::Quote && result.is_ok() && sampled() {
-            result = terminal.connection.query("SHOW tidemark.lag_ms").await;
+            result = self.in_time(terminal.connection.query("SHOW tidemark.lag_ms")).await;
             self.note_age(&job, &result);
         }
         let state = &mut *self.state.borrow_mut();
@@ -181,7 +183,12 @@ impl Site {
                 connection.execute("", &transaction.parameters)?;
             }
         }
-        connection.sync().await
+        self.in_time(connection.sync()).await
+    }
+
+    /// A machine that loses power closes no connection, so its terminals would wait for ever.
+    async fn in_time(&self, exchange: impl Future<Output = Result<Answer, Failure>>) -> Result<Answer, Failure> {
+        tokio::time::timeout(self.answer_timeout, exchange).await.map_err(std::io::Error::from)?
     }
 
     fn note_age(&self, job: &Job, shown: &Result<Answer, Failure>) {
