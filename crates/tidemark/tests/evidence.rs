@@ -23,6 +23,7 @@ AB = ["A", "B"]
 berth_plans = { A = ["B"], B = ["C"], C = ["A"] }
 sailings = { A = ["B"], B = ["C"], C = ["A"] }
 bookings = { A = ["B"] }
+verify_lists = { A = ["B"], B = ["C"], C = ["A"] }
 "#;
 
 /// The seed is random, so that each run of the tests tries other faults. A failure prints it, and keeps the record.
@@ -52,4 +53,16 @@ fn bench_books_slots_through_a_failover_and_notices_a_double_sale() {
     cluster.await_rows("B", "SELECT count(*) FROM bookings WHERE port = 'B' AND voyage = 1 AND slot = 1000000", "1");
     cluster
         .check_fails(&format!("{bench} --no-load --seconds 0 --settle 0"), "B: sailings, slots and bookings disagree");
+}
+
+#[test]
+fn a_history_is_recorded_beside_other_tables_and_judged_by_a_log_of_outside_faults() {
+    let cluster = Cluster::start(SMALL_FREIGHT, "CREATE TABLE sailings (port text PRIMARY KEY)");
+    cluster.run("verify --dir data --beside --seconds 3 --clients 1 --record history");
+    let said = cluster.run("verify --judge history");
+    assert!(said.ends_with("no anomaly\n"), "{said}");
+
+    // B went on committing, so a log that says that it was down all along must not pass.
+    std::fs::write(cluster.path("log"), r#"{"from": 0, "to": 9e9, "name": "an outage", "down": ["B"]}"#).unwrap();
+    cluster.check_fails("verify --judge history --fault-log log", "anomalies");
 }

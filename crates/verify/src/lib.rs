@@ -3,6 +3,7 @@
 //! It knows the store only as its users do: by the PostgreSQL protocol, the command line and the published promises.
 //! `run` makes a `record`, `judge` holds it to each promise, and `summary` and `timeline` show the result.
 
+mod fault_log;
 mod judge;
 mod record;
 mod run;
@@ -30,9 +31,16 @@ pub struct Options {
     /// Use the running cluster in this folder. It must have no tables yet, and its nodes will be killed and wiped
     #[arg(long, conflicts_with = "cluster")]
     pub dir: Option<PathBuf>,
+    /// Run beside that cluster's other work: use only tables named verify_*, and make no faults. Make your own
+    /// meanwhile, and judge the record afterwards with --fault-log
+    #[arg(long, requires = "dir", conflicts_with = "faults")]
+    pub beside: bool,
     /// Run nothing, but judge this record again
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "dir", "record"])]
     pub judge: Option<PathBuf>,
+    /// The faults that were made from outside while it was recorded; docs/verify.md has the format
+    #[arg(long, value_name = "FILE", requires = "judge")]
+    pub fault_log: Option<PathBuf>,
     /// Where to write the record. Its timeline goes beside it, as SVG [default: verify-SEED.jsonl]
     #[arg(long, value_name = "FILE")]
     pub record: Option<PathBuf>,
@@ -57,13 +65,14 @@ pub struct Options {
 /// Fails if a promise is broken, or the run could not be made.
 pub fn run(options: Options) -> Result<()> {
     if let Some(path) = &options.judge {
-        return judge_file(path);
+        return judge_file(path, options.fault_log.as_deref());
     }
     let settings = Settings {
         seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         seconds: options.seconds,
         clients: options.clients,
         pause: Duration::from_millis(options.pause),
+        is_beside: options.beside,
         episodes: options.faults.unwrap_or_else(|| Episode::value_variants().to_vec()),
     };
     let path = options.record.unwrap_or_else(|| format!("verify-{}.jsonl", settings.seed).into());
@@ -71,7 +80,11 @@ pub fn run(options: Options) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     if let Some(dir) = options.dir {
         runtime.block_on(run::record(&Control { dir }, &settings, &path))?;
-        return judge_file(&path);
+        if options.beside {
+            println!("recorded; now run `tidemark verify --judge {} --fault-log FILE`", path.display());
+            return Ok(());
+        }
+        return judge_file(&path, None);
     }
     let text = match &options.cluster {
         Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
@@ -87,7 +100,7 @@ async fn on_new_cluster(cluster_text: &str, settings: &Settings, path: &Path) ->
         recorded = run::record(&cluster.control(), settings, path).await;
     }
     let was_interrupted = recorded.as_ref().is_err_and(|error| error.is::<tidemark_harness::Interrupted>());
-    let judged = recorded.and_then(|()| judge_file(path));
+    let judged = recorded.and_then(|()| judge_file(path, None));
     if judged.is_ok() || was_interrupted {
         return cluster.stop().await.and(judged);
     }
@@ -98,8 +111,11 @@ async fn on_new_cluster(cluster_text: &str, settings: &Settings, path: &Path) ->
     judged
 }
 
-fn judge_file(path: &Path) -> Result<()> {
-    let record = Record::read(path)?;
+fn judge_file(path: &Path, fault_log: Option<&Path>) -> Result<()> {
+    let mut record = Record::read(path)?;
+    if let Some(log) = fault_log {
+        record.phases.extend(fault_log::read(log, &record.layout)?);
+    }
     let (verdict, picture) = (judge::judge(&record), path.with_extension("svg"));
     println!("{}", Summary(&record, &verdict));
     std::fs::write(&picture, timeline::draw(&record, &verdict))

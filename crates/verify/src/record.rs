@@ -69,6 +69,9 @@ pub enum Event {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Layout {
     pub seed: u64,
+    /// The Unix time, in seconds, from which the record counts.
+    #[serde(default)]
+    pub began: f64,
     pub sites: Vec<String>,
     pub nodes: Vec<Node>,
     pub fragments: Vec<Fragment>,

@@ -21,6 +21,7 @@ fn sound() -> Record {
         ..Fragment::default()
     };
     let layout = Layout {
+        began: 0.0,
         seed: 0,
         sites: vec!["A".into(), "B".into()],
         nodes: vec![Node { name: "A-1".into(), site: A }, Node { name: "B-1".into(), site: B }],

@@ -47,7 +47,7 @@ impl Client {
     /// Works until the run stops, pausing for `pause` on average between requests.
     pub async fn work(mut self, role: Role, pause: Duration) -> Result<()> {
         while !self.run.is_stopping() {
-            tokio::time::sleep(pause.mul_f64(self.requests.random.random_range(0.0..2.0))).await;
+            self.run.pause(pause.mul_f64(self.requests.random.random_range(0.0..2.0))).await;
             if self.session.connect().await.is_err() {
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
                 continue;

@@ -1,18 +1,23 @@
 //! Works out the nodes and fragments of a run from the cluster file, the endpoints and the plan.
 
 use std::collections::BTreeSet;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use serde_json::Value;
 use tidemark_harness::{Endpoints, Topology};
 
+use super::Settings;
 use crate::record::{Fragment, Layout, Node, SiteIndex};
 use crate::tags;
 
 /// No cluster file gives copies of this table, so a site's writes to its own rows need no other site.
 pub const PRIVATE_TABLE: &str = "verify_private";
 
-pub fn layout(seed: u64, topology: &Topology, endpoints: &Endpoints, plan: &Value) -> Result<Layout> {
+/// Other work is expected to keep off tables whose names begin so.
+const OWN_PREFIX: &str = "verify_";
+
+pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, plan: &Value) -> Result<Layout> {
     let mut nodes = Vec::new();
     for (site, name) in topology.sites.iter().enumerate() {
         nodes.extend(endpoints.site(name)?.nodes.iter().map(|node| Node { name: node.name.clone(), site }));
@@ -21,10 +26,18 @@ pub fn layout(seed: u64, topology: &Topology, endpoints: &Endpoints, plan: &Valu
     let copied = topology.copies.iter().map(|copies| (copies.table.as_str(), &copies.owner));
     let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
     let tags = owners.clone().map(|owner| fragment(topology, plan, tags::TABLE, owner)).collect::<Result<_>>()?;
-    let lists = copied.filter(|(table, _)| *table != tags::TABLE);
+    let lists =
+        copied.filter(|(table, _)| *table != tags::TABLE && (!settings.is_beside || table.starts_with(OWN_PREFIX)));
     let names: BTreeSet<_> = lists.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
     let fragments = names.into_iter().map(|(table, owner)| fragment(topology, plan, table, owner));
-    Ok(Layout { seed, sites: topology.sites.clone(), nodes, fragments: fragments.collect::<Result<_>>()?, tags })
+    Ok(Layout {
+        seed: settings.seed,
+        began: UNIX_EPOCH.elapsed()?.as_secs_f64(),
+        sites: topology.sites.clone(),
+        nodes,
+        fragments: fragments.collect::<Result<_>>()?,
+        tags,
+    })
 }
 
 fn fragment(topology: &Topology, plan: &Value, table: &str, owner: &str) -> Result<Fragment> {

@@ -34,7 +34,8 @@ use self::probes::{Probe, final_probes, probe_all};
 use self::tagger::Tagger;
 use crate::record::{Event, Id, Layout, SECOND, Time};
 
-const SCHEMA_PAUSE: Duration = Duration::from_millis(2_500);
+/// Those who change the schema pause this many times longer than the others.
+const SCHEMA_PAUSES: u32 = 100;
 
 pub struct Settings {
     pub seed: u64,
@@ -42,6 +43,8 @@ pub struct Settings {
     /// At each node, beside its reader, local writer and feed follower.
     pub clients: usize,
     pub pause: Duration,
+    /// Whether the cluster has other work, and somebody else makes the faults.
+    pub is_beside: bool,
     pub episodes: Vec<Episode>,
 }
 
@@ -61,7 +64,7 @@ struct Run {
 
 /// Runs on a cluster that is up, and writes the record to `path`. It leaves no fault in force.
 pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Result<()> {
-    let run = Arc::new(Run::new(control, settings.seed, path).await?);
+    let run = Arc::new(Run::new(control, settings, path).await?);
     run.record(&Event::Layout(run.layout.clone()))?;
     let mut random = ChaCha8Rng::seed_from_u64(settings.seed);
     let mut nemesis = Nemesis::new(&run, control, ChaCha8Rng::from_rng(&mut random));
@@ -74,7 +77,7 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
         Some(failed) = watch.join_next() => failed?,
         recorded = exercise(&run, &mut nemesis, settings, &mut random) => recorded,
     };
-    if recorded.is_err() {
+    if recorded.is_err() && !settings.is_beside {
         nemesis.undo().await;
     }
     run.file.lock().flush()?;
@@ -86,12 +89,12 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
     if !probe_all(run, &[Probe::Serves]).await? {
         return Ok(());
     }
-    let mut clients = JoinSet::new();
+    let (mut clients, schema_pause) = (JoinSet::new(), settings.pause * SCHEMA_PAUSES);
     for node in 0..run.layout.nodes.len() {
         let mut roles = vec![(Role::Mixed, settings.pause); settings.clients];
         roles.extend([Role::Reader, Role::LocalWriter, Role::FeedFollower].map(|role| (role, settings.pause * 2)));
         if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
-            roles.push((Role::SchemaChanger, SCHEMA_PAUSE));
+            roles.push((Role::SchemaChanger, schema_pause));
         }
         for (role, pause) in roles {
             clients.spawn(Client::new(run, node, ChaCha8Rng::from_rng(random)).work(role, pause));
@@ -104,11 +107,16 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
         clients.spawn(tagger().work(Tagger::write, settings.pause * 2));
         clients.spawn(tagger().work(Tagger::read, settings.pause * 2));
         if run.layout.nodes_of(run.layout.nodes[node].site)[0] == node {
-            clients.spawn(tagger().work(Tagger::alter, SCHEMA_PAUSE * run.layout.sites.len() as u32 / 4));
+            clients.spawn(tagger().work(Tagger::alter, schema_pause * run.layout.sites.len() as u32 / 4));
         }
     }
     let faults = async {
-        let recovered = nemesis.play(&settings.episodes, run.now() + settings.seconds * SECOND).await;
+        let recovered = if settings.is_beside {
+            tokio::time::sleep(Duration::from_secs(settings.seconds)).await;
+            Ok(true)
+        } else {
+            nemesis.play(&settings.episodes, run.now() + settings.seconds * SECOND).await
+        };
         run.stopping.store(true, Ordering::Relaxed);
         recovered
     };
@@ -139,7 +147,7 @@ async fn note_blackouts(run: Arc<Run>) -> Result<()> {
 }
 
 impl Run {
-    async fn new(control: &Control, seed: u64, path: &Path) -> Result<Self> {
+    async fn new(control: &Control, settings: &Settings, path: &Path) -> Result<Self> {
         let cluster_file = control.cluster_file();
         let text = std::fs::read_to_string(&cluster_file)
             .with_context(|| format!("cannot read {}", cluster_file.display()))?;
@@ -152,7 +160,7 @@ impl Run {
         }
         let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self {
-            layout: layout::layout(seed, &topology, &endpoints, &control.plan().await?)?,
+            layout: layout::layout(settings, &topology, &endpoints, &control.plan().await?)?,
             targets,
             began: Instant::now(),
             ids: AtomicU64::new(1),
@@ -191,6 +199,14 @@ impl Run {
 
     fn next_id(&self) -> Id {
         self.ids.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Ends early if the run is stopping.
+    async fn pause(&self, duration: Duration) {
+        let end = Instant::now() + duration;
+        while Instant::now() < end && !self.is_stopping() {
+            tokio::time::sleep_until(end.min(Instant::now() + Duration::from_secs(1)).into()).await;
+        }
     }
 
     fn is_stopping(&self) -> bool {

@@ -69,7 +69,7 @@ impl Tagger {
     /// Sends what `choose` gives until the run stops, pausing for `pause` on average in between.
     pub async fn work(mut self, choose: fn(&mut Self) -> (FragmentIndex, TagAction), pause: Duration) -> Result<()> {
         while !self.run.is_stopping() {
-            tokio::time::sleep(pause.mul_f64(self.random.random_range(0.0..2.0))).await;
+            self.run.pause(pause.mul_f64(self.random.random_range(0.0..2.0))).await;
             if !self.run.is_stopping() && self.session.connect().await.is_ok() {
                 let (fragment, action) = choose(&mut self);
                 attempt(&self.run, &mut self.session, fragment, action).await?;
