@@ -16,6 +16,8 @@ const TOKENS_MAX: usize = 4_000_000;
 pub const NESTING_MAX: usize = 100;
 /// The most tokens on any path from the root of a tree to a leaf.
 const PATH_MAX: usize = 50_000;
+/// How many tokens a `JOIN` counts for. The parser nests `a JOIN b JOIN c` by a recursion that it does not limit.
+const JOIN_PATH: usize = 32;
 
 /// The tokens, and the text that their spans refer to, which means the same as `source`.
 pub fn tokenize(source: &str) -> Checked<(String, Vec<TokenWithSpan>)> {
@@ -51,6 +53,9 @@ pub fn longest_path(tokens: &[TokenWithSpan]) -> Checked<usize> {
             Token::Comma | Token::SemiColon => level = Level { deepest: depth(level), ..Level::default() },
             // These chain across commas.
             Token::Word(word) if is_chained(word.keyword) => set_operations += 1,
+            Token::Word(word) if matches!(word.keyword, Keyword::JOIN | Keyword::STRAIGHT_JOIN | Keyword::APPLY) => {
+                level.run += JOIN_PATH
+            }
             _ => level.run += 1,
         }
     }

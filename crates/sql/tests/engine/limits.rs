@@ -7,7 +7,7 @@ use crate::database::Database;
 #[test]
 fn deep_and_long_statements_are_too_complex() {
     let mut database = Database::new("");
-    for count in [300, 5_000, 20_000, 200_000] {
+    for count in [300, 1_400, 5_000, 20_000, 200_000] {
         let nest = |open: &str, core: &str, close: &str| format!("{}{core}{}", open.repeat(count), close.repeat(count));
         for query in [
             format!("SELECT {}", nest("(", "1", ")")),
@@ -21,6 +21,8 @@ fn deep_and_long_statements_are_too_complex() {
             format!("SELECT * FROM {}", nest("(SELECT * FROM ", "t", ") t")),
             format!("SELECT ({}) SIMILAR TO 'a'", nest("", "1", " + 1")),
             format!("SELECT 1::int{}", nest("", "", "[]")),
+            format!("SELECT * FROM t{}", nest(" JOIN t", "", "")),
+            format!("SELECT * FROM t{}", nest(" LEFT JOIN t", "", " ON true")),
             format!("SELECT 1, 2{}", nest("", "", " UNION SELECT 1, 2")),
             format!("DO $$ {} $$", nest("BEGIN ", "NULL;", " END;")),
         ] {
