@@ -255,13 +255,18 @@ pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {
 
 /// The name that PostgreSQL gives a column that has no alias.
 fn default_name(written: &Written) -> Option<String> {
-    firm_name(written).or_else(|| match written {
+    firm_name(written).or_else(|| fallback_name(written))
+}
+
+/// The name of an expression that has no firm one.
+fn fallback_name(written: &Written) -> Option<String> {
+    match written {
         Written::Cast(_, to) if to.name.contains("char") => Some("varchar".to_owned()),
         Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
         Written::Case { .. } => Some("case".to_owned()),
-        Written::Element { array, .. } | Written::Slice { array, .. } => default_name(array),
+        Written::Element { array, .. } | Written::Slice { array, .. } => fallback_name(array),
         _ => None,
-    })
+    }
 }
 
 /// A name that a cast or a `CASE` around the expression keeps.

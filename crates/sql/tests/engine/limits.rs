@@ -50,6 +50,12 @@ fn a_plan_that_would_double_with_each_level_is_too_complex() {
 }
 
 #[test]
+fn naming_a_column_does_not_double_with_each_level() {
+    let query = format!("SELECT {}1{}", "(SELECT ".repeat(40), ")[1]".repeat(40));
+    assert_eq!(Database::new("").answer(&query), "42804");
+}
+
+#[test]
 fn recursion_through_deep_expressions_runs_out_of_depth_and_not_of_stack() {
     let deep = format!("{}f(n){}{}", "(SELECT ".repeat(20), ")".repeat(20), " + n".repeat(130));
     let body = format!("{} RETURN {deep}; {}", "BEGIN LOOP ".repeat(30), "END LOOP; END; ".repeat(30));
