@@ -72,6 +72,16 @@ impl Lowering {
             Written::BinaryOp { left, op: op @ (BinaryOperator::And | BinaryOperator::Or), right } => {
                 self.chain(*left, op, *right)?
             }
+            Written::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, .. }
+                if ends_in_loose_prefix(&left) =>
+            {
+                return Err(misread("a prefix operator before a sum", "Write ~(a + b) or (~a) + b."));
+            }
+            Written::UnaryOp { op: UnaryOperator::Minus | UnaryOperator::Plus, expr }
+                if matches!(*expr, Written::BinaryOp { .. }) =>
+            {
+                return Err(misread("a sign before a power", "Write -(a ^ b) or (-a) ^ b."));
+            }
             Written::BinaryOp { left, op, right } => {
                 Expr::Binary { operator: operator(op)?, left: self.boxed(*left)?, right: self.boxed(*right)? }
             }
@@ -333,6 +343,23 @@ pub fn type_name(written: &ast::DataType) -> Checked<TypeName> {
     let modifiers = modifiers.split(',').map(|modifier| modifier.trim().parse()).collect::<Result<_, _>>();
     let modifiers = modifiers.map_err(|_| syntax_error("invalid type modifier"))?;
     Ok(TypeName { name: format!("{head}{tail}"), modifiers, array: false })
+}
+
+/// `sqlparser` binds a sign less tightly than `^`, and other prefixes more tightly than `+`. PostgreSQL does the opposite
+/// in both cases, and the tree no longer shows enough to mend that.
+fn misread(what: &str, hint: &str) -> SqlError {
+    unsupported(format_args!("{what} without parentheses"), hint)
+}
+
+/// Whether PostgreSQL would take what follows into the operand of a prefix such as `~` or `@`.
+fn ends_in_loose_prefix(mut written: &Written) -> bool {
+    loop {
+        written = match written {
+            Written::BinaryOp { right, .. } => right,
+            Written::UnaryOp { op: UnaryOperator::Minus | UnaryOperator::Plus, expr } => expr,
+            other => return matches!(other, Written::UnaryOp { .. }),
+        };
+    }
 }
 
 fn not(negated: bool, expr: Expr) -> Expr {
