@@ -70,6 +70,7 @@ impl Compiler<'_> {
         }
         if kind == SubqueryKind::Exists && !select.distinct {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
+            select.late = None;
         }
         let outer: Vec<_> =
             self.references[first_reference..].iter().copied().filter(|&slot| slot < first_slot).collect();

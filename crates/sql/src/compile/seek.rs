@@ -93,7 +93,7 @@ pub fn plan_write(table: Arc<Table>, row: Slot, mut filter: Option<Expr>) -> (Sc
     choose_index(&mut scan, filter.as_ref(), |_| false);
     plan_keys(&mut scan, &mut filter);
     // A compare-and-set that has lost does not evaluate its condition, so that must have no effects.
-    let terms = filter.iter().filter(|filter| filter.is_steady(&|_| false)).flat_map(terms_of);
+    let terms = filter.iter().filter(|filter| !filter.is_volatile()).flat_map(terms_of);
     scan.expected_version = terms.into_iter().find_map(|term| scan.version_demanded_by(term)).cloned();
     (scan, filter)
 }

@@ -1,5 +1,7 @@
 //! Compiles a query, clause by clause in the order in which they run.
 
+use std::collections::BTreeSet;
+
 use tidemark_base::Direction;
 use tidemark_value::Type;
 
@@ -10,7 +12,7 @@ use super::{Bound, Compiler, Typed};
 use crate::Column;
 use crate::catalog::resolve_type;
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Expr, Grouping, Select, SortKey, Source};
+use crate::plan::{Expr, Grouping, LateOutputs, Select, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
 
 /// PostgreSQL's limit.
@@ -163,6 +165,7 @@ impl Compiler<'_> {
             grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
             for_update: written.locks_rows,
             width: columns.len(),
+            late: None,
             distinct: written.distinct,
             direction: Direction::Forward,
             stops_early: sort.is_empty() && !written.distinct,
@@ -176,6 +179,7 @@ impl Compiler<'_> {
             offset,
         };
         super::seek::plan_select(&mut select, &self.references[first_reference..]);
+        postpone_volatile_outputs(&mut select);
         Ok((select, columns))
     }
 
@@ -251,6 +255,24 @@ impl Compiler<'_> {
 
 pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {
     require_order(of).map(|()| SortKey { index, descending: order.descending, nulls_first: order.nulls_first })
+}
+
+/// Rows that are sorted or grouped are all projected before a limit drops some, which only a volatile output can tell.
+fn postpone_volatile_outputs(select: &mut Select) {
+    if select.distinct || select.sort.is_empty() && select.grouping.is_none() {
+        return;
+    }
+    let (mut outputs, mut carried) = (Vec::new(), BTreeSet::new());
+    for (index, output) in select.outputs.iter_mut().enumerate() {
+        if output.is_volatile() && select.sort.iter().all(|key| key.index != index) {
+            output.add_slots_read(&mut carried);
+            outputs.push((index, std::mem::replace(output, Expr::NULL)));
+        }
+    }
+    if !outputs.is_empty() {
+        select.outputs.extend(carried.iter().copied().map(Expr::Slot));
+        select.late = Some(Box::new(LateOutputs { carried: carried.into_iter().collect(), outputs }));
+    }
 }
 
 /// The name that PostgreSQL gives a column that has no alias.

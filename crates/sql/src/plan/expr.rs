@@ -1,6 +1,7 @@
 //! Compiled expressions. Every cast is explicit, so running one never looks at a type.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
@@ -118,6 +119,20 @@ impl Expr {
             _ => true,
         };
         by_itself && self.children().iter().all(|child| child.is_steady(vary))
+    }
+
+    /// Whether evaluating it again may give another value, or have another effect.
+    pub fn is_volatile(&self) -> bool {
+        !self.is_steady(&|_| false)
+    }
+
+    /// Adds every slot whose value it may read from outside itself, and perhaps some of its own.
+    pub fn add_slots_read(&self, slots: &mut BTreeSet<Slot>) {
+        match self {
+            Self::Slot(slot) => slots.extend([slot]),
+            Self::Subquery(subquery) => slots.extend(&subquery.outer),
+            _ => self.children().iter().for_each(|child| child.add_slots_read(slots)),
+        }
     }
 
     pub fn reads_no_table(&self) -> bool {

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
 pub use query::{
-    AggregateCall, Bound, Choice, Generator, Grouping, Hashing, Input, Probe, Scan, Select, SortKey, Source,
+    AggregateCall, Bound, Choice, Generator, Grouping, Hashing, Input, LateOutputs, Probe, Scan, Select, SortKey,
+    Source,
 };
 pub use routine::{Head, Raise, Routine, Rows, Step, Target};
 pub use write::{Arbiters, Change, Conflict, Insert, Write, WriteKind};

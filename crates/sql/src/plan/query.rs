@@ -25,6 +25,8 @@ pub struct Select {
     /// The first `width` are the result. The rest are only for sorting.
     pub outputs: Vec<Expr>,
     pub width: usize,
+    /// Outputs that wait until the rows are sorted and limited. In `outputs` they are NULL.
+    pub late: Option<Box<LateOutputs>>,
     pub distinct: bool,
     /// Empty if the source's order will do.
     pub sort: Vec<SortKey>,
@@ -35,6 +37,14 @@ pub struct Select {
     pub offset: Option<Expr>,
     /// The memos of the subqueries in it, if it is a whole statement.
     pub memos: Vec<Slot>,
+}
+
+/// Volatile outputs. As in PostgreSQL, `SELECT book(id) ... ORDER BY priority LIMIT 1` books once, for the first row.
+pub struct LateOutputs {
+    /// The slots that they read. The values of these are the last of the query's `outputs`.
+    pub carried: Vec<Slot>,
+    /// Each after its place in the result.
+    pub outputs: Vec<(usize, Expr)>,
 }
 
 pub enum Source {

@@ -14,7 +14,7 @@ use super::expr::Values;
 use super::scan::Reading;
 use super::{ALL, Buffer, Follow, Held, Machine, Ran, Sink, Visit};
 use crate::error::{fail, sqlstate};
-use crate::plan::{Expr, Select, Slot, SortKey, Source};
+use crate::plan::{Expr, LateOutputs, Select, Slot, SortKey, Source};
 
 impl<'run> Machine<'run> {
     /// Gives `sink` the first `wanted` rows, and returns how many there were.
@@ -30,6 +30,9 @@ impl<'run> Machine<'run> {
         let mut seen = 0;
         let mut deliver = |machine: &mut Self, row: &mut [Value]| {
             seen += 1;
+            if let Some(late) = select.late.as_ref().filter(|_| seen <= end) {
+                machine.complete(late, row)?;
+            }
             if offset < seen && seen <= end { sink(machine, &mut row[..select.width]) } else { Ok(()) }
         };
         if select.sort.is_empty() && !select.distinct {
@@ -64,6 +67,19 @@ impl<'run> Machine<'run> {
             let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
             orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
         });
+        Ok(())
+    }
+
+    /// Fills in the outputs that have waited for the sort and the limit.
+    #[inline(never)]
+    fn complete(&mut self, late: &LateOutputs, row: &mut [Value]) -> Ran {
+        let first_carried = row.len() - late.carried.len();
+        for (&slot, value) in late.carried.iter().zip(&mut row[first_carried..]) {
+            self.set(slot, std::mem::take(value));
+        }
+        for (index, output) in &late.outputs {
+            row[*index] = self.value(output)?;
+        }
         Ok(())
     }
 

@@ -57,6 +57,7 @@ impl Explainer<'_, '_, '_> {
                 this.exprs(grouping.keys.iter().map(|(key, _)| key).chain(&grouping.having))?;
                 this.exprs(grouping.aggregates.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)))?;
             }
+            this.exprs(select.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output))?;
             this.exprs(select.outputs.iter().chain(&select.limit).chain(&select.offset))
         })
     }
