@@ -7,10 +7,11 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidemark_base::Direction;
+use tidemark_base::{Direction, Stop};
 use tidemark_value::{SqlState, Value};
 
 use super::expr::Values;
+use super::generator::Offer;
 use super::scan::Reading;
 use super::{ALL, Buffer, Follow, Held, Machine, Ran, Sink, Visit};
 use crate::error::{fail, sqlstate};
@@ -175,14 +176,14 @@ impl<'run> Machine<'run> {
             Ok(left > 0)
         };
         match source {
-            Source::Select(inner) => {
-                self.select(inner, ALL, &mut |machine, row| offer(machine, row).map(drop))?;
-            }
+            Source::Select(inner) => self.select_while(inner, &mut offer)?,
             Source::Values(rows) => {
                 for exprs in rows {
                     let mut row = Values::new();
                     self.values(exprs, &mut row)?;
-                    offer(self, &mut row)?;
+                    if !offer(self, &mut row)? {
+                        break;
+                    }
                 }
             }
             Source::Function { generator, arguments, ordinality } => {
@@ -198,6 +199,17 @@ impl<'run> Machine<'run> {
             Source::Nothing | Source::Table(_) | Source::Join(_) => unreachable!("the caller reads these"),
         }
         Ok(())
+    }
+
+    /// Runs a query until `offer` has had enough, when nobody can tell ahead how many rows that takes.
+    fn select_while(&mut self, select: &Select, offer: Offer<'_, 'run>) -> Ran {
+        let mut wants_more = true;
+        let outcome = self.select(select, ALL, &mut |machine, row| {
+            wants_more = offer(machine, row)?;
+            // Only an error ends a query from its sink. This one goes no further than the next line.
+            if wants_more { Ok(()) } else { Err(Stop::OutOfTime.into()) }
+        });
+        if wants_more { outcome.map(drop) } else { Ok(()) }
     }
 }
 
