@@ -6,38 +6,15 @@ use bytes::Bytes;
 use tidemark_base::Fragment;
 
 use super::scan::refused;
-use super::{Machine, Ran, Sink};
-use crate::catalog::{IndexEntry, Table};
-use crate::error::{Checked, unsupported};
+use super::{Machine, Ran};
+use crate::catalog::IndexEntry;
 use crate::indexing;
-use crate::plan::{Arbiters, Conflict, Insert, Write, WriteKind};
+use crate::plan::{Arbiters, Write};
 
 /// A row's entries, each after the number of its index.
 pub type Entries = Vec<(usize, IndexEntry)>;
 
-impl<'run> Machine<'run> {
-    /// A statement works out which entries to remove before it writes. If a function that it calls changed the same
-    /// rows in between, those would be the wrong entries, and the index would be wrong for good.
-    #[inline(never)]
-    pub fn write_indexed(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
-        self.require_unchanging(&write.table)?;
-        if let WriteKind::Insert(Insert { conflict: Conflict::Fail | Conflict::Skip, .. }) = write.kind {
-            return self.write(write, sink);
-        }
-        self.changing.push(write.table.id);
-        let written = self.write(write, sink);
-        self.changing.pop();
-        written
-    }
-
-    pub fn require_unchanging(&self, table: &Table) -> Checked<()> {
-        if self.changing.contains(&table.id) {
-            let what = format!("writing indexed table {} from inside a statement that changes its rows", table.name);
-            return Err(unsupported(what, "Call the function in a statement of its own."));
-        }
-        Ok(())
-    }
-
+impl Machine<'_> {
     /// The entries in `indexes` of the row in the slots, whose key is `key`.
     #[inline]
     pub fn entries(&mut self, write: &Write, key: &[u8], indexes: impl ExactSizeIterator<Item = usize>) -> Entries {

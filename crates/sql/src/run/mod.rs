@@ -21,6 +21,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidemark_base::{Access, Stop, TableId};
 use tidemark_value::{Context, Value};
 
@@ -66,8 +67,8 @@ struct Machine<'run> {
     memory: &'run Cell<usize>,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
-    /// The indexed tables that statements under way are changing.
-    changing: Vec<TableId>,
+    /// The tables whose existing rows the statements under way are changing.
+    changing: SmallVec<[TableId; 2]>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
@@ -134,7 +135,7 @@ impl<'run> Machine<'run> {
             owed: 0,
             memory,
             scratch: Vec::with_capacity(128),
-            changing: Vec::new(),
+            changing: SmallVec::new(),
             notices: Vec::new(),
             notices_held: Held::new(memory),
             compared: None,
@@ -172,8 +173,7 @@ impl<'run> Machine<'run> {
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
         match data {
             Data::Select(select) => self.select(select, wanted, sink),
-            Data::Write(write) if write.table.indexes.is_empty() => self.write(write, sink),
-            Data::Write(write) => self.write_indexed(write, sink),
+            Data::Write(write) => self.write(write, sink),
         }
     }
 

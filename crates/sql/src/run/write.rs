@@ -14,7 +14,8 @@ use super::expr::Values;
 use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Ran, Sink};
-use crate::error::{Error, fail, sqlstate};
+use crate::catalog::Table;
+use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
@@ -32,12 +33,30 @@ impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
         self.access.check_may_write()?;
+        self.require_unchanging(&write.table)?;
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
-        match &write.kind {
+        if let WriteKind::Insert(insert @ Insert { conflict: Conflict::Fail | Conflict::Skip, .. }) = &write.kind {
+            return self.insert(write, insert, sink);
+        }
+        self.changing.push(write.table.id);
+        let written = match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
             WriteKind::Update(scan, change) => self.update(write, scan, change, sink),
             WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
+        };
+        self.changing.pop();
+        written
+    }
+
+    /// A statement works out its new rows, and the index entries to remove, before it writes. If a function that it calls
+    /// changed the same rows in between, that change would be lost, and an index would be wrong for good.
+    #[inline]
+    pub fn require_unchanging(&self, table: &Table) -> Checked<()> {
+        if self.changing.contains(&table.id) {
+            let what = format!("writing table {} from inside a statement that changes its rows", table.name);
+            return Err(unsupported(what, "Call the function in a statement of its own."));
         }
+        Ok(())
     }
 
     fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Ran<u64> {
