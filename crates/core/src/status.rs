@@ -127,6 +127,6 @@ impl View {
                 standing: fence.is_standing,
             })
         };
-        self.context.placement().sites().flat_map(of_writer).collect()
+        self.frontier.inboxes.fencing().flat_map(of_writer).collect()
     }
 }

@@ -85,11 +85,9 @@ impl Contacts {
     /// Needs each site that has yet to confirm part of this site's stream, or to lift a fence here.
     pub fn need_those_with_business(&mut self, now: Moment, state: &SiteState) {
         self.interest.forget_old(&self.context, now);
-        for site in self.context.placement().sites() {
-            let is_owed = state.outbox.holders.get(&site).is_some_and(|holder| holder.addressed > holder.confirmed);
-            if is_owed || !state.frontier.inbox(site).fences.is_empty() {
-                self.need(now, site);
-            }
+        let owed = state.outbox.holders.iter().filter(|(_, holder)| holder.addressed > holder.confirmed);
+        for site in owed.map(|(&site, _)| site).chain(state.frontier.inboxes.fencing()) {
+            self.need(now, site);
         }
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Operation, Placement, Position, SiteId, Span, Tick};
 
 use super::Event;
+use super::inboxes::Inboxes;
 use crate::run::Keys;
 use crate::stream::{FenceId, Item, Lineage, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
 use crate::{Refusal, Version};
@@ -20,8 +21,7 @@ pub(crate) struct Frontier {
     /// That of the last commit, or the start of the clock's tick if none has happened in it.
     pub position: Position,
     pub lineage: Option<Lineage>,
-    /// By writer.
-    pub inboxes: Vec<Inbox>,
+    pub inboxes: Inboxes,
     /// How many open fences cover part of the schema. Nearly always none, and every transaction reads it.
     schema_fences: usize,
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
@@ -74,7 +74,7 @@ impl Frontier {
         Self {
             position: Position::start_of(Tick(0), site),
             lineage: None,
-            inboxes: vec![Inbox::default(); site_count],
+            inboxes: Inboxes::new(site_count),
             schema_fences: 0,
             deleted: Arc::default(),
             schema: Arc::default(),
@@ -96,7 +96,7 @@ impl Frontier {
     }
 
     pub fn inbox(&self, writer: SiteId) -> &Inbox {
-        &self.inboxes[writer.index()]
+        self.inboxes.get(writer)
     }
 
     pub fn first_version_number(&self, fragment: Fragment) -> u64 {
@@ -172,7 +172,7 @@ impl Frontier {
                 for item in items {
                     self.receive(*writer, item, grants);
                 }
-                let inbox = &mut self.inboxes[writer.index()];
+                let inbox = self.inboxes.get_mut(*writer);
                 inbox.lineage = Some(*lineage);
                 inbox.received = inbox.received.max(*through);
                 inbox.mark = inbox.mark.max(*mark);
@@ -196,7 +196,7 @@ impl Frontier {
 
     fn receive(&mut self, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
         match item {
-            Item::Update(update) => self.inboxes[writer.index()].last_update = update.position,
+            Item::Update(update) => self.inboxes.get_mut(writer).last_update = update.position,
             Item::Notice { notice: Notice::Ask { fence, spans, wanted, is_standing }, .. } => {
                 // The start is above every position that this site has used, or can still use in this tick.
                 let soonest = if writer > self.position.site { self.clock() } else { self.clock().next() };
@@ -207,10 +207,10 @@ impl Frontier {
                     to: [writer].into_iter().collect(),
                     notice: Notice::Grant { fence: fence.id, start },
                 });
-                Arc::make_mut(&mut self.inboxes[writer.index()].fences).push(fence);
+                Arc::make_mut(&mut self.inboxes.get_mut(writer).fences).push(fence);
             }
             Item::Notice { notice: Notice::Postpone { fence: id, until }, .. } => {
-                let fences = Arc::make_mut(&mut self.inboxes[writer.index()].fences);
+                let fences = Arc::make_mut(&mut self.inboxes.get_mut(writer).fences);
                 if let Some(fence) = fences.iter_mut().find(|fence| fence.id == *id) {
                     fence.start = fence.start.max(Position::start_of(*until, writer));
                 }
@@ -223,12 +223,12 @@ impl Frontier {
     }
 
     fn lift(&mut self, writer: SiteId, is_lifted: impl Fn(&Fence) -> bool) {
-        let lifted = Arc::make_mut(&mut self.inboxes[writer.index()].fences).extract_if(.., |fence| is_lifted(fence));
+        let lifted = Arc::make_mut(&mut self.inboxes.get_mut(writer).fences).extract_if(.., |fence| is_lifted(fence));
         self.schema_fences -= lifted.filter(Fence::covers_schema).count();
     }
 
     fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool) {
-        let inbox = &mut self.inboxes[writer.index()];
+        let inbox = self.inboxes.get_mut(writer);
         inbox.lineage = Some(chunk.lineage);
         inbox.reseed = Some(chunk.place);
         let Some(end) = &chunk.end else { return };

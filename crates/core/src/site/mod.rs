@@ -8,6 +8,7 @@ mod feed;
 mod feed_reader;
 mod frontier;
 mod history;
+mod inboxes;
 mod outbox;
 
 use std::collections::BTreeSet;
