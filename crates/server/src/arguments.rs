@@ -3,7 +3,9 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+// A flag given twice takes its last value, so that one may follow those in a node's `start` script.
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_override_self = true)]
 pub struct NodeArguments {
     /// The cluster file. It must list every node's addresses
     #[arg(value_name = "CLUSTER")]
