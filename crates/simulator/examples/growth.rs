@@ -78,7 +78,10 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     let each = |count: usize| count as f64 / bookings.len() as f64;
     let percentile =
         |rank: usize| waits.get(bookings.len() * rank / 100).map_or("never".into(), |it| format!("{it:.0?}"));
-    println!("{} nodes; the plan's longest trip is {trip:.0?}, and its longest lag {lag:.0?}", simulation.nodes().len());
+    println!(
+        "{} nodes; the plan's longest trip is {trip:.0?}, and its longest lag {lag:.0?}",
+        simulation.nodes().len()
+    );
     println!("p50 {}, p99 {}, refused {}", percentile(50), percentile(99), bookings.len() - waits.len());
     println!(
         "a booking: {:.2} messages and {:.0} bytes between ports, {:.2} messages within them, {:.2} log entries, \
