@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_front::Layer;
 use tracing::{error, warn};
@@ -42,6 +43,9 @@ pub fn prepare(format: LogFormat) {
             Some(Layer::Storage) | None => exit(101),
         }
     }));
+
+    // The data folder holds every row, and what is kept of passwords. RocksDB makes its own files, so only this reaches all.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 
     let files = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {

@@ -7,7 +7,7 @@ mod site;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -188,6 +188,15 @@ async fn admin_requests_need_the_token_and_faults_need_the_flag() {
     assert!(format!("{:#}", watcher.set_faults(&Faults::default()).await.unwrap_err()).contains("401"));
     let refusal = site.admin(0).set_faults(&Faults::default()).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("--inject-faults"));
+}
+
+#[tokio::test]
+async fn other_users_cannot_read_a_nodes_data() {
+    let site = Site::serving(1, &[]).await;
+    let inside = fs::read_dir(site.data_dir(0)).unwrap().map(|entry| entry.unwrap().path());
+    for path in inside.chain([site.data_dir(0)]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    }
 }
 
 #[tokio::test]
