@@ -41,6 +41,8 @@ impl Lifetime {
         let mut stop =
             StopSignals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
         let mut resumed = signal(SignalKind::from_raw(signal_hook::consts::SIGCONT))?;
+        // It may have been paused and resumed while it was starting, before it listened for that.
+        self.injector.reload().await;
         loop {
             tokio::select! {
                 () = stop.next() => break,

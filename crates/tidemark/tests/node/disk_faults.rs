@@ -2,6 +2,7 @@
 
 use rustix::process::Signal;
 use tidemark_core::Role;
+use tidemark_server::Faults;
 use tokio_postgres::error::SqlState;
 
 use crate::site::{Site, eventually};
@@ -51,6 +52,18 @@ async fn full_disks_refuse_writes_and_recover_without_a_restart() {
     for node in 0..3 {
         assert_eq!(site.count(node).await, 15);
     }
+}
+
+/// `tidemark fault` tells no paused node, and a node that is still opening its data does not hear itself resumed.
+#[tokio::test]
+async fn faults_that_were_set_while_a_node_was_starting_come_into_force() {
+    let mut site = Site::new(1);
+    site.set_disk_fault(0, "full", true);
+    site.start(0, &["--inject-faults", "faults.json"]);
+    site.logs(0, "waiting for room").await;
+    Faults { revision: 7, ..Faults::default() }.save(&site.data_dir(0).with_file_name("faults.json")).unwrap();
+    site.set_disk_fault(0, "full", false);
+    eventually("the faults", async || site.admin(0).faults().await.ok().filter(|faults| faults.revision == 7)).await;
 }
 
 #[tokio::test]
