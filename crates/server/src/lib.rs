@@ -24,6 +24,7 @@ mod faults;
 mod hot_rows;
 mod lifetime;
 mod listeners;
+mod lobby;
 mod mailbox;
 mod memory;
 mod peer;

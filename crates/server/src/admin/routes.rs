@@ -8,7 +8,6 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
-use axum::serve::Listener;
 use axum::{Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -16,15 +15,15 @@ use hyper_util::service::TowerToHyperService;
 use subtle::ConstantTimeEq;
 use tidemark_core::View;
 use tidemark_front::Connections;
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Monitor, monitor};
 use crate::mailbox::Mailbox;
 use crate::peer::Injector;
 use crate::tls::Stream;
-use crate::{DiskStatus, Faults, NodeStatus};
+use crate::{DiskStatus, Faults, NodeStatus, lobby};
 
 const CONNECTIONS_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
@@ -46,7 +45,7 @@ pub struct Admin {
 type Rejection = (StatusCode, String);
 
 impl Admin {
-    pub async fn serve(self, mut listener: TcpListener) {
+    pub async fn serve(self, listener: TcpListener) {
         let tls = self.tls.clone();
         let admin = Arc::new(self);
         let router = Router::new()
@@ -57,26 +56,14 @@ impl Admin {
             .route("/health", get(async || "ok\n"))
             .route("/metrics", get(monitor::metrics))
             .route("/ready", get(ready));
-        let service = TowerToHyperService::new(router.with_state(admin));
+        let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
-        let connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        loop {
-            let permit = connections.clone().acquire_owned().await.expect("the semaphore is never closed");
-            let (stream, _) = Listener::accept(&mut listener).await;
-            let (tls, service) = (tls.clone(), service.clone());
-            let connection = async move {
-                let stream: Box<dyn Stream> = match tls {
-                    Some(acceptor) => Box::new(acceptor.accept(stream).await?),
-                    None => Box::new(stream),
-                };
-                let mut http = http1::Builder::new();
-                anyhow::Ok(http.keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
-            };
-            tokio::spawn(async move {
-                let _ = tokio::time::timeout(REQUEST_TIME_MAX, connection).await;
-                drop(permit);
-            });
-        }
+        lobby::serve(listener, CONNECTIONS_MAX, |stream, _| {
+            let request = answer_one_request(stream, tls.clone(), router.clone());
+            // A caller that fails or dawdles concerns nobody else.
+            async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }
+        })
+        .await;
     }
 
     pub(super) async fn status(&self) -> NodeStatus {
@@ -90,6 +77,15 @@ impl Admin {
             disk: *self.disk.borrow(),
         }
     }
+}
+
+async fn answer_one_request(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> anyhow::Result<()> {
+    let stream: Box<dyn Stream> = match tls {
+        Some(acceptor) => Box::new(acceptor.accept(stream).await?),
+        None => Box::new(stream),
+    };
+    let service = TowerToHyperService::new(router);
+    Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await?)
 }
 
 async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next) -> Result<Response, Rejection> {

@@ -33,6 +33,13 @@ pub enum Purpose {
     Snapshot = 1,
 }
 
+/// A connection that another node has dialed, once it has proved who it is.
+pub struct Call {
+    pub peer: NodeId,
+    pub purpose: Purpose,
+    pub wire: Wire,
+}
+
 pub struct Handshake {
     node: NodeId,
     key: hmac::Key,
@@ -72,16 +79,16 @@ impl Handshake {
         Ok(Wire::encrypted(stream.into())?)
     }
 
-    pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<(NodeId, Purpose, Wire)> {
+    pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<Call> {
         let Some(credentials) = &self.tls else {
             let (peer, purpose) = self.accept(&mut socket).await?;
-            return Ok((peer, purpose, Wire::plain(socket.into_std()?)));
+            return Ok(Call { peer, purpose, wire: Wire::plain(socket.into_std()?) });
         };
         let mut stream = credentials.peers.accept(socket).await.context(TLS_FAILED)?;
         let (peer, purpose) = self.accept(&mut stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         tls::check_identity(chain, &self.plan.placement.node_name(peer))?;
-        Ok((peer, purpose, Wire::encrypted(stream.into())?))
+        Ok(Call { peer, purpose, wire: Wire::encrypted(stream.into())? })
     }
 
     async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<()>

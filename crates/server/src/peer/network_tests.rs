@@ -222,7 +222,7 @@ async fn meet(dialer: &Handshake, listener: &Handshake) -> [anyhow::Result<Wire>
     });
     let (called, answered) =
         tokio::join!(dialer.call(near, Config::example("A-1").node, Purpose::Messages), listener.answer(far));
-    [called, answered.map(|(_, _, wire)| wire)]
+    [called, answered.map(|call| call.wire)]
 }
 
 #[tokio::test]

@@ -8,16 +8,18 @@ use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::NodeId;
 use tidemark_core::Input;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use super::handshake::{Handshake, Purpose};
+use super::handshake::{Call, Handshake, Purpose};
 use super::snapshot::Transfer;
 use super::{Injector, Wire};
 use crate::config::Config;
 use crate::disk::Disk;
+use crate::lobby;
 use crate::mailbox::{Event, Mailbox};
 
 /// With a few round trips on top: how long to try to connect, and how long what was sent may go unacknowledged by the
@@ -109,43 +111,38 @@ impl Switchboard {
         });
     }
 
-    pub async fn listen(self: Arc<Self>, listener: tokio::net::TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-        loop {
-            let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
-            match listener.accept().await {
-                Ok((stream, address)) => {
-                    let own = self.clone();
-                    tokio::spawn(async move {
-                        if let Err(error) = own.answer(stream).await {
-                            own.complain(&error.context(format!("a call from {address} came to nothing")));
-                        }
-                        drop(permit);
-                    });
-                }
-                // Most likely there are no file descriptors left, for now.
-                Err(error) => {
-                    self.complain(&anyhow::Error::new(error).context("cannot accept a call"));
-                    sleep(RETRY_PAUSE).await;
-                }
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        lobby::serve(listener, HANDSHAKES_MAX, |stream, address| {
+            let own = self.clone();
+            async move {
+                let call = own.identify(stream).await;
+                // Out of the lobby, since a snapshot takes long and must not be dropped to make room.
+                tokio::spawn(async move {
+                    if let Err(error) = async { own.answer(call?).await }.await {
+                        own.complain(&error.context(format!("a call from {address} came to nothing")));
+                    }
+                });
             }
-        }
+        })
+        .await;
     }
 
     async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
         let address = &self.config.addresses[&peer].peer;
         let connect = async {
-            let stream = tokio::net::TcpStream::connect((address.host.as_str(), address.port)).await?;
+            let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
             prepare(&stream)?;
             self.handshake.call(stream, peer, purpose).await
         };
         timeout(self.patience(peer), connect).await.context("it does not answer")?
     }
 
-    async fn answer(self: &Arc<Self>, stream: tokio::net::TcpStream) -> anyhow::Result<()> {
+    async fn identify(&self, stream: TcpStream) -> anyhow::Result<Call> {
         prepare(&stream)?;
-        let accepted = timeout(ACCEPT_TIMEOUT, self.handshake.answer(stream)).await;
-        let (peer, purpose, stream) = accepted.context("it does not say who it is")??;
+        timeout(ACCEPT_TIMEOUT, self.handshake.answer(stream)).await.context("it does not say who it is")?
+    }
+
+    async fn answer(self: &Arc<Self>, Call { peer, purpose, wire: stream }: Call) -> anyhow::Result<()> {
         match purpose {
             Purpose::Messages => self.hand_to_core(peer, stream),
             Purpose::Snapshot => {
@@ -187,7 +184,7 @@ impl Switchboard {
     }
 }
 
-fn prepare(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
+fn prepare(stream: &TcpStream) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
     // For connections on which this end has nothing to send.
     let second = Duration::from_secs(1);
