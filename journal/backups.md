@@ -36,7 +36,7 @@ The sorted rows of both backups, and of a backup of the restored cluster, had th
 
 A default may call a function that reads a table, and functions may call each other. Rather than work out an order, the dump
 declares each function with a body that only fails. Tables and declarations are tried until none is left, and then the bodies
-replace them. Indexes come before rows, since UNIQUE that is added later cannot vouch for all older ones.
+replace them. Indexes come before rows, so that none has to be built.
 
 ## A machine at a new address
 

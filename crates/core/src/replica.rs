@@ -19,6 +19,7 @@ pub(crate) struct Replica {
     retention: Arc<Retention>,
     /// The entries at which the state was saved, from the last that is known to be durable.
     saved: VecDeque<LogIndex>,
+    requests_ended: u64,
 }
 
 impl Replica {
@@ -27,14 +28,30 @@ impl Replica {
         let retention = Arc::new(state.history.retention.clone());
         let readers = Arc::<Readers>::default();
         readers.retain(&mut Retention::clone(&retention));
-        let view =
-            View { context, store, readers, frontier: state.frontier.clone(), retention: retention.clone(), time };
+        let view = View {
+            context,
+            store,
+            readers,
+            frontier: state.frontier.clone(),
+            retention: retention.clone(),
+            time,
+            requests_ended: 0,
+        };
         let stored = state.applied.index;
-        Ok(Self { state, view: Arc::new(view), stored, unstored: VecDeque::new(), retention, saved: [stored].into() })
+        Ok(Self {
+            state,
+            view: Arc::new(view),
+            stored,
+            unstored: VecDeque::new(),
+            retention,
+            saved: [stored].into(),
+            requests_ended: 0,
+        })
     }
 
     pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
         let tidies = events.iter().any(|event| matches!(event, Event::Tidy(_)));
+        self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let record = self.state.apply(self.view.context.placement(), id, events, batch);
         if tidies {
             self.saved.push_back(id.index);
@@ -57,6 +74,7 @@ impl Replica {
             frontier: self.state.frontier.clone(),
             retention: self.retention.clone(),
             time,
+            requests_ended: self.requests_ended,
         });
         self.unstored.push_back((batch.applied, view.clone()));
         view

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::Position;
+use tidemark_base::{Access, Moment, Position};
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request};
 use tidemark_sql::{Error, unbuilt_indexes};
 use tidemark_value::{Type, Value};
@@ -16,47 +16,81 @@ use tokio::time::sleep;
 use crate::Backend;
 use crate::program::{Call, Input, Program, Report, Statement, encode};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(500);
-/// Between steps. A step writes as much as a hundred bookings do, on every node that holds the rows.
-const STEP_PAUSE: Duration = Duration::from_millis(25);
-const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3)";
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// At a busy site, a step is one page and a pause follows. It writes as much as a hundred bookings do, on every node that
+/// holds the rows. At a quiet one, steps are this many pages, and follow each other at once.
+const BUSY_PAUSE: Duration = Duration::from_millis(25);
+const QUIET_PAGES: i64 = 32;
+/// A site is quiet while its writes are further apart than this, on average.
+const QUIET_GAP: Duration = Duration::from_millis(10);
+const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
 /// Never returns.
 pub async fn build_indexes(backend: Arc<dyn Backend>) {
+    let mut load = Load::default();
     loop {
         sleep(LOOK_INTERVAL).await;
-        for (index, owner) in unbuilt(&*backend) {
+        load.measure(&*backend);
+        for (index, owner) in glance(&*backend, unbuilt_indexes) {
             let mut rows_built = 0;
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
-            while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built).await {
+            while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built, load.pages()).await {
                 rows_built = rows;
-                sleep(if advanced { STEP_PAUSE } else { LOOK_INTERVAL }).await;
+                if !advanced || !load.is_quiet {
+                    sleep(if advanced { BUSY_PAUSE } else { 2 * LOOK_INTERVAL }).await;
+                }
+                load.measure(&*backend);
             }
         }
     }
 }
 
-/// As this node's view shows them. None if it cannot tell just now.
-fn unbuilt(backend: &dyn Backend) -> Vec<(String, String)> {
+/// What `list` finds on this node's view: nothing, if it cannot tell just now.
+pub fn glance<T>(backend: &dyn Backend, list: fn(&mut dyn Access) -> Result<Vec<T>, Error>) -> Vec<T> {
     let Some(view) = backend.views().borrow().clone() else { return vec![] };
     let request = ReadRequest { began: backend.now(), freshness: Freshness::default(), previous: Position::MIN };
     let budget = Budget { units: u64::MAX, interrupted: &|| false };
-    let attempt = view.read(request.began, request, budget, &mut |access| match unbuilt_indexes(access) {
-        Ok(unbuilt) => Ok(unbuilt),
+    let attempt = view.read(request.began, request, budget, &mut |access| match list(access) {
+        Ok(found) => Ok(found),
         Err(Error::Stop(stop)) => Err(stop),
         Err(Error::Sql(error)) => {
-            tracing::warn!(error = %error.message, "cannot tell which indexes to build");
+            tracing::warn!(error = %error.message, "cannot tell which indexes are being built");
             Ok(vec![])
         }
     });
     if let Attempt::Answered(answer) = attempt { answer.value } else { vec![] }
 }
 
+/// How busy the whole site is with writes.
+#[derive(Default)]
+struct Load {
+    is_quiet: bool,
+    /// When it was last measured, and the count of requests then.
+    last: (Moment, u64),
+}
+
+impl Load {
+    fn measure(&mut self, backend: &dyn Backend) {
+        let (now, count) = (backend.now(), backend.views().borrow().as_ref().map_or(0, |view| view.requests_ended()));
+        let (elapsed, requests) = (now.since(self.last.0), count.saturating_sub(self.last.1));
+        if elapsed >= LOOK_INTERVAL {
+            (self.is_quiet, self.last) = (QUIET_GAP.mul_f64(requests as f64) < elapsed, (now, count));
+        }
+    }
+
+    fn pages(&self) -> i64 {
+        if self.is_quiet { QUIET_PAGES } else { 1 }
+    }
+}
+
 /// The rows built so far and whether this step added to them, if there are more to do.
-async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64) -> Option<(i64, bool)> {
-    let statement =
-        Statement { text: STEP.to_owned(), parameters: vec![Type::Text, Type::Text, Type::Int8], results: None };
-    let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into()]);
+async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64, pages: i64) -> Option<(i64, bool)> {
+    let statement = Statement {
+        text: STEP.to_owned(),
+        parameters: vec![Type::Text, Type::Text, Type::Int8, Type::Int8],
+        results: None,
+    };
+    let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into(), pages.into()]);
     let calls = vec![Call { statement: Arc::new(statement), input, read_only: false, seen: None, won: None }];
     let program = Program { calls, commit: true, ..Program::empty() };
     let request = Request { program: encode(&program), freshness: Freshness::default(), timeout: None, queueing: None };

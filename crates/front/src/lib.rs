@@ -21,6 +21,7 @@ mod session;
 mod settings;
 mod shedding;
 mod tally;
+mod trial;
 
 pub use backend::{Backend, Submitted};
 pub use config::{FrontConfig, Limits};

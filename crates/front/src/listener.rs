@@ -20,6 +20,7 @@ use crate::registry::{Registration, Registry};
 use crate::session::{Login, Session};
 use crate::settings::Settings;
 use crate::shedding::Shedding;
+use crate::trial::end_abandoned_trials;
 use crate::{Backend, FrontConfig, Limits, SqlExecutor, Tally, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
@@ -70,6 +71,7 @@ pub async fn serve(
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
+    background.spawn(end_abandoned_trials(front.backend.clone()));
     let mut connections = JoinSet::new();
     tokio::pin!(shutdown);
     loop {

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
+use crate::Trial;
+
 /// What is known of a statement without running it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Description {
@@ -39,6 +41,8 @@ pub struct Answer {
     pub notices: Vec<Notice>,
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
     pub won: Option<(Bytes, u64)>,
+    /// If there are any, **the transaction must not commit**. Run it again once they have passed.
+    pub untried: Vec<Trial>,
 }
 
 /// `Display` gives PostgreSQL's command tag.

@@ -5,8 +5,8 @@
 //! adds those in small transactions of its own, recording its [`Progress`] in a row of the index's fragment.
 //!
 //! Until that row says so, nobody trusts the owner's entries: [`entries_by_scan`] works them out from the table. Every
-//! answer is therefore the same at each stage, and each stage is an ordinary serializable read. Only for a large table is
-//! a write that needs a `UNIQUE` check refused instead, where PostgreSQL would block it.
+//! answer is therefore the same at each stage, and each stage is an ordinary serializable read. A `UNIQUE` check needs no
+//! stand-in: such an index is made only once every row that could be a rival has its entry.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,13 +15,12 @@ use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::{Error, fail, sqlstate};
+use crate::trial::give_verdict;
 
-/// The rows of one step, and of one page of a scan. Bookings wait for the site's thread while a step runs.
-const STEP_ROWS: usize = 256;
-
-/// The most rows that a write scans to check `UNIQUE`. Many writers that each scan more would swamp their site, and
-/// starve the building that is to relieve them.
-const CHECKED_ROWS_MAX: usize = 10_000;
+/// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
+const PAGE_ROWS: usize = 256;
+/// A step goes on to no further page once its entries come to this.
+const STEP_BYTES: usize = 1 << 20;
 
 /// How far one owner has built one index. This is a disk format.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,8 +31,6 @@ pub struct Progress {
     left: Option<Span>,
     /// The first values of a unique index that were found in two rows.
     pub duplicate: Option<String>,
-    /// Whether a unique index began with more than [`CHECKED_ROWS_MAX`] rows to do.
-    is_large: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +43,7 @@ pub enum Stage {
 }
 
 /// The name of each index and owner that this site should go on building. A group's part falls to its first member,
-/// without which no member can write anyway. Unique indexes come first, as writers pay for them until they are built.
+/// without which no member can write anyway. Trials come first, as a statement is waiting for them.
 pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>, Error> {
     let (placement, site) = (access.placement(), access.site());
     let owners: Vec<_> = placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
@@ -54,7 +51,7 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>,
     for table in Catalog::new(access).tables()? {
         for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
             if progress(index, owner, access)?.stage == Stage::Building {
-                let at = if index.is_unique() { 0 } else { unbuilt.len() };
+                let at = if index.is_trial() { 0 } else { unbuilt.len() };
                 unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }
         }
@@ -71,51 +68,35 @@ pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Resul
     Ok(stored.map_err(|_| fail(sqlstate::DATA_CORRUPTED, "an index's progress cannot be read"))?.unwrap_or_default())
 }
 
-/// Takes the next step, if `progress`, which must be what is stored, is not at its end.
+/// Takes the next step, of at most so many `pages`, if `progress`, which must be what is stored, is not at its end.
 pub fn build(
     table: &Table,
     index: &Index,
     owner: OwnerId,
+    pages: usize,
     progress: &mut Progress,
     access: &mut dyn Access,
 ) -> Result<(), Error> {
     if progress.stage != Stage::Building {
         return Ok(());
     }
-    let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
-    let page = access.scan(&left, Direction::Forward, STEP_ROWS)?;
-    let mut row = vec![Value::Null; table.columns.len()];
-    for (key, stored) in &page {
-        access.spend(4 + row.len() as u32)?;
-        table.decode(key, &stored.value, access.placement(), &mut row)?;
-        let entry = index.entry(owner, &row);
-        if !entry.fits() {
-            progress.stage = Stage::Failed;
+    let (had_duplicate, mut bytes) = (progress.duplicate.is_some(), 0);
+    for _ in 0..pages {
+        bytes += build_page(table, index, owner, progress, access)?;
+        if progress.stage != Stage::Building || bytes >= STEP_BYTES {
             break;
         }
-        if progress.duplicate.is_none() && rival_in_index(table, index, &entry, Some(key), access)?.is_some() {
-            progress.duplicate = Some(table.describe_values(&index.columns, &row));
-        }
-        access.put(entry.key, IndexEntry::value(key))?;
     }
-    if let Some((last, _)) = page.get(STEP_ROWS - 1) {
-        if progress.rows == 0 {
-            progress.is_large = index.is_unique()
-                && access.scan(&left, Direction::Forward, CHECKED_ROWS_MAX + 1)?.len() > CHECKED_ROWS_MAX;
-            let highest = access.scan(&left, Direction::Backward, 1)?;
-            left.end = Span::after(highest.first().map_or(last, |(key, _)| key));
-        }
-        progress.left = Some(Span { start: Span::after(last), ..left }).filter(|left| !left.is_empty());
+    if index.is_trial() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
+        give_verdict(index, owner, progress, access)?;
     }
-    if progress.left.is_none() && progress.stage == Stage::Building {
-        progress.stage = Stage::Built;
-    }
-    progress.rows += page.len() as u64;
     access.put(index.progress_key(owner), postcard::to_stdvec(progress).expect("it is plain data").into())?;
     Ok(())
 }
 
 /// The key of a row, other than that at `own_key`, that has the same values as `entry` in a unique index.
+///
+/// Reading the range, empty or not, is what orders two sites that want the same values for a group's rows.
 pub fn rival(
     table: &Table,
     index: &Index,
@@ -124,30 +105,8 @@ pub fn rival(
     access: &mut dyn Access,
 ) -> Result<Option<Bytes>, Error> {
     let Some(length) = entry.unique_bytes else { return Ok(None) };
-    let owner = Fragment::of(&entry.key).owner;
-    let mut progress = progress(index, owner, access)?;
-    // One step finishes a small table, so a load that follows at once on CREATE INDEX does not scan for each row.
-    if progress.rows == 0 {
-        build(table, index, owner, &mut progress, access)?;
-    }
-    if progress.stage == Stage::Built {
-        return rival_in_index(table, index, entry, own_key, access);
-    }
-    if progress.stage == Stage::Building && progress.is_large {
-        let message = format!(
-            "unique index \"{}\" is still being built for {}",
-            index.name,
-            access.placement().owner_name(owner)
-        );
-        let hint = "Nothing was written. Retry when tidemark.indexes says that it is ready.";
-        return Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into());
-    }
-    let mut found = None;
-    entries_by_scan(table, index, owner, access, |other, key, _| {
-        found = (Some(&key[..]) != own_key && other.key.starts_with(&entry.key[..length])).then(|| key.clone());
-        Ok(found.is_none())
-    })?;
-    Ok(found)
+    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?;
+    Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
 }
 
 /// Gives `take` the entry, the key and the values of each of an owner's rows, for as long as it wants more.
@@ -161,7 +120,7 @@ pub fn entries_by_scan(
     let mut span = Fragment { table: table.id, owner }.span();
     let mut row = vec![Value::Null; table.columns.len()];
     while !span.is_empty() {
-        let page = access.scan(&span, Direction::Forward, STEP_ROWS)?;
+        let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
         for (key, stored) in &page {
             access.spend(2 + row.len() as u32 / 2)?;
             table.decode(key, &stored.value, access.placement(), &mut row)?;
@@ -169,21 +128,47 @@ pub fn entries_by_scan(
                 return Ok(());
             }
         }
-        let Some((last, _)) = page.get(STEP_ROWS - 1) else { break };
+        let Some((last, _)) = page.get(PAGE_ROWS - 1) else { break };
         span.start = Span::after(last);
     }
     Ok(())
 }
 
-/// Reading the range, empty or not, is what orders two sites that want the same values for a group's rows.
-fn rival_in_index(
+/// Returns the size of the entries that it wrote.
+fn build_page(
     table: &Table,
     index: &Index,
-    entry: &IndexEntry,
-    own_key: Option<&[u8]>,
+    owner: OwnerId,
+    progress: &mut Progress,
     access: &mut dyn Access,
-) -> Result<Option<Bytes>, Error> {
-    let Some(length) = entry.unique_bytes else { return Ok(None) };
-    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?;
-    Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
+) -> Result<usize, Error> {
+    let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
+    let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
+    let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
+    for (key, stored) in &page {
+        access.spend(4 + row.len() as u32)?;
+        table.decode(key, &stored.value, access.placement(), &mut row)?;
+        let entry = index.entry(owner, &row);
+        if !entry.fits() {
+            progress.stage = Stage::Failed;
+            break;
+        }
+        if progress.duplicate.is_none() && rival(table, index, &entry, Some(key), access)?.is_some() {
+            progress.duplicate = Some(table.describe_values(&index.columns, &row));
+        }
+        bytes += entry.key.len() + key.len();
+        access.put(entry.key, IndexEntry::value(key))?;
+    }
+    if let Some((last, _)) = page.get(PAGE_ROWS - 1) {
+        if progress.rows == 0 {
+            let highest = access.scan(&left, Direction::Backward, 1)?;
+            left.end = Span::after(highest.first().map_or(last, |(key, _)| key));
+        }
+        progress.left = Some(Span { start: Span::after(last), ..left }).filter(|left| !left.is_empty());
+    }
+    if progress.left.is_none() && progress.stage == Stage::Building {
+        progress.stage = Stage::Built;
+    }
+    progress.rows += page.len() as u64;
+    Ok(bytes)
 }

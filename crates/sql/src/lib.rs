@@ -8,7 +8,8 @@
 //! - `syntax` turns text into a tree of only what is supported, and refuses the rest.
 //! - `compile` resolves that against the `catalog`, and chooses which keys to read.
 //! - `plan` is the result, which the [`Engine`] caches.
-//! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table.
+//! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table,
+//!   and `trial` proves beforehand that a unique one will hold.
 //!
 //! Beside these, `role` keeps who may log in, and `introspect` answers psql's questions about the catalog.
 
@@ -26,6 +27,7 @@ mod plan;
 mod role;
 mod run;
 mod syntax;
+mod trial;
 
 pub use answer::{Answer, Column, Description, Notice, Severity, Tag};
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
@@ -35,3 +37,4 @@ pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, table_name};
 pub use role::{Rights, Role, Verifier};
 pub use syntax::split;
+pub use trial::{Finding, Trial, TrialStep};

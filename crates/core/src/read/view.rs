@@ -21,6 +21,7 @@ pub struct View {
     pub(crate) frontier: Frontier,
     pub(crate) retention: Arc<Retention>,
     pub(crate) time: NetworkTime,
+    pub(crate) requests_ended: u64,
 }
 
 impl View {
@@ -35,6 +36,11 @@ impl View {
     /// The site's position, as far as this node's log shows it.
     pub fn position(&self) -> Position {
         self.frontier.position
+    }
+
+    /// A count of the requests from all the site's nodes. Only its growth means anything: how busy the site is.
+    pub fn requests_ended(&self) -> u64 {
+        self.requests_ended
     }
 
     /// Runs a read-only transaction, perhaps several times, at the newest position through which all that it reads

@@ -18,7 +18,7 @@ pub use rights::Identity;
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
-use tidemark_sql::{Column, CopyOptions, Notice, Tag};
+use tidemark_sql::{Column, CopyOptions, Notice, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct Statement {
 pub enum Input {
     Parameters(Vec<Value>),
     Copy(Box<CopyData>),
+    /// In place of a statement. Only the node itself makes such a call.
+    Trial(Box<(Trial, TrialStep)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,11 @@ pub enum End {
     },
     /// The request id was used by the transaction at this position. The answers, if any, are its own.
     Repeat(Position),
+    /// This call adds `UNIQUE`, and can go on only once these have passed.
+    Untried {
+        call: usize,
+        trials: Vec<Trial>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -108,6 +115,8 @@ pub struct Answer {
     pub for_update: Vec<Bytes>,
     #[serde(skip)]
     pub won: Option<(Bytes, u64)>,
+    #[serde(skip)]
+    pub untried: Vec<Trial>,
 }
 
 impl Program {
@@ -153,6 +162,7 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
+                Input::Trial(_) => 0,
             }
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Engine, Error, Rights};
+use tidemark_sql::{Engine, Error, Rights, Tag};
 use tidemark_value::{Context, SqlError, sqlstate};
 
 use super::guard::Guard;
@@ -45,6 +45,7 @@ impl Run<'_> {
                 Err(Error::Stop(stop)) => return Err(stop),
             };
             let end = match (result, call.seen) {
+                (Ok(Answer { untried: trials, .. }), _) if !trials.is_empty() => End::Untried { call: index, trials },
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
                 (_, Some(_)) => End::Changed { call: index, reads: guard.into_reads() },
                 (Err(error), None) => End::Failed(error),
@@ -89,6 +90,12 @@ impl Run<'_> {
                 let answer = self.engine.execute_many(text, types, rows, context, access)?;
                 bad_row.map_or(Ok(answer), Err)?
             }
+            Input::Trial(errand) => {
+                let (trial, step) = &**errand;
+                trial.take(*step, access)?;
+                let (description, rows, notices, untried) = Default::default();
+                tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, untried }
+            }
         };
         let description = answer.description;
         if call.read_only && description.locks_rows {
@@ -110,6 +117,7 @@ impl Run<'_> {
             reads: Vec::new(),
             for_update: Vec::new(),
             won: answer.won,
+            untried: answer.untried,
         })
     }
 }

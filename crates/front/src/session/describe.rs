@@ -11,7 +11,7 @@ use tidemark_value::{Result, sqlstate};
 use super::Session;
 use super::compute::{Look, Patience, Try};
 use crate::panics::catch_panic;
-use crate::program::{Guard, Program, Statement};
+use crate::program::{End, Guard, Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
@@ -98,7 +98,11 @@ impl Question {
     fn describe(&self, look: &Look, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
         let run = look.run(false);
         if let Some(schema_changes) = &self.schema_changes {
-            run.program(schema_changes, 0, access)?;
+            // Nothing commits here, so a unique index needs no trial.
+            let mut from = 0;
+            while let End::Untried { call, .. } = run.program(schema_changes, from, access)?.end {
+                from = call + 1;
+            }
         }
         let (access, mut last) = (&mut Guard::new(access, false, false), None);
         for statement in &self.statements {

@@ -22,6 +22,7 @@ mod show;
 mod simple;
 mod snapshot;
 mod submit;
+mod trial;
 mod work;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, Socket};
 use crate::registry::Registration;
 use crate::settings::Settings;
+use crate::trial::Lease;
 
 /// Output beyond this is sent without waiting for a Sync.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;
@@ -78,6 +80,8 @@ pub struct Session {
     /// The open transaction's statements, once it has any.
     work: Option<Box<Work>>,
     pending: Vec<Pending>,
+    /// For the unique indexes that the open transaction makes.
+    trials: Vec<Lease>,
     /// The memory of the open transaction.
     held: Share,
     /// The last transaction that committed.
@@ -136,6 +140,7 @@ impl Session {
             read_only: None,
             work: None,
             pending: Vec::new(),
+            trials: Vec::new(),
             last: None,
             floor: login.position,
             setback: None,
@@ -275,6 +280,9 @@ impl Session {
 
     async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
         self.settle(ending).await?;
+        if ending == Ending::Rollback {
+            Box::pin(self.end_trials()).await;
+        }
         self.leave_transaction(ending == Ending::Commit, Block::None);
         Ok(())
     }
@@ -282,6 +290,7 @@ impl Session {
     /// Reports an error and fails the transaction. The statements before it still run, and may fail first.
     async fn fail(&mut self, error: SqlError) {
         let error = Box::pin(self.settle(Ending::Rollback)).await.err().unwrap_or(error);
+        Box::pin(self.end_trials()).await;
         reply::report(&mut self.socket.output, Severity::Error, &error);
         let in_block = matches!(self.block, Block::Explicit | Block::Failed);
         self.leave_transaction(false, if in_block { Block::Failed } else { Block::None });
@@ -292,6 +301,7 @@ impl Session {
     fn leave_transaction(&mut self, committed: bool, block: Block) {
         self.settings.end_transaction(committed);
         (self.block, self.read_only, self.work) = (block, None, None);
+        self.trials.clear();
         self.portals.clear();
         self.portals.shrink_to(1);
         self.held.set(0);

@@ -40,7 +40,13 @@ impl Session {
         }
         let patience = Patience { began: self.front.backend.now(), timeout: work.timeout };
         self.may_write = work.can_write;
-        let (answers, error) = match self.run_work(work, ending, patience).await {
+        let ran = match self.run_work(work, ending, patience).await {
+            Ok(run) if matches!(run.1.report.end, End::Untried { .. }) => {
+                Box::pin(self.run_after_trials(run, ending, patience)).await
+            }
+            ran => ran,
+        };
+        let (answers, error) = match ran {
             Ok((work, ran)) => self.conclude(work, ran, ending),
             Err(error) => (Vec::new(), Some(error)),
         };
@@ -56,9 +62,14 @@ impl Session {
         result
     }
 
-    async fn run_work(&mut self, mut work: Box<Work>, ending: Ending, patience: Patience) -> Result<(Box<Work>, Ran)> {
+    pub(super) async fn run_work(
+        &mut self,
+        mut work: Box<Work>,
+        ending: Ending,
+        patience: Patience,
+    ) -> Result<(Box<Work>, Ran)> {
         // A transaction that has begun is seen through.
-        if work.open.is_none() && !self.front.shedding.admits(patience.began) {
+        if work.open.is_none() && self.trials.is_empty() && !self.front.shedding.admits(patience.began) {
             return Err(self.explain(&Refusal::Overloaded));
         }
         work.program.commit = ending == Ending::Commit;
@@ -73,7 +84,7 @@ impl Session {
             || work.can_write
             || work.open.as_ref().is_some_and(|open| open.needs_leader)
             || self.any_can_write(std::mem::take(&mut work.undescribed), patience).await?;
-        if !needs_leader {
+        if !needs_leader && self.trials.is_empty() {
             work.request.previous = self.floor;
             // A function may have been replaced since it was described, so the calls may turn out to write after all.
             let ran;
@@ -112,6 +123,7 @@ impl Session {
             End::Done if ending == Ending::Commit => self.last = Some(standing),
             End::Done => {}
             End::Failed(error) => return (answers, Some(error)),
+            End::Untried { .. } => unreachable!("a run is repeated until its trials are over"),
             End::Changed { call, reads } => {
                 let before = work.open.as_ref().and_then(|open| open.reads.get(call));
                 let snapshot = work.open.as_ref().and_then(|open| open.snapshot.position());

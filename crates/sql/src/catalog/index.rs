@@ -4,7 +4,7 @@
 //! same writers and holders as their rows, and are fenced, replicated and versioned as those are.
 //!
 //! An entry's key is the fragment, the indexed columns, and whichever primary-key columns those leave out. Its value is
-//! the row's key without the fragment. A unique index is no different, so it can hold duplicates that predate it.
+//! the row's key without the fragment. A unique index is no different, so its trial can hold duplicates.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,27 @@ pub struct IndexEntry {
 }
 
 impl Index {
+    pub fn new(name: String, id: TableId, kind: IndexKind, columns: Vec<usize>, table: &Table) -> Self {
+        let mut key = vec![table.key[0]];
+        let mut extend = |more: &[usize]| {
+            for column in more {
+                if !key.contains(column) {
+                    key.push(*column);
+                }
+            }
+            key.len()
+        };
+        let width = extend(&columns);
+        extend(&table.key);
+        Self { name, id, kind, columns, key, width, always_built: false }
+    }
+
     pub fn is_unique(&self) -> bool {
         self.kind != IndexKind::Plain
+    }
+
+    pub fn is_trial(&self) -> bool {
+        self.kind == IndexKind::Trial
     }
 
     pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {

@@ -24,6 +24,9 @@ const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
 pub const LAST_ROLE_SERIAL: u8 = b'U';
+/// And of these, [`crate::trial`]'s.
+pub const LEASE: u8 = b'l';
+pub const VERDICT: u8 = b'v';
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
@@ -45,6 +48,9 @@ pub struct Table {
     /// For each column, its value in the rows that were written before it was added. NULL past the end.
     #[serde(skip)]
     pub absent: Vec<Value>,
+    /// How many columns it had before this transaction: none, if it is new.
+    #[serde(skip)]
+    pub older_columns: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,7 +106,7 @@ pub struct Catalog<'run> {
 /// The form on disk. A new form is a new variant at the end; the old ones must stay readable.
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    TableV1(Arc<Table>),
+    TableV1(Box<Table>),
     /// All the functions of one name.
     FunctionsV1(Vec<Function>),
     LastSerialV1(u32),
@@ -108,6 +114,8 @@ enum Entry {
     TableV2(Box<Table>, Vec<Index>, Vec<u8>),
     /// The name of an index's table. Indexes and tables share one set of names.
     IndexV1(String),
+    /// With `older_columns` too, which means something only to the transaction that wrote it.
+    TableV3(Box<Table>, Vec<Index>, Vec<u8>, usize),
 }
 
 impl<'run> Catalog<'run> {
@@ -116,7 +124,9 @@ impl<'run> Catalog<'run> {
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>, Error> {
-        Ok(self.read(key(TABLE, name))?.map(Entry::into_table).transpose()?)
+        let entry = self.read(key(TABLE, name))?;
+        let is_uncommitted = self.dependencies.last().is_some_and(Dependency::is_uncommitted);
+        Ok(entry.map(|entry| entry.into_table(is_uncommitted)).transpose()?)
     }
 
     /// The table that has this index.
@@ -148,7 +158,7 @@ impl<'run> Catalog<'run> {
 
     /// Every table, by name. This reads a range, so no plan may depend on it.
     pub fn tables(&mut self) -> Result<Vec<Arc<Table>>, Error> {
-        scan(TABLE, self.access)?.iter().map(|value| Ok(decode(value)?.into_table()?)).collect()
+        scan(TABLE, self.access)?.iter().map(|value| Ok(decode(value)?.into_table(false)?)).collect()
     }
 
     /// Every function. No plan may depend on this either.
@@ -172,7 +182,8 @@ impl<'run> Catalog<'run> {
     pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
         let (indexes, mut absent) = (std::mem::take(&mut table.indexes), Vec::new());
         table.absent.iter().for_each(|value| row::encode(value, &mut absent));
-        self.write(key(TABLE, &table.name), &Entry::TableV2(Box::new(table), indexes, absent))
+        let older_columns = table.older_columns;
+        self.write(key(TABLE, &table.name), &Entry::TableV3(Box::new(table), indexes, absent, older_columns))
     }
 
     /// Takes the name. The index itself is part of its table's entry.
@@ -180,8 +191,12 @@ impl<'run> Catalog<'run> {
         self.write(key(INDEX, &index.name), &Entry::IndexV1(table.name.clone()))
     }
 
+    pub fn free_name(&mut self, index: &Index) -> Result<(), Stop> {
+        self.access.delete(key(INDEX, &index.name))
+    }
+
     pub fn drop_index(&mut self, index: &Index) -> Result<(), Stop> {
-        self.access.delete(key(INDEX, &index.name))?;
+        self.free_name(index)?;
         self.access.drop_table(index.id)
     }
 
@@ -225,18 +240,19 @@ impl<'run> Catalog<'run> {
 }
 
 impl Entry {
-    fn into_table(self) -> Checked<Arc<Table>> {
-        match self {
-            Self::TableV1(table) => Ok(table),
-            Self::TableV2(table, indexes, encoded) => {
-                let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
-                while !reader.is_empty() {
-                    absent.push(reader.read()?);
-                }
-                Ok(Arc::new(Table { indexes, absent, ..*table }))
-            }
-            _ => Err(unreadable()),
+    fn into_table(self, is_uncommitted: bool) -> Checked<Arc<Table>> {
+        let (table, indexes, encoded, older_columns) = match self {
+            Self::TableV1(table) => (table, vec![], vec![], 0),
+            Self::TableV2(table, indexes, absent) => (table, indexes, absent, 0),
+            Self::TableV3(table, indexes, absent, older_columns) => (table, indexes, absent, older_columns),
+            _ => return Err(unreadable()),
+        };
+        let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
+        while !reader.is_empty() {
+            absent.push(reader.read()?);
         }
+        let older_columns = if is_uncommitted { older_columns } else { table.columns.len() };
+        Ok(Arc::new(Table { indexes, absent, older_columns, ..*table }))
     }
 }
 

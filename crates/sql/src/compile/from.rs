@@ -27,9 +27,9 @@ const INDEXES: [(&str, Type); 5] = [
     ("table_name", Type::Text),
     ("owner", Type::Text),
     ("state", Type::Text),
-    ("duplicate", Type::Text),
+    ("rows_built", Type::Int8),
 ];
-const BUILD_INDEX_ARGUMENTS: [Type; 3] = [Type::Text, Type::Text, Type::Int8];
+const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 
 /// A generator, its arguments and its columns.

@@ -7,8 +7,7 @@ use tidemark_base::{Direction, Fragment};
 use tidemark_value::{Context, Value};
 
 use super::table::{column, name_checks};
-use super::{excuse, index, missing};
-use crate::Notice;
+use super::{Statement, excuse, missing, unique};
 use crate::catalog::{Catalog, Table};
 use crate::compile::{check_table, compile_added_column};
 use crate::error::{Error, fail, sqlstate, unsupported};
@@ -19,18 +18,20 @@ use crate::syntax::tree::{Alteration, ColumnDefinition, IndexKind};
 pub fn alter(
     mut table: Table,
     alterations: &[Alteration],
-    context: &mut Context,
+    statement: &mut Statement,
     catalog: &mut Catalog,
-    notices: &mut Vec<Notice>,
 ) -> Result<(), Error> {
+    let first_new = table.columns.len();
     for alteration in alterations {
         match alteration {
             Alteration::AddColumn { column, if_not_exists, .. } if table.column(&column.name).is_some() => {
                 let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, table.name);
-                excuse(*if_not_exists, fail(sqlstate::DUPLICATE_COLUMN, message), notices)?;
+                excuse(*if_not_exists, fail(sqlstate::DUPLICATE_COLUMN, message), statement.notices)?;
             }
-            Alteration::AddColumn { column, checks, .. } => add_column(&mut table, column, checks, context, catalog)?,
-            Alteration::AddUnique(unique) => index::add_later(&mut table, unique, catalog, notices)?,
+            Alteration::AddColumn { column, checks, .. } => {
+                add_column(&mut table, column, checks, statement.context, catalog)?
+            }
+            Alteration::AddUnique(unique) => unique::add(&mut table, unique, first_new, statement, catalog)?,
             Alteration::DropConstraint { name, .. } if *name == table.key_name => {
                 return Err(unsupported("dropping a primary key", "Every table needs one.").into());
             }
@@ -41,7 +42,7 @@ pub fn alter(
                     (Some(at), _) => catalog.drop_index(&table.indexes.remove(at))?,
                     (None, Some(at)) => drop(table.checks.remove(at)),
                     (None, None) => {
-                        excuse(*if_exists, missing(sqlstate::UNDEFINED_OBJECT, "constraint", name), notices)?
+                        excuse(*if_exists, missing(sqlstate::UNDEFINED_OBJECT, "constraint", name), statement.notices)?
                     }
                 }
             }

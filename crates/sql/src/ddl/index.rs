@@ -1,28 +1,43 @@
-//! `CREATE INDEX`, `DROP INDEX` and `UNIQUE`. [`crate::indexing`] tells how the entries come to be there.
+//! `CREATE INDEX` and `DROP INDEX`. [`crate::indexing`] tells how the entries come to be there.
 
-use std::collections::HashSet;
-
-use tidemark_base::{Access, OwnerId};
-
-use super::already_exists;
 use super::table::KEY_COLUMNS_MAX;
+use super::{Statement, already_exists, unique};
 use crate::catalog::{Catalog, Index, Table, VERSION};
 use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::tree::{IndexDefinition, IndexKind};
-use crate::{Notice, Severity};
 
 const INDEXES_MAX: usize = 64;
-/// How much of one owner's keys the statement itself compares. It holds the table's fences at every site meanwhile.
-const COMPARED_ROWS_MAX: usize = 100_000;
-const COMPARED_BYTES_MAX: usize = 32 << 20;
 
-/// Adds an index to `table`, which the caller must then write.
+pub fn create(
+    mut table: Table,
+    written: &IndexDefinition,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<(), Error> {
+    if written.kind == IndexKind::Plain {
+        add_written(&mut table, written, catalog)?;
+        // The first step makes the index of a small table usable here at once.
+        let (index, access) = (table.indexes.last().expect("it was just added"), &mut *catalog.access);
+        let mut progress = Progress::default();
+        indexing::build(&table, index, access.placement().owner_of(access.site()), 1, &mut progress, access)?;
+        if progress.stage == Stage::Failed {
+            return Err(index.too_long().into());
+        }
+    } else {
+        let first_new = table.columns.len();
+        unique::add(&mut table, written, first_new, statement, catalog)?;
+    }
+    Ok(catalog.put_table(table)?)
+}
+
+/// Adds an index with no entries to `table`, which the caller must then write.
 pub fn add(
     table: &mut Table,
-    written: &IndexDefinition,
-    always_built: bool,
+    name: String,
+    columns: Vec<usize>,
+    kind: IndexKind,
     catalog: &mut Catalog,
 ) -> Result<(), Error> {
     if table.indexes.len() == INDEXES_MAX {
@@ -30,55 +45,16 @@ pub fn add(
             fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("a table may have at most {INDEXES_MAX} indexes")).into()
         );
     }
-    let (columns, name) = (columns(table, written)?, name(table, written, catalog)?);
-    let mut key = vec![table.key[0]];
-    let mut extend = |more: &[usize]| {
-        for column in more {
-            if !key.contains(column) {
-                key.push(*column);
-            }
-        }
-        key.len()
-    };
-    let width = extend(&columns);
-    extend(&table.key);
-    let index =
-        Index { name, id: catalog.new_table_id(&table.name)?, kind: written.kind, columns, key, width, always_built };
+    let index = Index::new(name, catalog.new_table_id(&table.name)?, kind, columns, table);
     catalog.put_index(&index, table)?;
     table.indexes.push(index);
     Ok(())
 }
 
-/// The same, for a table that may have rows.
-pub fn add_later(
-    table: &mut Table,
-    written: &IndexDefinition,
-    catalog: &mut Catalog,
-    notices: &mut Vec<Notice>,
-) -> Result<(), Error> {
-    add(table, written, false, catalog)?;
-    let (index, access) = (table.indexes.last().expect("just added"), &mut *catalog.access);
-    if index.is_unique() {
-        let mut compared = 0;
-        for owner in access.owners(table.id) {
-            if access.placement().writers(owner).contains(&access.site()) {
-                compared += usize::from(compare_rows(table, index, owner, access)?);
-            }
-        }
-        if compared < access.placement().owners().count() {
-            let message = format!(
-                "\"{}\" binds every write from now on, but not all older rows have been compared yet",
-                index.name
-            );
-            let fields = fail(sqlstate::SUCCESSFUL_COMPLETION, message)
-                .with_hint("Each site compares its own, and reports any duplicates in tidemark.indexes.");
-            notices.push(Notice { severity: Severity::Notice, fields });
-        }
-    }
-    // The first step makes the index of a small table usable here at once.
-    let mut progress = Progress::default();
-    indexing::build(table, index, access.placement().owner_of(access.site()), &mut progress, access)?;
-    if progress.stage == Stage::Failed { Err(index.too_long().into()) } else { Ok(()) }
+/// The same, from its definition.
+pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<(), Error> {
+    let (columns, name) = (columns(table, written)?, name(table, written, catalog)?);
+    add(table, name, columns, written.kind, catalog)
 }
 
 pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result<(), Error> {
@@ -95,7 +71,7 @@ pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result<(), E
     Ok(catalog.put_table(table)?)
 }
 
-fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
+pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
     if written.columns.len() > KEY_COLUMNS_MAX {
         return Err(fail(
             sqlstate::TOO_MANY_COLUMNS,
@@ -131,7 +107,7 @@ fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
 }
 
 /// The name that was given, or the one that PostgreSQL would choose.
-fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String, Error> {
+pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String, Error> {
     let mut is_taken =
         |name: &str| Ok::<_, Error>(name == table.name || name == table.key_name || catalog.is_taken(name)?);
     if let Some(name) = &written.name {
@@ -148,20 +124,4 @@ fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Resu
         }
         number += 1;
     }
-}
-
-/// Fails if two of an owner's rows have the same values. Returns whether it saw all the rows.
-fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<bool, Error> {
-    let (mut seen, mut rows, mut bytes, mut complete) = (HashSet::new(), 0, 0, true);
-    indexing::entries_by_scan(table, index, owner, access, |entry, _, row| {
-        (rows, bytes) = (rows + 1, bytes + entry.key.len());
-        if entry.unique_bytes.is_some_and(|length| !seen.insert(entry.key.slice(..length))) {
-            let error = fail(sqlstate::UNIQUE_VIOLATION, format!("could not create unique index \"{}\"", index.name));
-            let detail = format!("Key {} is duplicated.", table.describe_values(&index.columns, row));
-            return Err(error.with_detail(detail).with_table(&table.name).with_constraint(&index.name).into());
-        }
-        complete = rows <= COMPARED_ROWS_MAX && bytes <= COMPARED_BYTES_MAX;
-        Ok(complete)
-    })?;
-    Ok(complete)
 }

@@ -7,23 +7,27 @@ mod alter;
 mod function;
 mod index;
 mod table;
+mod unique;
 
 use tidemark_base::Access;
 use tidemark_value::{Context, SqlState};
 
+pub use self::index::{add as add_index, drop as drop_index};
 use crate::catalog::{Catalog, is_public};
 use crate::error::{Checked, Error, SqlError, fail, sqlstate};
 use crate::syntax::tree::{Name, Schema};
-use crate::{Notice, Severity, Tag};
+use crate::{Notice, Severity, Tag, Trial};
 
-pub fn run(
-    statement: &Schema,
-    context: &mut Context,
-    access: &mut dyn Access,
-    notices: &mut Vec<Notice>,
-) -> Result<Tag, Error> {
-    let catalog = &mut Catalog::new(access);
-    match statement {
+/// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.
+pub struct Statement<'run> {
+    pub context: &'run mut Context,
+    pub notices: &'run mut Vec<Notice>,
+    pub untried: &'run mut Vec<Trial>,
+}
+
+pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag, Error> {
+    let (catalog, notices) = (&mut Catalog::new(access), &mut *statement.notices);
+    match written {
         Schema::CreateTable(written) => {
             match catalog.is_taken(own_name(&written.name)?)? {
                 false => table::create(written, catalog)?,
@@ -43,19 +47,16 @@ pub fn run(
         }
         Schema::AlterTable { name, if_exists, alterations } => {
             match catalog.table(own_name(name)?)? {
-                Some(table) => alter::alter((*table).clone(), alterations, context, catalog, notices)?,
+                Some(table) => alter::alter((*table).clone(), alterations, statement, catalog)?,
                 None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name), notices)?,
             }
             Ok(Tag::AlterTable)
         }
         Schema::CreateIndex { table, if_not_exists, index } => {
-            let mut table = (*catalog.existing_table(table)?).clone();
+            let table = (*catalog.existing_table(table)?).clone();
             match &index.name {
                 Some(name) if *if_not_exists && catalog.is_taken(name)? => excuse(true, already_exists(name), notices)?,
-                _ => {
-                    index::add_later(&mut table, index, catalog, notices)?;
-                    catalog.put_table(table)?;
-                }
+                _ => index::create(table, index, statement, catalog)?,
             }
             Ok(Tag::CreateIndex)
         }

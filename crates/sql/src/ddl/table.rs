@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Type, key};
 
+use super::index;
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
 use crate::error::{Checked, Error, fail, sqlstate, unsupported};
@@ -25,16 +26,18 @@ pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error>
     let checks =
         written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
     let id = catalog.new_table_id(&name)?;
-    let mut table = Table { id, name, columns, key, key_name, stored, checks, indexes: vec![], absent: vec![] };
+    let mut table =
+        Table { id, name, columns, key, key_name, stored, checks, indexes: vec![], absent: vec![], older_columns: 0 };
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
     name_checks(&mut table, &checked_columns)?;
     for unique in &written.uniques {
         let same = |columns: &[usize]| table.column_names(columns) == unique.columns;
         // As in PostgreSQL, saying the same thing twice makes one index.
         if unique.name.is_some() || !same(&table.key) && !table.indexes.iter().any(|index| same(&index.columns)) {
-            super::index::add(&mut table, unique, true, catalog)?;
+            index::add_written(&mut table, unique, catalog)?;
         }
     }
+    table.indexes.iter_mut().for_each(|index| index.always_built = true);
     Ok(catalog.put_table(table)?)
 }
 

@@ -46,7 +46,11 @@ pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>, Error> {
         add("table", &name, create_table(table));
         table.columns.iter().for_each(|column| add("column", &name, quoted(&column.name)));
         table.column_names(&table.key).into_iter().for_each(|column| add("key", &name, quoted(column)));
-        table.indexes.iter().for_each(|index| add("index", &index.name, create_index(table, index)));
+        table
+            .indexes
+            .iter()
+            .filter(|index| !index.is_trial())
+            .for_each(|index| add("index", &index.name, create_index(table, index)));
     }
     for function in Catalog::new(access).all_functions()? {
         let (head, failure) = (function_head(&function, &tables), "BEGIN RAISE EXCEPTION 'not restored'; END");
@@ -75,7 +79,7 @@ fn create_index(table: &Table, index: &Index) -> String {
     let (name, on, columns) = (quoted(&index.name), quoted(&table.name), list(table, &index.columns));
     match index.kind {
         IndexKind::Plain => format!("CREATE INDEX {name} ON {on} ({columns})"),
-        IndexKind::Unique => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
+        IndexKind::Unique | IndexKind::Trial => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
         IndexKind::Constraint => format!("ALTER TABLE {on} ADD CONSTRAINT {name} UNIQUE ({columns})"),
     }
 }

@@ -36,8 +36,8 @@ impl<'run> Machine<'run> {
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
-            (Generator::BuildIndex, [Value::Text(index), owner, Value::Int(rows)]) => {
-                self.build_index(index, owner, *rows, offer)
+            (Generator::BuildIndex, [Value::Text(index), owner, Value::Int(rows), Value::Int(pages)]) => {
+                self.build_index(index, owner, *rows, *pages, offer)
             }
             (Generator::Changes, [Value::Text(table), owner, Value::Int(after), Value::Int(most)]) => {
                 let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {

@@ -65,7 +65,7 @@ impl<'run> Machine<'run> {
                     };
                     let [name, table, owner, state] =
                         [&index.name, &table.name, self.access.placement().owner_name(owner), state].map(Value::text);
-                    if !offer(self, &mut [name, table, owner, state, progress.duplicate.into()])? {
+                    if !offer(self, &mut [name, table, owner, state, progress.rows.cast_signed().into()])? {
                         return Ok(());
                     }
                 }
@@ -76,7 +76,14 @@ impl<'run> Machine<'run> {
 
     /// `tidemark.build_index`. It takes a step only if the caller knows how many rows are built, so that of several
     /// nodes that try, one goes on. It gives no row once there is nothing left to do.
-    pub fn build_index(&mut self, name: &str, owner: &Value, rows_built: i64, offer: Offer<'_, 'run>) -> Ran {
+    pub fn build_index(
+        &mut self,
+        name: &str,
+        owner: &Value,
+        rows_built: i64,
+        pages: i64,
+        offer: Offer<'_, 'run>,
+    ) -> Ran {
         let table = Catalog::new(self.access).indexed_table(name)?;
         let index = table.iter().flat_map(|table| &table.indexes).find(|index| index.name == name);
         let (Some(table), Some(index), Some(owner)) = (&table, index, self.owner_named(owner)) else { return Ok(()) };
@@ -84,7 +91,7 @@ impl<'run> Machine<'run> {
         let mut progress = indexing::progress(index, owner, self.access)?;
         let advanced = progress.rows.cast_signed() == rows_built;
         if advanced {
-            indexing::build(table, index, owner, &mut progress, self.access)?;
+            indexing::build(table, index, owner, pages.try_into().unwrap_or(1), &mut progress, self.access)?;
         }
         if progress.stage == Stage::Building {
             offer(self, &mut [progress.rows.cast_signed().into(), advanced.into()])?;

@@ -1,6 +1,4 @@
 //! Keeps index entries in step with the rows that a statement writes, in the same transaction, and enforces `UNIQUE`.
-//!
-//! Uniqueness is only ever checked while rows and entries agree, because the check may read either.
 
 use bytes::Bytes;
 use tidemark_base::Fragment;
@@ -8,8 +6,8 @@ use tidemark_base::Fragment;
 use super::scan::refused;
 use super::{Machine, Ran};
 use crate::catalog::IndexEntry;
-use crate::indexing;
 use crate::plan::{Arbiters, Write};
+use crate::{indexing, trial};
 
 /// A row's entries, each after the number of its index.
 pub type Entries = Vec<(usize, IndexEntry)>;
@@ -47,6 +45,9 @@ impl Machine<'_> {
         for (at, entry) in entries {
             let index = &write.table.indexes[*at];
             if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
+                if index.is_trial() {
+                    return Err(trial::undecided(&write.table, index).into());
+                }
                 if let Some(row) = self.access.get(key)? {
                     self.load(write, key, &row.value)?;
                 }

@@ -30,7 +30,7 @@ use memory::{Buffer, Held};
 
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
-use crate::{Answer, Description, Notice, Tag, ddl, role};
+use crate::{Answer, Description, Notice, Tag, Trial, ddl, role};
 
 type Ran<T = ()> = Result<T, Error>;
 
@@ -71,6 +71,7 @@ struct Machine<'run> {
     changing: SmallVec<[TableId; 2]>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
+    untried: Vec<Trial>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
     compared: Option<(Bytes, u64)>,
 }
@@ -99,7 +100,8 @@ pub fn run(
     }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices: machine.notices, won })
+    let Machine { notices, untried, .. } = machine;
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices, won, untried })
 }
 
 /// The values of expressions that call no user's function.
@@ -138,6 +140,7 @@ impl<'run> Machine<'run> {
             changing: SmallVec::new(),
             notices: Vec::new(),
             notices_held: Held::new(memory),
+            untried: Vec::new(),
             compared: None,
         }
     }
@@ -158,7 +161,10 @@ impl<'run> Machine<'run> {
                 })
             }
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
-            Action::Schema(statement) => ddl::run(statement, self.context, self.access, &mut self.notices),
+            Action::Schema(statement) => {
+                let Self { context, notices, untried, .. } = self;
+                ddl::run(statement, &mut ddl::Statement { context, notices, untried }, self.access)
+            }
             Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
             Action::Introspect(introspection) => {
                 let mut rows = introspection.answer(self.founder, self.access)?;

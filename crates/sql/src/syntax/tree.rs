@@ -309,6 +309,8 @@ pub enum IndexKind {
     Unique,
     /// It came from a `UNIQUE` constraint, and goes only with that.
     Constraint,
+    /// It is kept up and built like a unique one, but nothing else sees it: a [`crate::Trial`].
+    Trial,
 }
 
 #[derive(Clone, Debug, PartialEq)]

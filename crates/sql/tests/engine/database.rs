@@ -1,7 +1,7 @@
 //! An engine on rows in memory, used as a client would use it.
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Answer, Engine, Error, split, unbuilt_indexes};
+use tidemark_sql::{Answer, Engine, Error, Trial, TrialStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -18,11 +18,38 @@ impl Database {
         database
     }
 
-    /// Runs a query string as one transaction, and returns the last answer.
+    /// Runs a query string as one transaction, after any trials that it needs, and returns the last answer.
     pub fn run(&mut self, query: &str) -> Result<Option<Answer>, SqlError> {
+        let mut trials = Vec::new();
+        let outcome = loop {
+            match self.run_or_begin_trials(query) {
+                Ok(Some(answer)) if !answer.untried.is_empty() => trials.extend(answer.untried),
+                outcome => break outcome,
+            }
+            self.build_indexes(usize::MAX);
+        };
+        trials.iter().for_each(|trial| self.take(trial, TrialStep::End));
+        outcome
+    }
+
+    /// The same, but if a statement needs trials, it begins them in place of the transaction.
+    pub fn run_or_begin_trials(&mut self, query: &str) -> Result<Option<Answer>, SqlError> {
         self.transaction(|database| {
-            split(query)?.iter().try_fold(None, |_, statement| database.execute(statement.text, &[]).map(Some))
+            let mut last = None;
+            for statement in split(query)? {
+                let answer = last.insert(database.execute(statement.text, &[])?);
+                if !answer.untried.is_empty() {
+                    database.memory.roll_back();
+                    answer.untried.iter().for_each(|trial| database.take(trial, TrialStep::Begin));
+                    break;
+                }
+            }
+            Ok(last)
         })
+    }
+
+    pub fn take(&mut self, trial: &Trial, step: TrialStep) {
+        self.transaction(|database| trial.take(step, &mut database.memory)).unwrap();
     }
 
     pub fn run_at(&mut self, site: &str, query: &str) {
@@ -37,8 +64,9 @@ impl Database {
         for site in self.memory.placement().sites() {
             self.memory.site = site;
             for (index, owner) in unbuilt_indexes(&mut self.memory).unwrap() {
-                let step =
-                    |rows: &str| format!("SELECT rows_built FROM tidemark.build_index('{index}', '{owner}', {rows})");
+                let step = |rows: &str| {
+                    format!("SELECT rows_built FROM tidemark.build_index('{index}', '{owner}', {rows}, 1)")
+                };
                 let mut rows = self.answer(&step("-1"));
                 for _ in 0..steps {
                     rows = self.answer(&step(&rows));

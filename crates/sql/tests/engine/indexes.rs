@@ -1,13 +1,11 @@
 //! Indexes and columns that are added to a table whose rows are at several sites.
 
-use tidemark_base::Access;
-
 use crate::database::Database;
 
-const STATES: &str = "SELECT owner, state, duplicate FROM tidemark.indexes";
+const STATES: &str = "SELECT owner, state FROM tidemark.indexes";
 
 /// A thousand rows for each of three owners, which is several steps of building.
-fn loaded() -> Database {
+pub fn loaded() -> Database {
     let mut database = Database::new("CREATE TABLE copied (port text, id int, n int, PRIMARY KEY (port, id))");
     for port in ["BEANR", "NLRTM", "SGSIN"] {
         database.run_at(port, &format!("INSERT INTO copied SELECT '{port}', i, -i FROM generate_series(1, 1000) i"));
@@ -25,7 +23,7 @@ fn scans_stand_in_for_an_owners_part_until_it_is_built() {
     };
     assert_eq!(find(&mut database), ("999;1".to_owned(), 1003));
     database.build_indexes(2);
-    assert_eq!(database.answer(STATES), "AE1,ready,null;BEANR,building,null;NLRTM,building,null;SGSIN,building,null");
+    assert_eq!(database.answer(STATES), "AE1,ready;BEANR,building;NLRTM,building;SGSIN,building");
     // On both sides of where the building has got to.
     database.run_at("NLRTM", "UPDATE copied SET n = -1000 - n WHERE port = 'NLRTM' AND id IN (1, 999)");
     assert_eq!(find(&mut database), ("1;999".to_owned(), 1003));
@@ -45,56 +43,8 @@ fn building_ends_although_rows_are_appended_faster() {
             .unwrap();
         database.build_indexes(1);
     }
-    assert_eq!(database.answer(&format!("{STATES} WHERE owner = 'SGSIN'")), "SGSIN,ready,null");
+    assert_eq!(database.answer(&format!("{STATES} WHERE owner = 'SGSIN'")), "SGSIN,ready");
     assert_eq!(database.answer("SELECT count(*) FROM copied WHERE port = 'SGSIN' AND n <= 0"), "3997");
-}
-
-#[test]
-fn unique_binds_at_every_stage_and_within_one_owner() {
-    let mut database = loaded();
-    database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap();
-    for round in 0..4 {
-        for n in [-1, -500, -1000] {
-            assert_eq!(database.answer(&format!("INSERT INTO copied VALUES ('SGSIN', 0, {n})")), "23505");
-            assert_eq!(database.answer(&format!("UPDATE copied SET n = {n} WHERE port = 'SGSIN' AND id = 2")), "23505");
-        }
-        let insert = format!("INSERT INTO copied VALUES ('SGSIN', -1 - {round}, {round}), ('AE1', {round}, {round})");
-        assert_eq!(database.answer(&insert), "");
-        database.build_indexes(1);
-    }
-    assert_eq!(database.answer("UPDATE copied SET n = n + 1 WHERE port = 'SGSIN'"), "");
-    assert_eq!(database.answer("INSERT INTO copied VALUES ('NLRTM', 0, -1) ON CONFLICT DO NOTHING"), "42501");
-    assert_eq!(database.answer("DELETE FROM copied WHERE port = 'USLAX' AND n = 1"), "42501");
-}
-
-#[test]
-fn new_unique_values_wait_for_the_index_of_a_large_table() {
-    let mut database = loaded();
-    database.run("INSERT INTO copied SELECT 'SGSIN', i, -i FROM generate_series(1001, 11000) i").unwrap();
-    database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap();
-    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, 0)"), "55000");
-    assert!(database.memory.rows_read < 5);
-    assert_eq!(
-        database
-            .answer("DELETE FROM copied WHERE port = 'SGSIN' AND id = 9; INSERT INTO copied VALUES ('SGSIN', 9, NULL)"),
-        ""
-    );
-    database.build_indexes(99);
-    assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, 0)"), "");
-}
-
-#[test]
-fn older_duplicates_elsewhere_are_kept_found_and_reported() {
-    let mut database = loaded();
-    database.run_at("NLRTM", "UPDATE copied SET n = -7 WHERE port = 'NLRTM' AND id = 900");
-    assert_eq!(database.run("CREATE UNIQUE INDEX ON copied (port, n)").unwrap().unwrap().notices.len(), 1);
-    database.build_indexes(9);
-    assert_eq!(database.answer(&format!("{STATES} WHERE duplicate IS NOT NULL")), "NLRTM,ready,(port, n)=(NLRTM, -7)");
-    assert_eq!(database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n = -7"), "7;900");
-    database.memory.site = database.memory.placement().site_named("NLRTM").unwrap();
-    assert_eq!(database.answer("INSERT INTO copied VALUES ('NLRTM', 0, -7)"), "23505");
-    assert_eq!(database.answer("CREATE UNIQUE INDEX ON copied (n, port)"), "23505");
-    assert_eq!(database.answer("UPDATE copied SET n = 7 WHERE port = 'NLRTM' AND id = 900"), "");
 }
 
 #[test]
@@ -103,7 +53,7 @@ fn an_older_value_that_is_too_long_leaves_scans_standing_in() {
     database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 1, repeat('x', 9000)), ('NLRTM', 2, 'y')");
     database.run("CREATE INDEX ON copied (t)").unwrap();
     database.build_indexes(1);
-    assert_eq!(database.answer(&format!("{STATES} WHERE state <> 'ready'")), "NLRTM,failed,null");
+    assert_eq!(database.answer(&format!("{STATES} WHERE state <> 'ready'")), "NLRTM,failed");
     assert_eq!(database.answer("SELECT id FROM copied WHERE t > 'x'"), "1;2");
     assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 1, repeat('x', 9000))"), "54000");
 }

@@ -10,3 +10,4 @@ mod memory;
 mod random;
 mod reads;
 mod scripts;
+mod unique;

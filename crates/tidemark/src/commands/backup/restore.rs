@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use tidemark_harness::{Endpoints, Failure, Target, Topology, Writer};
@@ -18,9 +18,6 @@ use crate::commands::load::{Format, Job, Progress, send_file};
 use crate::local::{Folder, FolderArgument};
 use crate::output::{note, say};
 use crate::source::Source;
-
-const INDEX_WAIT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,7 +31,7 @@ pub struct Arguments {
     #[arg(long)]
     check: bool,
 
-    /// Leave out an index, such as a unique one that older rows do not satisfy. May be repeated
+    /// Leave out an index. May be repeated
     #[arg(long, value_name = "NAME")]
     without_index: Vec<String>,
 }
@@ -90,11 +87,6 @@ impl Restore {
             note!("warning: function {} is not restored, and fails if called: {failure}", definition.name);
         }
         self.define_all("index")?;
-        for site in &self.topology.sites {
-            self.runtime
-                .block_on(await_indexes(&self.endpoints.direct(site)?))
-                .with_context(|| format!("at {site}"))?;
-        }
         for table in &self.manifest.tables {
             let statement = format!("COPY {} ({}) FROM STDIN", table.name, table.columns.join(", "));
             let file = File::open(self.arguments.backup.join(&table.file))?;
@@ -147,18 +139,4 @@ async fn is_empty(target: &Target) -> anyhow::Result<bool> {
     let answer = async { ask(&mut target.connect(0).await?, &sql).await }.await;
     let answer = answer.context("cannot read the cluster's schema; see `tidemark status`")?;
     Ok(answer.outcomes.iter().all(|outcome| outcome.rows.is_empty()))
-}
-
-/// A unique index that is still being built would refuse rows, once there are many.
-async fn await_indexes(target: &Target) -> anyhow::Result<()> {
-    let sql = "SET tidemark.max_lag = 0; SELECT count(*) FROM tidemark.indexes WHERE state = 'building'";
-    let began = Instant::now();
-    loop {
-        match async { ask(&mut target.connect(0).await?, sql).await }.await {
-            Ok(answer) if answer.outcomes.last().and_then(|outcome| outcome.value()) == Some("0") => return Ok(()),
-            Ok(_) if began.elapsed() > INDEX_WAIT => bail!("the indexes are still being built"),
-            Err(failure) if began.elapsed() > INDEX_WAIT => return Err(failure.into()),
-            _ => tokio::time::sleep(POLL_INTERVAL).await,
-        }
-    }
 }

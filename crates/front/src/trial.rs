@@ -1,0 +1,91 @@
+//! The transactions that begin, keep and end the trial of a unique index. [`tidemark_sql::Trial`] says what that is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::{Moment, Position};
+use tidemark_core::{Outcome, Refusal, Request};
+use tidemark_sql::{Trial, TrialStep};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::Backend;
+use crate::index_builder::glance;
+use crate::program::{Call, Input, Program, Statement, encode};
+
+const RENEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A lease that has not been written for this long belongs to a session that is gone.
+const LEASE: Duration = Duration::from_secs(8);
+/// One refusal may be only a failover.
+const REFUSALS_MAX: usize = 2;
+
+/// Keeps a trial going. Dropping it ends the trial, however the transaction or the connection ends.
+pub struct Lease {
+    pub trial: Trial,
+    /// How often its transaction has had to wait for it.
+    pub waits: usize,
+    /// Those since the last renewal.
+    refusals: Arc<Mutex<Vec<Refusal>>>,
+    held: oneshot::Sender<()>,
+    keeper: JoinHandle<()>,
+}
+
+impl Lease {
+    pub fn new(trial: Trial, backend: Arc<dyn Backend>) -> Self {
+        let ((held, mut dropped), refusals) = (oneshot::channel(), Arc::<Mutex<Vec<_>>>::default());
+        let (kept, noted) = (trial.clone(), refusals.clone());
+        let keeper = tokio::spawn(async move {
+            while timeout(RENEW_INTERVAL, &mut dropped).await.is_err() {
+                match take(&kept, TrialStep::Renew, &*backend).await {
+                    Outcome::Refused(refusal) if noted.lock().len() < REFUSALS_MAX => noted.lock().push(refusal),
+                    Outcome::Finished(_) => noted.lock().clear(),
+                    Outcome::Refused(_) | Outcome::Unknown => {}
+                }
+            }
+            take(&kept, TrialStep::End, &*backend).await;
+        });
+        Self { trial, waits: 0, refusals, held, keeper }
+    }
+
+    /// Why it cannot be renewed: most likely a site is away, whose verdict would not come either.
+    pub fn trouble(&self) -> Option<Refusal> {
+        self.refusals.lock().get(REFUSALS_MAX - 1).cloned()
+    }
+
+    /// As dropping it, but waits until the trial has ended or must be left to run out.
+    pub async fn end(self) {
+        drop(self.held);
+        let _ = self.keeper.await;
+    }
+}
+
+/// Ends the trials whose sessions are gone. Never returns.
+pub async fn end_abandoned_trials(backend: Arc<dyn Backend>) {
+    let mut since: Vec<(Position, Moment)> = Vec::new();
+    loop {
+        // At random, so that seldom do two nodes end the same one.
+        sleep(RENEW_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        let (before, now) = (std::mem::take(&mut since), backend.now());
+        for (trial, written) in glance(&*backend, Trial::all) {
+            let seen = before.iter().find(|(position, _)| *position == written).map_or(now, |&(_, seen)| seen);
+            since.push((written, seen));
+            if now.since(seen) >= LEASE {
+                take(&trial, TrialStep::End, &*backend).await;
+            }
+        }
+    }
+}
+
+pub fn program(trial: &Trial, step: TrialStep) -> Program {
+    let input = Input::Trial(Box::new((trial.clone(), step)));
+    let call = Call { statement: Statement::plain(""), input, read_only: false, seen: None, won: None };
+    Program { calls: vec![call], commit: true, ..Program::empty() }
+}
+
+async fn take(trial: &Trial, step: TrialStep, backend: &dyn Backend) -> Outcome {
+    let program = encode(&program(trial, step));
+    let request = Request { program, freshness: Default::default(), timeout: None, queueing: None };
+    backend.submit(request).outcome.await.unwrap_or(Outcome::Unknown)
+}
