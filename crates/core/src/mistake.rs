@@ -28,6 +28,8 @@ pub enum Mistake {
     LiftBeforeUpdate,
     /// A writer goes on using a fence for a little of the time by which it has postponed it.
     WriteAfterPostponing,
+    /// A leader reuses what a transaction read, although it was written again before the clock next moved.
+    OverlookChanges,
 }
 
 thread_local! {
@@ -51,6 +53,11 @@ impl Mistake {
 /// What a writer tells its peers when it will next use a fence at `until`.
 pub(crate) fn overstate(until: Tick) -> Tick {
     if Mistake::WriteAfterPostponing.is_planted() { until + Duration::from_millis(20) } else { until }
+}
+
+/// From when a leader looks for changes to what a run at `at` read.
+pub(crate) fn overlook_changes(at: Position) -> Position {
+    if Mistake::OverlookChanges.is_planted() { Position::end_of(at.tick) } else { at }
 }
 
 /// The mistakes that a holder can make with a packet that came straight from its writer or not, and its new `items`.

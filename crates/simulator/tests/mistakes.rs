@@ -42,6 +42,11 @@ fn writing_under_a_fence_after_postponing_it_is_caught() {
     check(Mistake::WriteAfterPostponing, WRONG_ANSWERS);
 }
 
+#[test]
+fn reusing_a_read_that_has_changed_is_caught() {
+    check(Mistake::OverlookChanges, WRONG_ANSWERS);
+}
+
 /// Some seed among the first few hundred must fail for one of `concerns`, and pass without the mistake.
 fn check(mistake: Mistake, concerns: &[Concern]) {
     let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidemark_base::{Moment, Position};
 
-use crate::run::Overlay;
+use crate::run::{Changed, Overlay};
 use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
 use crate::{LogIndex, Outcome, Tuning};
@@ -13,6 +13,7 @@ use crate::{LogIndex, Outcome, Tuning};
 pub(super) struct Ahead {
     pub frontier: Frontier,
     pub overlay: Overlay,
+    pub changed: Changed,
     /// The keys written since they were last taken, while any long transaction must know.
     pub written: Option<Vec<Bytes>>,
     events: Vec<Event>,
@@ -32,6 +33,7 @@ impl Ahead {
         Self {
             frontier: state.frontier.clone(),
             overlay: Overlay::default(),
+            changed: Changed::new(&state.frontier),
             written: None,
             events: Vec::new(),
             bytes: 0,
@@ -54,6 +56,7 @@ impl Ahead {
     }
 
     pub fn record(&mut self, event: Event) {
+        self.changed.note(&event, &self.frontier);
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
         self.frontier.apply(&event, &mut grants);

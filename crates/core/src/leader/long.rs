@@ -16,7 +16,7 @@ use super::scheduler::{Transaction, Turn};
 use super::waiting::{Blocker, TransactionId};
 use crate::aside::{Job, LongJob, LongResult};
 use crate::context::Context;
-use crate::run::{Ran, ReadIndex, Reads};
+use crate::run::{Ran, ReadIndex};
 use crate::{AsideJob, Output, Refusal, Term};
 
 const RUNNING_MAX: usize = 4;
@@ -192,14 +192,14 @@ impl LongRuns {
         None
     }
 
-    /// Keeps a prepared run that must wait. For any other, returns its reads as a guess at the next run's.
-    pub fn keep(&mut self, id: TransactionId, ran: Ran) -> Reads {
+    /// Keeps a prepared run that must wait. Any other is given back.
+    pub fn keep(&mut self, id: TransactionId, ran: Ran) -> Option<Ran> {
         match self.transactions.get_mut(&id).map(|long| &mut long.stage) {
             Some(Stage::Prepared(place, _)) => {
                 *place = Some(Box::new(ran));
-                Reads::default()
+                None
             }
-            _ => ran.reads,
+            _ => Some(ran),
         }
     }
 }

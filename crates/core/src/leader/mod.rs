@@ -332,6 +332,8 @@ impl Leader {
                 let time = around.time.at(around.now);
                 let skipped = self.tides.skip_after_hold(around.now, time, &self.ahead.frontier);
                 target = skipped.and_then(|tick| self.clock.resume_from(time, tick)).unwrap_or(target);
+                // Whoever has waited since before the last tide is rare, and can afford to read again.
+                self.ahead.changed.forget_through(Position::start_of(self.tides.last, self.context.site));
                 self.tides.turn(around.now, time, target);
                 self.with_scheduler(around, Scheduler::turn_tide);
                 self.ahead.hurry();

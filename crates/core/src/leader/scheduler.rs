@@ -27,7 +27,7 @@ use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::run::Reads;
+use crate::run::Ran;
 use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Notice, Sites};
 use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};
@@ -87,8 +87,8 @@ pub(super) struct Transaction {
     pub has_timeout: bool,
     queueing: Option<Queueing>,
     claim: Claim,
-    /// What its last run read of other writers' rows, and which peers it needed: a guess at what the next will.
-    reads: Reads,
+    /// Its last run, and which peers that needed: a guess at the next, and often as good.
+    ran: Option<Box<Ran>>,
     peers: Sites,
     blocker: Option<Blocker>,
     /// The incomplete copy that it is waiting for, if that is what it is waiting for.
@@ -198,7 +198,7 @@ impl Scheduler {
             has_timeout: request.timeout.is_some(),
             queueing: request.queueing,
             claim: Claim::default(),
-            reads: Reads::default(),
+            ran: None,
             peers: Sites::new(),
             blocker: None,
             limit: None,

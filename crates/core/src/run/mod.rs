@@ -1,6 +1,8 @@
 //! One run of a transaction: [`Access`] on a node's rows, at one position, with its writes held back.
 
+mod changed;
 mod footprint;
+mod memo;
 mod overlay;
 mod rows;
 
@@ -10,9 +12,12 @@ use tidemark_base::{
     Span, Stop, TableId, Verdict,
 };
 
+pub(crate) use self::changed::Changed;
 pub(crate) use self::footprint::{Keys, ReadIndex, Reads, WriteSet};
+pub(crate) use self::memo::Memo;
+use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
-use self::rows::Rows;
+use self::rows::{Page, Rows};
 use crate::read::{Pin, View};
 use crate::site::{Frontier, Limit, read_feed};
 use crate::{DiskError, Version};
@@ -56,6 +61,8 @@ pub(crate) struct Run<'a> {
     pub at: Position,
     pub writes: WriteSet,
     pub reads: Reads,
+    /// Only for a run that may have to be repeated.
+    memo: Option<Memo>,
     /// The newest version that was read, deletions included. The run would have gone the same at any position since.
     pub newest_seen: Position,
     /// The users' rows that were read, if anyone wants to know.
@@ -73,10 +80,21 @@ pub(crate) struct Ran {
     pub result: Result<Verdict, Stop>,
     pub writes: WriteSet,
     pub reads: Reads,
+    pub memo: Option<Memo>,
     pub newest_seen: Position,
     /// A copy that was read but was not complete. If there is one, the rest is only a guess.
     pub limit: Option<Limit>,
     pub spent: u64,
+}
+
+impl Ran {
+    /// Lets go of the result, for a transaction that must wait, unless it may yet be used and is small.
+    pub fn shrink(&mut self) {
+        let bytes = self.writes.bytes() + self.result.as_ref().map_or(0, |verdict| verdict.answer.len());
+        if !self.memo.as_mut().is_some_and(|memo| memo.has_room_for(bytes)) {
+            (self.result, self.writes) = (Err(Stop::Incomplete), WriteSet::default());
+        }
+    }
 }
 
 impl<'a> Run<'a> {
@@ -110,6 +128,7 @@ impl<'a> Run<'a> {
             at: if discipline == Discipline::Optimistic { Position::MAX } else { frontier.next_position() },
             writes: WriteSet::default(),
             reads: Reads::default(),
+            memo: None,
             newest_seen: Position::MIN,
             seen: None,
             limit: None,
@@ -117,6 +136,12 @@ impl<'a> Run<'a> {
             spent: 0,
             failure: None,
         }
+    }
+
+    /// Has the run read from `memo` what it can, and add to it what it cannot.
+    pub fn with_memo(self, mut memo: Memo) -> Self {
+        memo.begin_run(self.at);
+        Self { memo: Some(memo), ..self }
     }
 
     pub fn execute(mut self, program: &[u8]) -> Result<Ran, DiskError> {
@@ -130,8 +155,8 @@ impl<'a> Run<'a> {
         }
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
-        let Self { writes, reads, newest_seen, spent, .. } = self;
-        Ok(Ran { result, writes, reads, newest_seen, limit, spent })
+        let Self { writes, reads, memo, newest_seen, spent, .. } = self;
+        Ok(Ran { result, writes, reads, memo, newest_seen, limit, spent })
     }
 
     fn readable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
@@ -175,10 +200,24 @@ impl<'a> Run<'a> {
         self.spend(if Fragment::of(key).is_schema() { 1 } else { GET_UNITS })?;
         // The check goes first, since it may move the position at no cost.
         self.note_read(holding, Keys::One(key))?;
-        let version = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
+        let read = || self.rows.get(key, self.at);
+        let version = match &mut self.memo {
+            Some(memo) if !Fragment::of(key).is_schema() => memo.get(key, read),
+            _ => read(),
+        };
+        let version = version.map_err(|error| self.fail(error))?;
         let row = version.and_then(|version| self.note_version(key, version));
         self.writes.note_read(key, row.as_ref().map(|row| row.version));
         Ok(row)
+    }
+
+    fn committed_page(&mut self, scan: &Scan) -> Result<Page, Stop> {
+        let read = || self.rows.scan(&scan.span, self.at, scan.direction, scan.limit);
+        let page = match &mut self.memo {
+            Some(memo) if !scan.span.fragment().is_schema() => memo.scan(scan, read),
+            _ => read(),
+        };
+        page.map_err(|error| self.fail(error))
     }
 
     fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
@@ -230,11 +269,10 @@ impl Access for Run<'_> {
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
         let holding = self.readable(span.fragment())?;
-        let (mut found, mut rest) = (Vec::new(), span.clone());
+        let (mut found, mut rest) = (Vec::new(), Scan { span: span.clone(), direction, limit });
         // Deletions may hide any number of rows, so it goes a page at a time and accounts for each.
-        while found.len() < limit && !rest.is_empty() {
-            let page =
-                self.rows.scan(&rest, self.at, direction, limit - found.len()).map_err(|error| self.fail(error))?;
+        while rest.limit > 0 && !rest.span.is_empty() {
+            let page = self.committed_page(&rest)?;
             self.spend(GET_UNITS + SCANNED_ROW_UNITS * page.versions.len() as u32)?;
             let committed = page.versions.into_iter().filter_map(|(key, version)| {
                 let row = self.note_version(&key, version)?;
@@ -242,10 +280,11 @@ impl Access for Run<'_> {
             });
             let committed = committed.collect();
             self.note_read(holding, Keys::Span(&page.covered.start, &page.covered.end))?;
-            found.extend(self.writes.merge(committed, &page.covered, direction, limit - found.len()));
+            found.extend(self.writes.merge(committed, &page.covered, direction, rest.limit));
+            rest.limit = limit - found.len();
             match direction {
-                Direction::Forward => rest.start = page.covered.end,
-                Direction::Backward => rest.end = page.covered.start,
+                Direction::Forward => rest.span.start = page.covered.end,
+                Direction::Backward => rest.span.end = page.covered.start,
             }
         }
         Ok(found)

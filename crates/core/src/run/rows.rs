@@ -20,6 +20,7 @@ pub(super) struct Rows<'a> {
     pub page_versions_max: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct Page {
     /// Deletions included.
     pub versions: Vec<(Bytes, Version)>,

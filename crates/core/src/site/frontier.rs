@@ -95,6 +95,11 @@ impl Frontier {
         Position { counter: self.position.counter.checked_add(1).expect("the clock moves first"), ..self.position }
     }
 
+    /// No version that has come is later than this, except from a reseed that is still under way.
+    pub fn newest_version(&self) -> Position {
+        self.inboxes.iter().map(|inbox| inbox.last_update).fold(self.position, Position::max)
+    }
+
     pub fn inbox(&self, writer: SiteId) -> &Inbox {
         self.inboxes.get(writer)
     }

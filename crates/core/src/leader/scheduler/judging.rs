@@ -7,7 +7,7 @@ use crate::leader::ahead::Ahead;
 use crate::leader::long::Next;
 use crate::leader::needs::Needs;
 use crate::leader::waiting::{Blocker, TransactionId};
-use crate::run::{Discipline, Keys, Ran, Run};
+use crate::run::{Discipline, Keys, Memo, Ran, Run};
 use crate::site::{Event, Limit};
 use crate::stream::{Item, Update};
 use crate::{Budget, DiskError, Finished, Outcome, Refusal};
@@ -38,7 +38,8 @@ impl Scheduler {
         {
             return Ok(Decision::Wait(blocker));
         }
-        if let Some(limit) = transaction.reads.limit(&self.context, &turn.ahead.frontier, at)
+        let limit = transaction.ran.as_ref().and_then(|ran| ran.reads.limit(&self.context, &turn.ahead.frontier, at));
+        if let Some(limit) = limit
             && (transaction.claim.has_asked() || transaction.peers.is_empty() || self.must_give_way(limit))
         {
             return Ok(self.wait_for_copy(turn, transaction, limit));
@@ -48,13 +49,7 @@ impl Scheduler {
             Next::Refuse(refusal) => return Ok(Decision::End(Outcome::Refused(refusal))),
             Next::Judge(ran) => ran,
             Next::RunHere => {
-                let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
-                let Ahead { frontier, overlay, .. } = &*turn.ahead;
-                let mut run = Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget);
-                if let Some((_, keys)) = transaction.joining() {
-                    keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
-                }
-                let ran = run.execute(&transaction.program)?;
+                let ran = self.run_here(turn, transaction, limit)?;
                 self.spent += ran.spent;
                 self.runs += 1;
                 if ran.result == Err(Stop::OutOfTime) {
@@ -65,6 +60,26 @@ impl Scheduler {
             }
         };
         Ok(self.judge(turn, id, transaction, ran))
+    }
+
+    /// A run at the site's next position. That is the last one, if nothing that it read has changed; `limit` is what the
+    /// read rule now says of it.
+    fn run_here(&self, turn: &Turn, transaction: &mut Transaction, limit: Option<Limit>) -> Result<Ran, DiskError> {
+        let Ahead { frontier, overlay, changed, .. } = &*turn.ahead;
+        let mut memo = Memo::default();
+        if let Some(mut last) = transaction.ran.take() {
+            if last.memo.as_mut().is_some_and(|memo| memo.advance(frontier.next_position(), changed)) {
+                return Ok(Ran { limit, ..*last });
+            }
+            memo = last.memo.unwrap_or_default();
+        }
+        let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
+        let mut run =
+            Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget).with_memo(memo);
+        if let Some((_, keys)) = transaction.joining() {
+            keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
+        }
+        run.execute(&transaction.program)
     }
 
     /// Commits a run made at the site's next position, if both rules allow it.
@@ -100,7 +115,8 @@ impl Scheduler {
             }
             (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
         };
-        transaction.reads = self.long.keep(id, ran);
+        transaction.ran = self.long.keep(id, ran).map(Box::new);
+        transaction.ran.iter_mut().for_each(|ran| ran.shrink());
         decision
     }
 

@@ -1,0 +1,171 @@
+//! Tells whether a read made at an earlier position would still find the same.
+//!
+//! A run at position p sees the versions that the leader has recorded so far and that are at or before p. A later run
+//! sees more in two ways: versions recorded since, and versions that were already here but were ahead of the clock. So
+//! each written key is noted with the later of its version's position and the site's own at that time. If that is
+//! before p, the run at p saw the write.
+//!
+//! It may wrongly say that keys have changed, which costs a read. It never wrongly says that they have not.
+
+use std::collections::BTreeMap;
+
+use tidemark_base::{Fragment, Position};
+
+use super::Keys;
+use crate::site::{Event, Frontier};
+
+/// More writes than this in a period or two are a bulk load, which nobody is waiting to read.
+const KEYS_MAX: usize = 100_000;
+
+pub(crate) struct Changed {
+    keys: BTreeMap<Abridged, Position>,
+    /// Any key may have changed as late as this.
+    floor: Position,
+    /// No key has changed later than this.
+    ceiling: Position,
+}
+
+/// The start of a key. It keeps the keys' order, and compares without following a pointer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Abridged([u64; 4]);
+
+impl Changed {
+    pub fn new(frontier: &Frontier) -> Self {
+        let newest = frontier.newest_version();
+        Self { keys: BTreeMap::new(), floor: newest, ceiling: newest }
+    }
+
+    /// Whether everything has changed since a run at `at`, for all that is known.
+    pub fn is_all_since(&self, at: Position) -> bool {
+        self.floor >= at
+    }
+
+    pub fn is_any_since(&self, keys: Keys, at: Position) -> bool {
+        self.is_all_since(at)
+            || match keys {
+                Keys::One(key) => self.keys.get(&Abridged::of(key)).is_some_and(|&changed| changed >= at),
+                Keys::Span(start, end) => {
+                    self.keys.range(Abridged::of(start)..=Abridged::of(end)).any(|(_, &changed)| changed >= at)
+                }
+            }
+    }
+
+    /// Takes in an event, before `frontier` does.
+    pub fn note(&mut self, event: &Event, frontier: &Frontier) {
+        let present = frontier.next_position();
+        for update in event.updates() {
+            let changed = update.position.max(present);
+            self.ceiling = self.ceiling.max(changed);
+            // Every run reads the schema, and it seldom changes. So those reads are not checked one by one.
+            let is_sweeping = self.keys.len() + update.writes.len() > KEYS_MAX
+                || update.writes.iter().any(|write| Fragment::of(&write.key).is_schema());
+            if is_sweeping {
+                self.forget_through(self.ceiling);
+                continue;
+            }
+            for write in &update.writes {
+                let known = self.keys.entry(Abridged::of(&write.key)).or_insert(changed);
+                *known = changed.max(*known);
+            }
+        }
+        // Its first chunks may have come to an earlier leader.
+        if let Event::Reseed { chunk, .. } = event
+            && let Some(end) = &chunk.end
+        {
+            self.forget_through(self.ceiling.max(end.position).max(present));
+        }
+    }
+
+    /// Gives up on runs made at or before `position`.
+    pub fn forget_through(&mut self, position: Position) {
+        self.floor = self.floor.max(position);
+        self.keys.retain(|_, changed| *changed > self.floor);
+    }
+}
+
+impl Abridged {
+    fn of(key: &[u8]) -> Self {
+        let mut words = [[0; 8]; 4];
+        let bytes = words.as_flattened_mut();
+        let length = key.len().min(bytes.len());
+        bytes[..length].copy_from_slice(&key[..length]);
+        Self(words.map(u64::from_be_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tidemark_base::{LayoutId, Operation, OwnerId, SiteId, TableId, Tick};
+
+    use super::*;
+    use crate::stream::{Item, Lineage, StreamNumber, Update, Write};
+
+    #[test]
+    fn a_write_counts_if_it_came_late_or_was_ahead_of_the_clock() {
+        let (late, early, ahead) = (key(b"late"), key(b"early"), key(b"ahead"));
+        let mut site = Site::new();
+        site.receive(&early, 5);
+        site.receive(&ahead, 15);
+        site.take(Event::Advance(Tick(10)));
+        let ran_at = site.frontier.next_position();
+        site.receive(&late, 7);
+        assert_eq!(
+            [&early, &ahead, &late].map(|key| site.changed.is_any_since(Keys::One(key), ran_at)),
+            [false, true, true]
+        );
+    }
+
+    #[test]
+    fn a_span_sees_a_new_key_however_long_its_bounds_are() {
+        for start in [&b""[..], &[7; 40]] {
+            let bound = |last: u8| key(&[start, &[last]].concat());
+            let mut site = Site::new();
+            site.take(Event::Advance(Tick(10)));
+            let ran_at = site.frontier.next_position();
+            assert!(!site.changed.is_any_since(Keys::Span(&bound(1), &bound(3)), ran_at));
+            site.receive(&bound(2), 7);
+            assert!(site.changed.is_any_since(Keys::Span(&bound(1), &bound(3)), ran_at));
+        }
+    }
+
+    #[test]
+    fn what_is_forgotten_or_came_to_an_earlier_leader_counts_as_changed() {
+        let mut site = Site::new();
+        site.receive(&key(b"ahead"), 15);
+        site.take(Event::Advance(Tick(10)));
+        let ran_at = site.frontier.next_position();
+        assert!(Changed::new(&site.frontier).is_any_since(Keys::One(&key(b"ahead")), ran_at));
+        site.changed.forget_through(Position::end_of(Tick(20)));
+        assert!(site.changed.is_any_since(Keys::One(&key(b"ahead")), ran_at));
+    }
+
+    struct Site {
+        frontier: Frontier,
+        changed: Changed,
+    }
+
+    impl Site {
+        fn new() -> Self {
+            let frontier = Frontier::new(SiteId(0), 2);
+            Self { changed: Changed::new(&frontier), frontier }
+        }
+
+        fn take(&mut self, event: Event) {
+            self.changed.note(&event, &self.frontier);
+            self.frontier.apply(&event, &mut Vec::new());
+        }
+
+        fn receive(&mut self, key: &Bytes, tick: u64) {
+            let writer = SiteId(1);
+            let write = Write { key: key.clone(), operation: Operation::Insert, number: 1, value: Bytes::new() };
+            let update = Update { position: Position::start_of(Tick(tick), writer), writes: vec![write] };
+            let items = vec![Item::Update(update)];
+            self.take(Event::Receive { writer, lineage: Lineage(1), items, through: StreamNumber(1), mark: Tick(0) });
+        }
+    }
+
+    fn key(rest: &[u8]) -> Bytes {
+        Fragment { table: TableId { layout: LayoutId::PRIVATE, serial: 1 }, owner: OwnerId(1) }.key(rest)
+    }
+}

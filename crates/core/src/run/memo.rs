@@ -1,0 +1,127 @@
+//! What a transaction's runs have read, so that the next need not read it again, or need not happen at all.
+//!
+//! A transaction that waits for a tide first runs when it comes, while the site has time to spare. Its last run is at
+//! the tide, while every other site on the cycle waits. The memo moves what work it can from the one to the other.
+
+use smallvec::SmallVec;
+use tidemark_base::{Direction, Position, Span};
+
+use super::rows::Page;
+use super::{Changed, Keys};
+use crate::Version;
+
+/// A memo is searched from end to end, and every waiting transaction has one.
+const READS_MAX: usize = 32;
+const BYTES_MAX: usize = 4096;
+/// Room for most transactions' reads, so that they allocate once.
+const READS_USUAL: usize = 10;
+
+/// Reads of users' rows, each with what it would find at one position.
+#[derive(Default)]
+pub(crate) struct Memo {
+    at: Position,
+    reads: Vec<Read>,
+    bytes: usize,
+    /// Whether the last run relied on something that is not here.
+    has_gaps: bool,
+}
+
+enum Read {
+    Get { key: SmallVec<[u8; 24]>, found: Option<Version> },
+    Scan(Box<(Scan, Page)>),
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Scan {
+    pub span: Span,
+    pub direction: Direction,
+    pub limit: usize,
+}
+
+impl Memo {
+    /// Moves to the later position `at`, dropping the reads that could find something else there. Returns whether
+    /// the last run would go just the same.
+    pub fn advance(&mut self, at: Position, changed: &Changed) -> bool {
+        let (since, count) = (std::mem::replace(&mut self.at, at), self.reads.len());
+        #[cfg(debug_assertions)]
+        let since = crate::mistake::overlook_changes(since);
+        self.reads.retain(|read| !changed.is_any_since(read.keys(), since));
+        self.has_gaps |= self.reads.len() < count || changed.is_all_since(since);
+        !self.has_gaps
+    }
+
+    /// Whether the last run's result is of any use later. It is not if it is too large to keep.
+    pub fn has_room_for(&mut self, bytes: usize) -> bool {
+        self.has_gaps |= self.bytes + bytes > BYTES_MAX;
+        !self.has_gaps
+    }
+
+    /// For a run at `at`, to which a memo that is not new must have been advanced.
+    pub(super) fn begin_run(&mut self, at: Position) {
+        assert!(self.reads.is_empty() || self.at == at, "a memo holds at one position only");
+        (self.at, self.has_gaps) = (at, false);
+        self.bytes = self.reads.iter().map(Read::bytes).sum();
+    }
+
+    pub(super) fn get<E>(
+        &mut self,
+        key: &[u8],
+        read: impl FnOnce() -> Result<Option<Version>, E>,
+    ) -> Result<Option<Version>, E> {
+        let known = self.reads.iter().find_map(|read| match read {
+            Read::Get { key: known, found } if &known[..] == key => Some(found),
+            _ => None,
+        });
+        if let Some(found) = known {
+            return Ok(found.clone());
+        }
+        let found = read()?;
+        self.push(|| Read::Get { key: SmallVec::from_slice(key), found: found.clone() });
+        Ok(found)
+    }
+
+    pub(super) fn scan<E>(&mut self, scan: &Scan, read: impl FnOnce() -> Result<Page, E>) -> Result<Page, E> {
+        let known = self.reads.iter().find_map(|read| match read {
+            Read::Scan(known) if known.0 == *scan => Some(&known.1),
+            _ => None,
+        });
+        if let Some(page) = known {
+            return Ok(page.clone());
+        }
+        let page = read()?;
+        self.push(|| Read::Scan(Box::new((scan.clone(), page.clone()))));
+        Ok(page)
+    }
+
+    fn push(&mut self, read: impl FnOnce() -> Read) {
+        self.has_gaps |= self.reads.len() == READS_MAX;
+        if self.has_gaps {
+            return;
+        }
+        let read = read();
+        if self.has_room_for(read.bytes()) {
+            self.bytes += read.bytes();
+            self.reads.reserve(READS_USUAL.saturating_sub(self.reads.len()));
+            self.reads.push(read);
+        }
+    }
+}
+
+impl Read {
+    fn keys(&self) -> Keys<'_> {
+        match self {
+            Self::Get { key, .. } => Keys::One(key),
+            Self::Scan(scan) => Keys::Span(&scan.1.covered.start, &scan.1.covered.end),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        let row = |key: &[u8], version: Option<&Version>| {
+            key.len() + size_of::<Version>() + version.and_then(|it| it.value.as_ref()).map_or(0, |value| value.len())
+        };
+        match self {
+            Self::Get { key, found } => row(key, found.as_ref()),
+            Self::Scan(scan) => scan.1.versions.iter().map(|(key, version)| row(key, Some(version))).sum(),
+        }
+    }
+}
