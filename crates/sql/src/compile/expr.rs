@@ -19,7 +19,7 @@ impl Compiler<'_> {
         {
             return Ok(Typed::new(Expr::Slot(slot), of));
         }
-        stacker::maybe_grow(256 << 10, 2 << 20, || self.any_expr(written))
+        self.deeper(1, |compiler| compiler.any_expr(written))
     }
 
     pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Bound<Vec<Typed>> {

@@ -46,6 +46,10 @@ impl Compiler<'_> {
                 let source = Source::Function { generator: Generator::Indexes, arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, columns(&INDEXES)))
             }
+            tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
+                let (select, columns) = self.named_query(index)?;
+                (Source::Select(Box::new(select)), self.relation(&name.name, columns))
+            }
             tree::Source::Table(name) => {
                 let table = self.catalog.existing_table(name)?;
                 if self.restriction == Restriction::NoReadsOf(table.id) {
@@ -67,6 +71,10 @@ impl Compiler<'_> {
                 (Source::Select(Box::new(select)), self.relation("", columns))
             }
             tree::Source::Values(rows) => self.values(rows)?,
+            tree::Source::Combination(combination) => {
+                let (combination, columns) = self.combination(combination)?;
+                (Source::Combination(Box::new(combination)), self.relation("", columns))
+            }
         };
         if let Some(alias) = alias {
             relation.name.clone_from(alias);

@@ -33,7 +33,7 @@ struct Waiting {
 struct Rows(Vec<Range<Slot>>);
 
 /// `references` are the query's uses of columns.
-pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]) -> Source {
+pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]) -> Vec<Input> {
     let rows = Rows(sources.iter().map(|joined| joined.row.clone()).collect());
     let mut pool = rows.terms(filter);
     let mut waiting = Vec::new();
@@ -59,7 +59,7 @@ pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]
         let due = pool.extract_if(.., |term| term.needs & !placed == 0).collect();
         inputs.push(next.place(due, before, &rows, references));
     }
-    Source::Join(inputs)
+    inputs
 }
 
 impl Waiting {

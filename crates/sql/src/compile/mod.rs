@@ -6,10 +6,12 @@
 mod aggregate;
 mod arbiter;
 mod call;
+mod combination;
 mod expr;
 mod from;
 mod join;
 mod join_order;
+mod joined_write;
 mod operator;
 mod routine;
 mod scope;
@@ -17,6 +19,7 @@ mod seek;
 mod select;
 mod step;
 mod variable;
+mod with;
 mod write;
 
 use tidemark_base::{Access, TableId};
@@ -25,7 +28,7 @@ use tidemark_value::{Cast, CastContext, Modifier, Type, Value};
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
 use variable::Variable;
-pub use write::{check_table, compile_added_column};
+pub use write::{check_table, compile_added_column, writable_column};
 
 use crate::catalog::Catalog;
 use crate::error::{Checked, Error, fail, sqlstate, too_complex};
@@ -58,6 +61,7 @@ struct Compiler<'run> {
     /// Innermost last, as are the `variables`.
     scopes: Vec<Scope>,
     variables: Vec<Variable>,
+    named_queries: Vec<with::Visible>,
     /// Whether a column hides a variable of the same name, as in SQL functions. If not, the name is ambiguous.
     columns_win: bool,
     /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
@@ -70,6 +74,9 @@ struct Compiler<'run> {
     restriction: Restriction,
     in_argument_default: bool,
     nodes: usize,
+    /// As the syntax counts it, but through the queries that `WITH` puts in.
+    depth: usize,
+    in_named_query: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,6 +153,7 @@ impl<'run> Compiler<'run> {
             parameters: vec![],
             scopes: vec![],
             variables: vec![],
+            named_queries: vec![],
             columns_win: false,
             references: vec![],
             volatile_calls: 0,
@@ -154,6 +162,8 @@ impl<'run> Compiler<'run> {
             restriction: Restriction::None,
             in_argument_default: false,
             nodes: 0,
+            depth: 0,
+            in_named_query: false,
         }
     }
 
@@ -168,16 +178,31 @@ impl<'run> Compiler<'run> {
             let (select, columns) = self.select(select, hints)?;
             return Ok((Data::Select(select), Some(columns)));
         }
+        if let tree::Data::With(queries, write) = data {
+            return self.with(queries, |compiler| compiler.data(write, hints));
+        }
         self.unit.writes = true;
         self.memos = Some(vec![]);
         let (mut write, columns) = match data {
             tree::Data::Insert(insert) => self.insert(insert)?,
             tree::Data::Update(update) => self.update(update)?,
             tree::Data::Delete(delete) => self.delete(delete)?,
-            tree::Data::Select(_) => unreachable!("compiled above"),
+            tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
         write.memos = self.memos.take().unwrap_or_default();
         Ok((Data::Write(write), (!columns.is_empty()).then_some(columns)))
+    }
+
+    /// Compiles a part that lies `levels` further down, with stack to spare.
+    fn deeper<T>(&mut self, levels: usize, compile: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<T> {
+        // The syntax has bounded all else.
+        if self.in_named_query && self.depth + levels > syntax::DEPTH_MAX {
+            return Err(too_complex().into());
+        }
+        self.depth += levels;
+        let compiled = stacker::maybe_grow(256 << 10, 2 << 20, || compile(self));
+        self.depth -= levels;
+        compiled
     }
 
     /// The first of `count` new slots.

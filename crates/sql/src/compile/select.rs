@@ -16,7 +16,7 @@ use crate::plan::{Expr, Grouping, LateOutputs, Select, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
 
 /// PostgreSQL's limit.
-const OUTPUTS_MAX: usize = 1664;
+pub const OUTPUTS_MAX: usize = 1664;
 
 /// A column of a select list, after `*` is expanded.
 pub struct Output {
@@ -37,8 +37,9 @@ impl Compiler<'_> {
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locks_rows;
         let moved = self.move_set_to_from(written)?;
-        let (mut select, columns) =
-            stacker::maybe_grow(256 << 10, 2 << 20, || self.clauses(moved.as_ref().unwrap_or(written), hints))?;
+        let (mut select, columns) = self.with(&written.with, |compiler| {
+            compiler.deeper(4, |compiler| compiler.clauses(moved.as_ref().unwrap_or(written), hints))
+        })?;
         if outermost {
             select.memos = self.memos.take().unwrap_or_default();
         }
@@ -137,6 +138,7 @@ impl Compiler<'_> {
         let (mut outputs, columns) = self.outputs(&listed, hints)?;
         let having = self.condition(written.having.as_ref(), "HAVING")?;
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
+        let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
 
         let Scope { aggregates, ungrouped, .. } = self.scopes.pop().expect("pushed above");
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
@@ -156,17 +158,18 @@ impl Compiler<'_> {
                 self.catalog
                     .access
                     .spend(u32::try_from(count * count * (self.nodes - first_node) / 4).unwrap_or(u32::MAX))?;
-                (plan_join(sources, filter, &self.references[first_reference..]), 0..0, None)
+                (Source::Join(plan_join(sources, filter, &self.references[first_reference..])), 0..0, None)
             }
         };
         let mut select = Select {
             buffered: self.writing_calls > writing_calls
-                && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_)),
+                && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_) | Source::Combination(_)),
             grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
             for_update: written.locks_rows,
             width: columns.len(),
             late: None,
             distinct: written.distinct,
+            distinct_on,
             direction: Direction::Forward,
             stops_early: sort.is_empty() && !written.distinct,
             memos: vec![],
@@ -191,30 +194,56 @@ impl Compiler<'_> {
         columns: &[Column],
         outputs: &mut Vec<Expr>,
     ) -> Bound<Vec<SortKey>> {
-        if written.distinct {
+        let by_all_columns = written.distinct && written.distinct_on.is_empty();
+        if by_all_columns {
             columns.iter().try_for_each(|column| require_order(column.of))?;
         }
         let mut keys = Vec::new();
         for order in &written.order_by {
-            let item = self.as_item(&order.expr);
-            let named = self.find_output(&order.expr, listed, "ORDER BY")?;
-            if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
-                keys.push(sort_key(index, columns[index].of, order)?);
-                continue;
+            let (index, of) = self.key_output(&order.expr, "ORDER BY", listed, columns, outputs)?;
+            if by_all_columns && index >= columns.len() {
+                let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+                return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
             }
-            let typed = self.item(&item)?;
-            let typed = self.settle(typed, None)?;
-            if written.distinct {
-                return Err(fail(
-                    sqlstate::INVALID_COLUMN_REFERENCE,
-                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
-                )
-                .into());
-            }
-            keys.push(sort_key(outputs.len(), typed.of, order)?);
-            outputs.push(typed.expr);
+            keys.push(sort_key(index, of, order)?);
         }
         Ok(keys)
+    }
+
+    /// Likewise.
+    fn distinct_on(
+        &mut self,
+        written: &tree::Select,
+        listed: &[Output],
+        columns: &[Column],
+        outputs: &mut Vec<Expr>,
+    ) -> Bound<Vec<usize>> {
+        let mut keys = Vec::new();
+        for key in &written.distinct_on {
+            let (index, of) = self.key_output(key, "DISTINCT ON", listed, columns, outputs)?;
+            keys.push(require_order(of).map(|()| index)?);
+        }
+        Ok(keys)
+    }
+
+    /// The output that holds a key, and its type.
+    fn key_output(
+        &mut self,
+        key: &Written,
+        clause: &str,
+        listed: &[Output],
+        columns: &[Column],
+        outputs: &mut Vec<Expr>,
+    ) -> Bound<(usize, Type)> {
+        let item = self.as_item(key);
+        let named = self.find_output(key, listed, clause)?;
+        if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
+            return Ok((index, columns[index].of));
+        }
+        let typed = self.item(&item)?;
+        let typed = self.settle(typed, None)?;
+        outputs.push(typed.expr);
+        Ok((outputs.len() - 1, typed.of))
     }
 
     /// Makes all the ways of naming one column equal.

@@ -108,25 +108,37 @@ impl Compiler<'_> {
             insert.arbiters = arbiters(&table, on_conflict.arbiter.as_ref())?;
             insert.conflict = self.conflict(&table, &relation, on_conflict)?;
         }
-        self.finish_write(table, relation, WriteKind::Insert(insert), &written.target)
+        self.finish_write(table, returning(relation), WriteKind::Insert(insert), &written.target)
     }
 
     pub fn update(&mut self, written: &tree::Update) -> Bound<(Write, Vec<Column>)> {
+        if !written.joins.is_empty() {
+            let tree::Change { assignments, filter } = &written.change;
+            return self.joined_write(&written.target, &written.joins, filter.as_ref(), Some(assignments));
+        }
         let table = self.catalog.existing_table(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let change = self.change(&table, vec![relation.clone()], &written.change)?;
         let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
-        self.finish_write(table, relation, WriteKind::Update(scan, Change { filter, ..change }), &written.target)
+        self.finish_write(
+            table,
+            returning(relation),
+            WriteKind::Update(scan, Change { filter, ..change }),
+            &written.target,
+        )
     }
 
     pub fn delete(&mut self, written: &tree::Delete) -> Bound<(Write, Vec<Column>)> {
+        if !written.joins.is_empty() {
+            return self.joined_write(&written.target, &written.joins, written.filter.as_ref(), None);
+        }
         let table = self.catalog.existing_table(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         self.scopes.pop();
         let (scan, filter) = plan_write(table.clone(), relation.first, filter);
-        self.finish_write(table, relation, WriteKind::Delete(scan, filter), &written.target)
+        self.finish_write(table, returning(relation), WriteKind::Delete(scan, filter), &written.target)
     }
 
     /// Fills in the rows and the query of `insert`, and returns how many columns they give.
@@ -184,32 +196,39 @@ impl Compiler<'_> {
     fn change(&mut self, table: &Table, relations: Vec<Relation>, written: &tree::Change) -> Bound<Change> {
         self.scopes.push(Scope::new(relations, "UPDATE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        let change = self.assign(table, &written.assignments)?;
+        self.scopes.pop();
+        Ok(Change { filter, ..change })
+    }
+
+    /// A change without a condition.
+    pub fn assign(&mut self, table: &Table, written: &[(String, Written)]) -> Bound<Change> {
+        self.scope().clause = Some("UPDATE");
         let mut assignments: Vec<(usize, Expr)> = Vec::new();
-        for (name, value) in &written.assignments {
+        for (name, value) in written {
             let column = writable_column(table, name)?;
             if assignments.iter().any(|(earlier, _)| *earlier == column) {
                 return Err(syntax_error(format!("multiple assignments to same column \"{name}\"")).into());
             }
             assignments.push((column, self.column_value(value, &table.columns[column])?));
         }
-        self.scopes.pop();
         let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
         let indexes = (0..table.indexes.len()).filter(|&index| assigns(&table.indexes[index].key)).collect();
-        Ok(Change { filter, moves: assigns(&table.key), indexes, assignments })
+        Ok(Change { filter: None, moves: assigns(&table.key), indexes, assignments })
     }
 
-    fn finish_write(
+    /// `scope` is for `RETURNING`. Its first relation is the row that is written.
+    pub fn finish_write(
         &mut self,
         table: Arc<Table>,
-        relation: Relation,
+        scope: Scope,
         kind: WriteKind,
         target: &tree::Target,
     ) -> Bound<(Write, Vec<Column>)> {
-        let row = relation.first;
-        let own_name = Relation { name: table.name.clone(), ..relation.clone() };
-        let checks = table.checks.iter().filter(|_| !matches!(kind, WriteKind::Delete(..)));
+        let own_name = Relation { name: table.name.clone(), ..scope.relations[0].clone() };
+        let (row, checks) = (own_name.first, table.checks.iter().filter(|_| !kind.deletes()));
         let checks = checks.map(|(_, source)| self.check(&own_name, source)).collect::<Bound<_>>()?;
-        self.scopes.push(Scope::new(vec![relation], "RETURNING"));
+        self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
         self.restriction = Restriction::NoReadsOf(table.id);
         let listed = self.expand(&target.returning)?;
         let (returning, columns) = self.outputs(&listed, &[])?;
@@ -263,4 +282,8 @@ pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
             fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{}\" does not exist", table.name))
         }
     })
+}
+
+fn returning(row: Relation) -> Scope {
+    Scope::new(vec![row], "RETURNING")
 }

@@ -9,7 +9,7 @@ use tidemark_value::{Context, Value};
 use super::table::{column, name_checks};
 use super::{Statement, excuse, missing, unique};
 use crate::catalog::{Catalog, Table};
-use crate::compile::{check_table, compile_added_column};
+use crate::compile::{check_table, compile_added_column, writable_column};
 use crate::error::{Error, fail, sqlstate, unsupported};
 use crate::run::evaluate;
 use crate::syntax::COLUMNS_MAX;
@@ -32,6 +32,18 @@ pub fn alter(
                 add_column(&mut table, column, checks, statement.context, catalog)?
             }
             Alteration::AddUnique(unique) => unique::add(&mut table, unique, first_new, statement, catalog)?,
+            Alteration::SetDefault { column, default } => {
+                let column = writable_column(&table, column)?;
+                table.columns[column].default.clone_from(default);
+                check_table(&Arc::new(table.clone()), catalog.access)?;
+            }
+            Alteration::DropNotNull { column: name } => match writable_column(&table, name)? {
+                column if table.key.contains(&column) => {
+                    let message = format!("column \"{name}\" is in a primary key");
+                    return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+                }
+                column => table.columns[column].not_null = false,
+            },
             Alteration::DropConstraint { name, .. } if *name == table.key_name => {
                 return Err(unsupported("dropping a primary key", "Every table needs one.").into());
             }

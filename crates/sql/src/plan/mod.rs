@@ -13,11 +13,11 @@ use std::sync::Arc;
 
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
 pub use query::{
-    AggregateCall, Bound, Choice, Generator, Grouping, Hashing, Input, LateOutputs, Probe, Scan, Select, SortKey,
-    Source,
+    AggregateCall, Bound, Branch, Choice, Combination, Generator, Grouping, Hashing, Input, LateOutputs, Probe, Scan,
+    Select, SortKey, Source,
 };
 pub use routine::{Head, Raise, Routine, Rows, Step, Target};
-pub use write::{Arbiters, Change, Conflict, Insert, Write, WriteKind};
+pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::Description;
 use crate::catalog::Dependency;

@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_base::Direction;
-use tidemark_value::{Aggregate, Function};
+use tidemark_value::{Aggregate, Cast, Function};
 
 use super::{Comparison, Expr, Slot};
 use crate::catalog::{Index, Table};
+use crate::syntax::tree::SetOperator;
 
 pub struct Select {
     pub source: Source,
@@ -28,6 +29,8 @@ pub struct Select {
     /// Outputs that wait until the rows are sorted and limited. In `outputs` they are NULL.
     pub late: Option<Box<LateOutputs>>,
     pub distinct: bool,
+    /// With `distinct`, the outputs that rows are compared by, if not by all. The first in the sort stands for its like.
+    pub distinct_on: Vec<usize>,
     /// Empty if the source's order will do.
     pub sort: Vec<SortKey>,
     pub direction: Direction,
@@ -60,6 +63,19 @@ pub enum Source {
         ordinality: bool,
     },
     Join(Vec<Input>),
+    Combination(Box<Combination>),
+}
+
+pub struct Combination {
+    pub operator: SetOperator,
+    pub all: bool,
+    pub branches: [Branch; 2],
+}
+
+pub struct Branch {
+    pub select: Select,
+    /// For the columns that do not have the common type.
+    pub casts: Vec<(usize, Cast)>,
 }
 
 /// One source of a join. It is matched with each combination of rows from the inputs before it.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Expr, Scan, Select, Slot};
+use super::{Expr, Input, Scan, Select, Slot};
 use crate::catalog::Table;
 
 pub struct Write {
@@ -20,6 +20,17 @@ pub enum WriteKind {
     Insert(Insert),
     Update(Scan, Change),
     Delete(Scan, Option<Expr>),
+    Joined(Box<JoinedWrite>),
+}
+
+/// `UPDATE ... FROM` or `DELETE ... USING`.
+pub struct JoinedWrite {
+    /// The table that is written is one of them.
+    pub inputs: Vec<Input>,
+    /// All that the inputs fill.
+    pub slots: Vec<Slot>,
+    /// None for a delete. Its condition is in the join.
+    pub change: Option<Change>,
 }
 
 pub struct Insert {
@@ -55,4 +66,10 @@ pub struct Change {
     pub moves: bool,
     /// The indexes in which the row may move.
     pub indexes: Vec<usize>,
+}
+
+impl WriteKind {
+    pub fn deletes(&self) -> bool {
+        matches!(self, Self::Delete(..)) || matches!(self, Self::Joined(joined) if joined.change.is_none())
+    }
 }

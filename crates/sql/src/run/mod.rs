@@ -3,6 +3,7 @@
 //! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
 //! that is collected is counted by a [`Held`], and calls go only so deep.
 
+mod combination;
 mod explain;
 mod expr;
 mod generator;
@@ -10,6 +11,7 @@ mod group;
 mod index;
 mod index_upkeep;
 mod join;
+mod joined_write;
 mod memory;
 mod routine;
 mod scan;
@@ -155,8 +157,8 @@ impl<'run> Machine<'run> {
                     Data::Select(_) => Tag::Select(*count),
                     Data::Write(write) => match write.kind {
                         WriteKind::Insert(_) => Tag::Insert(*count),
-                        WriteKind::Update(..) => Tag::Update(*count),
-                        WriteKind::Delete(..) => Tag::Delete(*count),
+                        _ if write.kind.deletes() => Tag::Delete(*count),
+                        _ => Tag::Update(*count),
                     },
                 })
             }

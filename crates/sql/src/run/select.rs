@@ -111,7 +111,7 @@ impl<'run> Machine<'run> {
         let keep = usize::try_from(wanted).unwrap_or(usize::MAX);
         let (mut buffer, mut distinct, mut held) = (Buffer::new(self.memory), BTreeSet::new(), Held::new(self.memory));
         self.project(select, wanted, &mut |machine, row| {
-            if select.distinct {
+            if select.distinct && select.distinct_on.is_empty() {
                 machine.spend(16)?;
                 if distinct.contains(row) {
                     return Ok(());
@@ -121,13 +121,17 @@ impl<'run> Machine<'run> {
             }
             buffer.push(row)?;
             // With a limit, memory stays in proportion to it.
-            if buffer.rows.len() / 2 > keep.max(512) {
+            if buffer.rows.len() / 2 > keep.max(512) && select.distinct_on.is_empty() {
                 machine.sort(&mut buffer.rows, &select.sort)?;
                 buffer.truncate(keep)?;
             }
             Ok(())
         })?;
         self.sort(&mut buffer.rows, &select.sort)?;
+        if !select.distinct_on.is_empty() {
+            self.spend(16 * buffer.rows.len())?;
+            buffer.rows.retain(|row| distinct.insert(select.distinct_on.iter().map(|&at| row[at].clone()).collect()));
+        }
         buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))
     }
 
@@ -177,6 +181,9 @@ impl<'run> Machine<'run> {
         };
         match source {
             Source::Select(inner) => self.select_while(inner, &mut offer)?,
+            Source::Combination(combination) => {
+                self.combination(combination, &mut |machine, row| offer(machine, row).map(drop))?;
+            }
             Source::Values(rows) => {
                 for exprs in rows {
                     let mut row = Values::new();

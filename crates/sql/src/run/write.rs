@@ -19,14 +19,21 @@ use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
-struct Pending {
-    key: Bytes,
-    value: Bytes,
+pub struct Pending {
+    pub key: Bytes,
+    pub value: Bytes,
     /// Its key before, if that was another.
     moved_from: Option<Bytes>,
     /// The index entries that it no longer has, and those that it newly has.
     stale: Entries,
     entries: Entries,
+}
+
+impl Pending {
+    #[inline]
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>() + self.key.len() + self.value.len() + footprint(&self.stale) + footprint(&self.entries)
+    }
 }
 
 impl<'run> Machine<'run> {
@@ -43,6 +50,7 @@ impl<'run> Machine<'run> {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
             WriteKind::Update(scan, change) => self.update(write, scan, change, sink),
             WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
+            WriteKind::Joined(joined) => self.joined_write(write, joined, sink),
         };
         self.changing.pop();
         written
@@ -165,8 +173,7 @@ impl<'run> Machine<'run> {
         let reading = Reading { scan, filter: change.filter.as_ref(), direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
             let pending = machine.changed(write, change, key)?;
-            let entries = footprint(&pending.stale) + footprint(&pending.entries);
-            held.add(size_of::<Pending>() + key.len() + pending.key.len() + pending.value.len() + entries)?;
+            held.add(pending.footprint() + key.len())?;
             all.push(pending);
             Ok(1)
         })?;
@@ -204,7 +211,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Turns the old row in the slots into the new one.
-    fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Ran<Pending> {
+    pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Ran<Pending> {
         let mut values = Values::new();
         for (_, expr) in &change.assignments {
             values.push(self.value(expr)?);
@@ -222,7 +229,7 @@ impl<'run> Machine<'run> {
 
     /// Removes what a changed row leaves behind.
     #[inline]
-    fn leave(&mut self, pending: &mut Pending) -> Ran {
+    pub fn leave(&mut self, pending: &mut Pending) -> Ran {
         if let Some(old_key) = &pending.moved_from {
             self.access.delete(old_key.clone())?;
         }
@@ -232,7 +239,7 @@ impl<'run> Machine<'run> {
     /// Writes a row. If it has moved or is to be returned, it must also be in the slots. If it has new entries, they
     /// come back with its key, for the caller to check that they are unique.
     #[inline]
-    fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Ran<Option<(Bytes, Entries)>> {
+    pub fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Ran<Option<(Bytes, Entries)>> {
         let Pending { key, value, moved_from, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
             return Err(self.duplicate(write, &write.table.key_name, &write.table.key));
@@ -246,7 +253,7 @@ impl<'run> Machine<'run> {
         self.returning(write, sink).map(|()| indexed)
     }
 
-    fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran {
+    pub fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran {
         if write.returning.is_empty() {
             return Ok(());
         }
@@ -292,7 +299,7 @@ impl<'run> Machine<'run> {
         Ok(write.table.decode(key, value, self.access.placement(), &mut self.slots[self.frame + write.row..])?)
     }
 
-    fn encode_key(&mut self, write: &Write) -> Ran<Bytes> {
+    pub fn encode_key(&mut self, write: &Write) -> Ran<Bytes> {
         self.scratch.clear();
         write.table.encode_key(&self.slots[self.frame + write.row..], self.access.placement(), &mut self.scratch)?;
         Ok(Bytes::copy_from_slice(&self.scratch))

@@ -3,17 +3,18 @@
 use sqlparser::tokenizer::Token;
 
 use super::cursor::Cursor;
-use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, column, other_object};
+use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, column, default};
+use super::refused;
 use super::tree::{Alteration, CreateTable, IndexDefinition, IndexKind, Name, Schema};
 use crate::error::{Checked, unsupported};
 
-const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE and DROP CONSTRAINT.";
+const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE, DROP CONSTRAINT, and SET DEFAULT, DROP DEFAULT or DROP NOT NULL on a column.";
 const INDEX_HINT: &str = "An index is a list of columns.";
 
 /// What follows the word `ALTER`.
 pub fn alter(cursor: &mut Cursor) -> Checked<Schema> {
     if !cursor.eat("table") {
-        return Err(other_object(cursor, "ALTER"));
+        return Err(refused::object(cursor, "ALTER"));
     }
     let if_exists = cursor.eat("if exists");
     cursor.eat("only");
@@ -32,7 +33,9 @@ pub fn create_index(cursor: &mut Cursor, kind: IndexKind) -> Checked<Schema> {
     cursor.eat("only");
     let table = cursor.name()?;
     cursor.eat("using btree");
-    cursor.refuse_any(&["using"], "Every index is ordered, like a btree.")?;
+    if cursor.at("using") {
+        return Err(unsupported("an index method other than btree", "Leave out USING."));
+    }
     let columns = columns(cursor, |cursor| {
         let name = (cursor.peek(0) != &Token::LParen).then(|| cursor.identifier()).transpose()?;
         // An index is read either way, and the order in which it is kept changes no answer.
@@ -42,7 +45,13 @@ pub fn create_index(cursor: &mut Cursor, kind: IndexKind) -> Checked<Schema> {
             .ok_or_else(|| unsupported("an expression, collation or operator class in an index", INDEX_HINT))
     })?;
     cursor.eat("nulls distinct");
-    cursor.refuse_any(&["include", "nulls not distinct", "with", "tablespace", "where"], INDEX_HINT)?;
+    if cursor.at("where") {
+        let hint = "Leave out WHERE. For a partial UNIQUE, index a column that is NULL in the rows that do not count.";
+        return Err(unsupported("a partial index", hint));
+    }
+    if let Some(words) = cursor.eat_any(&["include", "nulls not distinct", "with", "tablespace"]) {
+        return Err(unsupported(format!("CREATE INDEX ... {}", words.to_uppercase()), INDEX_HINT));
+    }
     Ok(Schema::CreateIndex { table, if_not_exists, index: IndexDefinition { name, columns, kind } })
 }
 
@@ -69,6 +78,9 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
         cursor.eat_any(&["cascade", "restrict"]);
         return Ok(vec![Alteration::DropConstraint { name, if_exists }]);
     }
+    if cursor.eat("alter") {
+        return Ok(vec![column_alteration(cursor)?]);
+    }
     if !cursor.eat("add") {
         return Err(match cursor.peek(0) {
             Token::Word(word) => unsupported(format!("ALTER TABLE ... {:.63}", word.value.to_uppercase()), ALTER_HINT),
@@ -76,7 +88,9 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
         });
     }
     let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
-    cursor.refuse_any(&["primary key", "check", "foreign key", "exclude using"], ALTER_HINT)?;
+    if let Some(words) = cursor.eat_any(&["primary key", "check", "foreign key", "exclude using"]) {
+        return Err(unsupported(format!("ALTER TABLE ... ADD {}", words.to_uppercase()), ALTER_HINT));
+    }
     let alterations = match name {
         _ if cursor.eat("unique") => vec![Alteration::AddUnique(unique(cursor, name, None)?)],
         Some(_) => return Err(cursor.unexpected()),
@@ -92,4 +106,16 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
         }
     };
     cursor.refuse_any(OTHER_CONSTRAINTS, CONSTRAINTS_HINT).map(|()| alterations)
+}
+
+/// What follows `ALTER [COLUMN]`. Only what no existing row can contradict.
+fn column_alteration(cursor: &mut Cursor) -> Checked<Alteration> {
+    cursor.eat("column");
+    let column = cursor.identifier()?;
+    match cursor.eat_any(&["set default", "drop default", "drop not null"]) {
+        Some("set default") => Ok(Alteration::SetDefault { column, default: Some(default(cursor)?) }),
+        Some("drop default") => Ok(Alteration::SetDefault { column, default: None }),
+        Some(_) => Ok(Alteration::DropNotNull { column }),
+        None => Err(unsupported("this change to a column", ALTER_HINT)),
+    }
 }

@@ -4,10 +4,11 @@ use sqlparser::tokenizer::Token;
 
 use super::alter::{create_index, unique};
 use super::cursor::{Cursor, is_word};
+use super::refused;
 use super::session::plain_value;
 use super::statement::expression;
 use super::tree::{Argument, ColumnDefinition, CreateFunction, CreateTable, IndexKind, Schema, TypeName};
-use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 
 pub const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, UNIQUE, NOT NULL, DEFAULT and CHECK.";
 pub const OTHER_CONSTRAINTS: &[&str] = &[
@@ -35,14 +36,14 @@ pub fn create(cursor: &mut Cursor) -> Checked<Schema> {
     } else if !or_replace && let Some(words) = cursor.eat_any(&["index", "unique index"]) {
         create_index(cursor, if words == "index" { IndexKind::Plain } else { IndexKind::Unique })
     } else {
-        Err(other_object(cursor, "CREATE"))
+        Err(refused::object(cursor, "CREATE"))
     }
 }
 
 /// What follows the word `DROP`.
 pub fn drop(cursor: &mut Cursor) -> Checked<Schema> {
     let Some(object) = cursor.eat_any(&["table", "function", "index concurrently", "index"]) else {
-        return Err(other_object(cursor, "DROP"));
+        return Err(refused::object(cursor, "DROP"));
     };
     let if_exists = cursor.eat("if exists");
     let statement = if object == "table" {
@@ -74,16 +75,6 @@ pub fn anonymous_block(cursor: &mut Cursor) -> Checked<String> {
     let body = cursor.string().ok_or_else(|| cursor.unexpected())?;
     language(cursor)?;
     Ok(body)
-}
-
-pub fn other_object(cursor: &Cursor, verb: &str) -> SqlError {
-    match cursor.peek(0) {
-        Token::Word(word) => unsupported(
-            format!("{verb} {:.63}", word.value.to_uppercase()),
-            "The schema has tables, indexes and functions.",
-        ),
-        _ => cursor.unexpected(),
-    }
 }
 
 fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
@@ -149,7 +140,7 @@ fn check(cursor: &mut Cursor) -> Checked<String> {
 }
 
 /// An expression that ends before the next constraint, which the expression parser might take for more of it.
-fn default(cursor: &mut Cursor) -> Checked<String> {
+pub fn default(cursor: &mut Cursor) -> Checked<String> {
     let next = ["not", "null", "check", "primary", "constraint", "default", "unique", "references", "collate"];
     let ends =
         |token: &Token| matches!(token, Token::Comma | Token::RParen) || next.iter().any(|word| is_word(token, word));

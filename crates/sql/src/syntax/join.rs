@@ -14,9 +14,15 @@ const SOURCES_MAX: usize = 32;
 
 impl Lowering {
     pub fn from(self, from: Vec<ast::TableWithJoins>) -> Checked<(Option<From>, Vec<Join>)> {
+        let mut joins = self.joins(from)?;
+        Ok(((!joins.is_empty()).then(|| joins.remove(0).from), joins))
+    }
+
+    /// The first is joined, by a comma, to whatever comes before.
+    pub fn joins(self, from: Vec<ast::TableWithJoins>) -> Checked<Vec<Join>> {
         let mut joins = Vec::new();
         from.into_iter().try_for_each(|item| self.flatten(item, &mut joins))?;
-        Ok(((!joins.is_empty()).then(|| joins.remove(0).from), joins))
+        Ok(joins)
     }
 
     fn flatten(self, ast::TableWithJoins { relation, joins }: ast::TableWithJoins, out: &mut Vec<Join>) -> Checked<()> {

@@ -13,6 +13,7 @@ mod join;
 mod procedure;
 pub mod procedure_tree;
 mod query;
+mod refused;
 pub mod scan;
 mod session;
 mod setting_call;

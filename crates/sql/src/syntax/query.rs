@@ -1,11 +1,15 @@
 //! Lowers queries. The patterns name every field, so a clause that a new `sqlparser` adds cannot be missed.
 
+use std::sync::Arc;
+
 use sqlparser::ast;
 
 use super::cursor::identifier;
 use super::expression::{Lowering, name, refuse_foreign};
-use super::tree::{Expr, From, Item, Name, Order, Select, Source};
-use crate::error::{Checked, syntax_error, unsupported};
+use super::tree::{Combination, Expr, From, Item, Name, NamedQuery, Order, Select, SetOperator, Source};
+use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
+
+const NAMED_QUERIES_MAX: usize = 64;
 
 impl Lowering {
     pub fn query(self, query: ast::Query) -> Checked<Box<Select>> {
@@ -15,18 +19,23 @@ impl Lowering {
             with, body, order_by, limit_clause, fetch, locks, pipe_operators,
             for_clause: None, settings: None, format_clause: None,
         } = query else { return Err(refuse_foreign("a query")) };
-        if with.is_some() || !pipe_operators.is_empty() {
-            return Err(unsupported("WITH", "Use a subquery, or a function."));
+        if !pipe_operators.is_empty() {
+            return Err(refuse_foreign("a query"));
         }
-        let bare = order_by.is_none() && limit_clause.is_none() && fetch.is_none() && locks.is_empty();
+        let bare =
+            with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none() && locks.is_empty();
         let mut select = match *body {
-            ast::SetExpr::Select(select) => lowering.select(*select)?,
             ast::SetExpr::Query(inner) if bare => return lowering.query(*inner),
             ast::SetExpr::Query(inner) => Box::new(Select::all_of(Source::Select(lowering.query(*inner)?))),
-            ast::SetExpr::Values(values) => Box::new(Select::all_of(lowering.values(values)?)),
-            ast::SetExpr::SetOperation { op, .. } => return Err(unsupported(op, "Run the queries one by one.")),
-            _ => return Err(refuse_foreign("a query")),
+            ast::SetExpr::SetOperation { .. } if !locks.is_empty() => {
+                return Err(unsupported(
+                    "FOR UPDATE with UNION, INTERSECT or EXCEPT",
+                    "Lock each query's rows by itself.",
+                ));
+            }
+            body => lowering.body(body)?,
         };
+        select.with = lowering.with(with)?;
         select.order_by = match order_by {
             None => vec![],
             Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => {
@@ -40,6 +49,32 @@ impl Lowering {
         }
         select.locks_rows = !locks.is_empty();
         Ok(select)
+    }
+
+    pub fn with(self, with: Option<ast::With>) -> Checked<Vec<Arc<NamedQuery>>> {
+        let Some(ast::With { recursive, cte_tables, with_token: _ }) = with else { return Ok(vec![]) };
+        if recursive {
+            return Err(unsupported("WITH RECURSIVE", "Use generate_series, or a loop in a function."));
+        }
+        if cte_tables.len() > NAMED_QUERIES_MAX {
+            return Err(too_complex());
+        }
+        let mut queries: Vec<Arc<NamedQuery>> = Vec::new();
+        // MATERIALIZED changes no answer of a query that is not volatile.
+        for ast::Cte { alias, query, from, materialized: _, closing_paren_token: _ } in cte_tables {
+            let (select, (name, columns)) = (self.query(*query)?, alias_names(alias)?);
+            if from.is_some() || select.locks_rows {
+                return Err(unsupported("FOR UPDATE or another unusual clause in WITH", "Use a subquery."));
+            }
+            if queries.iter().any(|earlier| earlier.name == name) {
+                return Err(fail(
+                    sqlstate::DUPLICATE_ALIAS,
+                    format!("WITH query name \"{name}\" specified more than once"),
+                ));
+            }
+            queries.push(Arc::new(NamedQuery { name, columns, select }));
+        }
+        Ok(queries)
     }
 
     pub fn items(self, items: Vec<ast::SelectItem>) -> Checked<Vec<Item>> {
@@ -101,6 +136,36 @@ impl Lowering {
         aliased(source, alias)
     }
 
+    /// A query without its `WITH`, `ORDER BY` and limits.
+    fn body(self, body: ast::SetExpr) -> Checked<Box<Select>> {
+        let source = match body {
+            ast::SetExpr::Select(select) => return self.select(*select),
+            ast::SetExpr::Query(inner) => return self.query(*inner),
+            ast::SetExpr::Values(values) => self.values(values)?,
+            ast::SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let operator = match op {
+                    ast::SetOperator::Union => SetOperator::Union,
+                    ast::SetOperator::Intersect => SetOperator::Intersect,
+                    ast::SetOperator::Except => SetOperator::Except,
+                    ast::SetOperator::Minus => return Err(unsupported("MINUS", "Write EXCEPT.")),
+                };
+                let all = match set_quantifier {
+                    ast::SetQuantifier::All => true,
+                    ast::SetQuantifier::Distinct | ast::SetQuantifier::None => false,
+                    _ => return Err(refuse_foreign(operator.word())),
+                };
+                let branch = |body: Box<_>| stacker::maybe_grow(128 << 10, 1 << 20, || self.deeper(4)?.body(*body));
+                Source::Combination(Combination { operator, all, left: branch(left)?, right: branch(right)? })
+            }
+            ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) => {
+                let hint = "Send the statements together, or use RETURNING ... INTO in a function.";
+                return Err(unsupported("INSERT, UPDATE or DELETE inside a query", hint));
+            }
+            _ => return Err(refuse_foreign("a query")),
+        };
+        Ok(Box::new(Select::all_of(source)))
+    }
+
     fn select(self, select: ast::Select) -> Checked<Box<Select>> {
         #[rustfmt::skip]
         let ast::Select {
@@ -117,12 +182,10 @@ impl Lowering {
         if into.is_some() {
             return Err(unsupported("SELECT INTO a table", "Use CREATE TABLE, then INSERT ... SELECT."));
         }
-        if matches!(distinct, Some(ast::Distinct::On(_))) {
-            return Err(unsupported("DISTINCT ON", "Use GROUP BY."));
-        }
         let (from, joins) = self.from(from)?;
         Ok(Box::new(Select {
-            distinct: matches!(distinct, Some(ast::Distinct::Distinct)),
+            distinct: matches!(distinct, Some(ast::Distinct::Distinct | ast::Distinct::On(_))),
+            distinct_on: if let Some(ast::Distinct::On(keys)) = distinct { self.list(keys)? } else { vec![] },
             items: self.items(projection)?,
             from,
             joins,
@@ -167,15 +230,15 @@ impl Lowering {
 }
 
 pub fn aliased(source: Source, alias: Option<ast::TableAlias>) -> Checked<From> {
-    let mut from = From { source, alias: None, column_aliases: vec![] };
-    if let Some(ast::TableAlias { name, columns, at, explicit: _ }) = alias {
-        if at.is_some() || columns.iter().any(|column| column.data_type.is_some()) {
-            return Err(refuse_foreign("an alias"));
-        }
-        from.alias = Some(identifier(name)?);
-        from.column_aliases = columns.into_iter().map(|column| identifier(column.name)).collect::<Checked<_>>()?;
+    let (alias, column_aliases) = alias.map(alias_names).transpose()?.unzip();
+    Ok(From { source, alias, column_aliases: column_aliases.unwrap_or_default() })
+}
+
+fn alias_names(ast::TableAlias { name, columns, at, explicit: _ }: ast::TableAlias) -> Checked<(String, Vec<String>)> {
+    if at.is_some() || columns.iter().any(|column| column.data_type.is_some()) {
+        return Err(refuse_foreign("an alias"));
     }
-    Ok(from)
+    Ok((identifier(name)?, columns.into_iter().map(|column| identifier(column.name)).collect::<Checked<_>>()?))
 }
 
 fn is_plain(options: &ast::WildcardAdditionalOptions) -> bool {

@@ -9,18 +9,8 @@ use super::expression::{Lowering, name, refuse_foreign};
 use super::session::plain_value;
 use super::tree::{Arbiter, Change, Data, Delete, Expr, From, Insert, InsertRows, OnConflict, Source, Statement};
 use super::tree::{Target, Update};
-use super::{alter, copy, ddl};
+use super::{alter, copy, ddl, refused};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-
-/// How the statements start that PostgreSQL has and the engine does not.
-#[rustfmt::skip]
-const OTHER_STATEMENTS: &[&str] = &[
-    "abort", "alter", "analyse", "analyze", "begin", "call", "checkpoint", "close", "cluster", "comment", "commit",
-    "copy", "create", "deallocate", "declare", "discard", "drop", "execute", "explain", "fetch", "grant", "import",
-    "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh", "reindex", "release",
-    "reset", "revoke", "rollback", "savepoint", "security", "set", "show", "start", "table", "truncate", "unlisten",
-    "vacuum",
-];
 
 pub fn parse_statement(text: &str) -> Checked<Statement> {
     Cursor::read(text, |cursor| {
@@ -53,27 +43,23 @@ pub fn expression(cursor: &mut Cursor) -> Checked<Expr> {
 }
 
 pub fn data(cursor: &mut Cursor) -> Checked<Data> {
-    cursor.refuse_any(&["with"], "Use a subquery, or a function.")?;
-    cursor.refuse_any(OTHER_STATEMENTS, "SELECT, INSERT, UPDATE and DELETE work everywhere, functions included.")?;
-    let known = ["select", "values", "insert into", "update", "delete from"].iter().any(|words| cursor.at(words));
+    refused::statement(cursor)?;
+    let known =
+        ["select", "values", "with", "insert into", "update", "delete from"].iter().any(|words| cursor.at(words));
     if !known && cursor.peek(0) != &Token::LParen {
         return Err(cursor.unexpected());
     }
-    let lowering = Lowering::TOP;
-    match cursor.parse(Parser::parse_statement)? {
-        ast::Statement::Query(query) => lowering.query(*query).map(Data::Select),
-        ast::Statement::Insert(insert) => Ok(Data::Insert(Box::new(lowering.insert(insert)?))),
-        ast::Statement::Update(update) => Ok(Data::Update(Box::new(lowering.update(update)?))),
-        ast::Statement::Delete(delete) => Ok(Data::Delete(Box::new(lowering.delete(delete)?))),
-        _ => Err(syntax_error("syntax error: not a statement")),
-    }
+    Lowering::TOP.statement(cursor.parse(Parser::parse_statement)?)
 }
 
 /// What follows the word `EXPLAIN`. There are no costs, and nothing more for `VERBOSE` to add.
 fn explain(cursor: &mut Cursor) -> Checked<Data> {
     let hint = "EXPLAIN shows the plan as text, without running it.";
-    cursor.refuse_any(&["analyze", "analyse"], hint)?;
-    let is_option = |token| !["select", "values"].iter().any(|word| is_word(token, word)) && token != &Token::LParen;
+    if cursor.at("analyze") || cursor.at("analyse") {
+        return Err(unsupported("EXPLAIN ANALYZE", hint));
+    }
+    let is_option =
+        |token| !["select", "values", "with"].iter().any(|word| is_word(token, word)) && token != &Token::LParen;
     if !cursor.eat("verbose") && cursor.peek(0) == &Token::LParen && is_option(cursor.peek(1)) {
         cursor.bracketed(|cursor| {
             let option = cursor.identifier()?;
@@ -89,6 +75,29 @@ fn explain(cursor: &mut Cursor) -> Checked<Data> {
 }
 
 impl Lowering {
+    fn statement(self, statement: ast::Statement) -> Checked<Data> {
+        use ast::SetExpr::{Delete, Insert, Update};
+        match statement {
+            ast::Statement::Query(query) => match *query.body {
+                Insert(write) | Update(write) | Delete(write) => {
+                    if query.order_by.is_some()
+                        || query.limit_clause.is_some()
+                        || query.fetch.is_some()
+                        || !query.locks.is_empty()
+                    {
+                        return Err(syntax_error("syntax error: only a query can be sorted, limited or locked"));
+                    }
+                    Ok(Data::With(self.with(query.with)?, Box::new(self.statement(write)?)))
+                }
+                _ => self.query(*query).map(Data::Select),
+            },
+            ast::Statement::Insert(insert) => Ok(Data::Insert(Box::new(self.insert(insert)?))),
+            ast::Statement::Update(update) => Ok(Data::Update(Box::new(self.update(update)?))),
+            ast::Statement::Delete(delete) => Ok(Data::Delete(Box::new(self.delete(delete)?))),
+            _ => Err(syntax_error("syntax error: not a statement")),
+        }
+    }
+
     fn insert(self, insert: ast::Insert) -> Checked<Insert> {
         #[rustfmt::skip]
         let ast::Insert {
@@ -107,6 +116,7 @@ impl Lowering {
             None => InsertRows::Values(vec![vec![]]),
             Some(mut select) => {
                 let plain = select.joins.is_empty()
+                    && select.with.is_empty()
                     && select.order_by.is_empty()
                     && select.limit.is_none()
                     && select.offset.is_none();
@@ -155,13 +165,12 @@ impl Lowering {
             table, assignments, from, selection, returning, order_by,
             update_token: _, optimizer_hints: _, on_cluster: None, output: None, or: None, limit: None, settings: None,
         } = update else { return Err(refuse_foreign("UPDATE")) };
-        if from.is_some() {
-            return Err(unsupported("UPDATE ... FROM", "Use a subquery."));
-        }
-        if !order_by.is_empty() {
-            return Err(refuse_foreign("UPDATE"));
-        }
-        Ok(Update { target: self.target(vec![table], returning)?, change: self.change(assignments, selection)? })
+        let joins = match from {
+            None if order_by.is_empty() => vec![],
+            Some(ast::UpdateTableFromKind::AfterSet(from)) if order_by.is_empty() => self.joins(from)?,
+            _ => return Err(refuse_foreign("UPDATE")),
+        };
+        Ok(Update { target: self.target(vec![table], returning)?, joins, change: self.change(assignments, selection)? })
     }
 
     fn delete(self, delete: ast::Delete) -> Checked<Delete> {
@@ -170,13 +179,11 @@ impl Lowering {
             tables, from: ast::FromTable::WithFromKeyword(from), using, selection, returning, order_by,
             delete_token: _, optimizer_hints: _, on_cluster: None, output: None, limit: None, settings: None,
         } = delete else { return Err(refuse_foreign("DELETE")) };
-        if using.is_some() {
-            return Err(unsupported("DELETE ... USING", "Use a subquery."));
-        }
         if !tables.is_empty() || !order_by.is_empty() {
             return Err(refuse_foreign("DELETE"));
         }
-        Ok(Delete { target: self.target(from, returning)?, filter: self.optional(selection)? })
+        let joins = self.joins(using.unwrap_or_default())?;
+        Ok(Delete { target: self.target(from, returning)?, joins, filter: self.optional(selection)? })
     }
 
     fn target(self, from: Vec<ast::TableWithJoins>, returning: Option<Vec<ast::SelectItem>>) -> Checked<Target> {

@@ -117,6 +117,19 @@ fn mend(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 mended.extend(["IS", "NULL"].map(|word| added(Token::make_keyword(word))));
                 continue;
             }
+            // All four strengths of lock are the same queue here.
+            word if is_word(word, "no")
+                && keyword(back(0)) == Keyword::FOR
+                && rest.peek().is_some_and(|next| is_word(&next.token, "key")) =>
+            {
+                continue;
+            }
+            word if is_word(word, "key")
+                && keyword(back(0)) == Keyword::FOR
+                && rest.peek().is_some_and(|next| matches!(keyword(&next.token), Keyword::UPDATE | Keyword::SHARE)) =>
+            {
+                continue;
+            }
             // It only spells out the default.
             word if is_word(word, "asymmetric") && is_word(back(0), "between") => continue,
             // Right after a select list, ON would be taken for an alias.

@@ -1,5 +1,7 @@
 //! The SQL that we support, and nothing else. Names are already folded to lower case.
 
+use std::sync::Arc;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
     Data(Data),
@@ -17,11 +19,16 @@ pub enum Data {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
+    /// Around a statement that writes. A query holds its own.
+    With(Vec<Arc<NamedQuery>>, Box<Data>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Select {
+    pub with: Vec<Arc<NamedQuery>>,
     pub distinct: bool,
+    /// With `distinct`, what rows are compared by, if not by all their columns.
+    pub distinct_on: Vec<Expr>,
     pub items: Vec<Item>,
     pub from: Option<From>,
     /// What follows `from`, each joined to all before it.
@@ -33,6 +40,29 @@ pub struct Select {
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
     pub locks_rows: bool,
+}
+
+/// One query of a `WITH`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NamedQuery {
+    pub name: String,
+    pub columns: Vec<String>,
+    pub select: Box<Select>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Combination {
+    pub operator: SetOperator,
+    pub all: bool,
+    pub left: Box<Select>,
+    pub right: Box<Select>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SetOperator {
+    Union,
+    Intersect,
+    Except,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,6 +113,7 @@ pub enum Source {
     Function { name: Name, arguments: Vec<Expr>, ordinality: bool },
     Select(Box<Select>),
     Values(Vec<Vec<Expr>>),
+    Combination(Combination),
 }
 
 /// The name of a table, function or column, with its schema or table if that was given.
@@ -146,12 +177,16 @@ pub struct Change {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Update {
     pub target: Target,
+    /// What follows `FROM`.
+    pub joins: Vec<Join>,
     pub change: Change,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Delete {
     pub target: Target,
+    /// What follows `USING`.
+    pub joins: Vec<Join>,
     pub filter: Option<Expr>,
 }
 
@@ -292,6 +327,8 @@ pub struct CreateTable {
 pub enum Alteration {
     AddColumn { column: ColumnDefinition, if_not_exists: bool, checks: Vec<(Option<String>, String)> },
     AddUnique(IndexDefinition),
+    SetDefault { column: String, default: Option<String> },
+    DropNotNull { column: String },
     DropConstraint { name: String, if_exists: bool },
 }
 
@@ -356,6 +393,16 @@ impl std::fmt::Display for Name {
         match &self.qualifier {
             Some(qualifier) => write!(formatter, "{qualifier}.{}", self.name),
             None => formatter.write_str(&self.name),
+        }
+    }
+}
+
+impl SetOperator {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Union => "UNION",
+            Self::Intersect => "INTERSECT",
+            Self::Except => "EXCEPT",
         }
     }
 }

@@ -56,6 +56,16 @@ fn naming_a_column_does_not_double_with_each_level() {
 }
 
 #[test]
+fn named_queries_cannot_multiply_into_a_plan_that_is_too_large_or_too_deep() {
+    let deep = format!("SELECT (SELECT * FROM EARLIER){}", " + 1".repeat(200));
+    for query in ["SELECT FROM EARLIER a, EARLIER b", &deep] {
+        let chain: String =
+            (1..50).map(|n| format!(", q{n} AS ({})", query.replace("EARLIER", &format!("q{}", n - 1)))).collect();
+        assert_eq!(Database::new("").answer(&format!("WITH q0 AS (SELECT 1){chain} SELECT * FROM q49")), "54001");
+    }
+}
+
+#[test]
 fn recursion_through_deep_expressions_runs_out_of_depth_and_not_of_stack() {
     let deep = format!("{}f(n){}{}", "(SELECT ".repeat(20), ")".repeat(20), " + n".repeat(130));
     let body = format!("{} RETURN {deep}; {}", "BEGIN LOOP ".repeat(30), "END LOOP; END; ".repeat(30));

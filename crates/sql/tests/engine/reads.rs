@@ -34,6 +34,11 @@ fn no_more_rows_are_read_than_are_needed() {
         ("SELECT min(b), max(b) FROM copied WHERE port = 'NLRTM' AND a = 7", "0,9", 2),
         ("SELECT max(a) FROM copied WHERE port IN ('BEANR', 'NLRTM')", "9", 2),
         ("SELECT count(*) FROM copied WHERE 1 = 0", "0", 0),
+        (
+            "UPDATE copied SET n = 0 FROM (VALUES (8), (9)) v (x) WHERE port = 'SGSIN' AND a = x AND b = 1 RETURNING a",
+            "8;9",
+            2,
+        ),
         ("DELETE FROM copied WHERE port = 'SGSIN' AND a IN (1, 2) AND b = 0 RETURNING n", "10;20", 2),
     ] {
         assert_eq!((database.answer(query).as_str(), database.memory.rows_read), (answer, rows_read), "{query}");

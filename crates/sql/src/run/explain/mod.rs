@@ -71,6 +71,7 @@ impl Explainer<'_, '_, '_> {
             Source::Values(_) => "Values".to_owned(),
             Source::Function { .. } => "Function Scan".to_owned(),
             Source::Join(_) => "Join".to_owned(),
+            Source::Combination(combination) => combination.operator.word().to_owned(),
         };
         self.node(&format!("{role}{title}"), |this| {
             match source {
@@ -82,12 +83,17 @@ impl Explainer<'_, '_, '_> {
                     this.call(*callee, arguments)?
                 }
                 Source::Function { arguments, .. } => this.exprs(arguments)?,
-                Source::Join(inputs) => {
-                    inputs.iter().enumerate().try_for_each(|(at, input)| this.input(input, at == 0))?
+                Source::Join(inputs) => this.inputs(inputs)?,
+                Source::Combination(combination) => {
+                    combination.branches.iter().try_for_each(|branch| this.select(&branch.select))?
                 }
             }
             this.exprs(filter)
         })
+    }
+
+    fn inputs(&mut self, inputs: &[Input]) -> Ran {
+        inputs.iter().enumerate().try_for_each(|(at, input)| self.input(input, at == 0))
     }
 
     fn input(&mut self, input: &Input, is_first: bool) -> Ran {
@@ -124,7 +130,8 @@ impl Explainer<'_, '_, '_> {
         let (verb, indexes): (_, Vec<_>) = match &write.kind {
             WriteKind::Insert(_) => ("Insert", all()),
             WriteKind::Update(_, change) => ("Update", change.indexes.clone()),
-            WriteKind::Delete(..) => ("Delete", all()),
+            WriteKind::Joined(joined) if let Some(change) = &joined.change => ("Update", change.indexes.clone()),
+            WriteKind::Delete(..) | WriteKind::Joined(_) => ("Delete", all()),
         };
         self.node(&format!("{verb} on {}", write.table.name), |this| {
             this.writes(write)?;
@@ -141,6 +148,10 @@ impl Explainer<'_, '_, '_> {
                 WriteKind::Delete(scan, filter) => rows(scan, filter.as_ref())?,
                 WriteKind::Update(scan, change) => {
                     rows(scan, change.filter.as_ref()).and_then(|()| this.exprs(assigned(change)))?
+                }
+                WriteKind::Joined(joined) => {
+                    this.node("Join", |this| this.inputs(&joined.inputs))?;
+                    this.exprs(joined.change.iter().flat_map(assigned))?
                 }
                 WriteKind::Insert(insert) => {
                     insert.query.iter().try_for_each(|(select, _)| this.select(select))?;

@@ -9,7 +9,7 @@ use tidemark_value::Volatility;
 
 use super::Explainer;
 use crate::catalog::Table;
-use crate::plan::{Choice, Expr, Scan, Write, WriteKind};
+use crate::plan::{Change, Choice, Expr, Scan, Source, Write, WriteKind};
 use crate::run::Ran;
 
 /// `exact` is false if only some of them may turn out to be meant.
@@ -37,13 +37,22 @@ impl Explainer<'_, '_, '_> {
         let column = write.table.key[0];
         let mut owners = Owners { all: BTreeSet::new(), exact: true };
         let given: Vec<&Expr> = match &write.kind {
+            WriteKind::Joined(joined) => {
+                for input in &joined.inputs {
+                    match &input.source {
+                        Source::Table(scan) if scan.row == write.row => owners = self.scanned(scan)?,
+                        _ => {}
+                    }
+                }
+                joined.change.iter().flat_map(|change| assigned_to(column, change)).collect()
+            }
             WriteKind::Insert(insert) => match insert.columns.iter().position(|&one| one == column) {
                 Some(at) => insert.rows.iter().map(|row| &row[at]).collect(),
                 None => insert.defaults.iter().filter(|(one, _)| *one == column).map(|(_, expr)| expr).collect(),
             },
             WriteKind::Update(scan, change) => {
                 owners = self.scanned(scan)?;
-                change.assignments.iter().filter(|(one, _)| *one == column).map(|(_, expr)| expr).collect()
+                assigned_to(column, change).collect()
             }
             WriteKind::Delete(scan, _) => {
                 owners = self.scanned(scan)?;
@@ -113,4 +122,8 @@ impl Explainer<'_, '_, '_> {
     fn holding(&self, table: &Table, owner: OwnerId) -> Option<&Holding> {
         self.machine.access.placement().holding(self.machine.access.site(), Fragment { table: table.id, owner })
     }
+}
+
+fn assigned_to(column: usize, change: &Change) -> impl Iterator<Item = &Expr> {
+    change.assignments.iter().filter(move |(one, _)| *one == column).map(|(_, expr)| expr)
 }

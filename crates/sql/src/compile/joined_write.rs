@@ -1,0 +1,37 @@
+//! `UPDATE ... FROM` and `DELETE ... USING`: the table to be written is one input of a join, planned like any other.
+
+use super::join_order::plan_join;
+use super::scope::Scope;
+use super::{Bound, Compiler};
+use crate::Column;
+use crate::plan::{JoinedWrite, Write, WriteKind};
+use crate::syntax::tree::{self, Name};
+
+impl Compiler<'_> {
+    /// Without `assignments` it is a delete.
+    pub fn joined_write(
+        &mut self,
+        target: &tree::Target,
+        joins: &[tree::Join],
+        filter: Option<&tree::Expr>,
+        assignments: Option<&[(String, tree::Expr)]>,
+    ) -> Bound<(Write, Vec<Column>)> {
+        let table = self.catalog.existing_table(&target.table)?;
+        // With its schema, so that no query in WITH can hide it.
+        let source = tree::Source::Table(Name { qualifier: Some("public".to_owned()), name: table.name.clone() });
+        let from = Some(tree::From { source, alias: target.alias.clone(), column_aliases: vec![] });
+        let first_reference = self.references.len();
+        self.scopes.push(Scope::new(vec![], "FROM"));
+        let sources = self.sources(&tree::Select { from, joins: joins.to_vec(), ..tree::Select::default() })?;
+        let filter = self.condition(filter, "WHERE")?;
+        let change = assignments.map(|assignments| self.assign(&table, assignments)).transpose()?;
+
+        let scope = self.scopes.pop().expect("pushed above");
+        // The row is written whole, and RETURNING may use any column of any source.
+        let slots: Vec<_> = sources.iter().flat_map(|source| source.row.clone()).collect();
+        self.references.extend(&slots);
+        self.catalog.access.spend(u32::try_from(sources.len().pow(2) * self.nodes / 4).unwrap_or(u32::MAX))?;
+        let inputs = plan_join(sources, filter, &self.references[first_reference..]);
+        self.finish_write(table, scope, WriteKind::Joined(Box::new(JoinedWrite { inputs, slots, change })), target)
+    }
+}

@@ -1,0 +1,90 @@
+//! Runs `UPDATE ... FROM` and `DELETE ... USING`. The join is read to its end before anything is written, and a row that
+//! matches more than once is written once, from its first match.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use tidemark_base::Stop;
+use tidemark_value::Value;
+
+use super::expr::Values;
+use super::index_upkeep::footprint;
+use super::{ALL, Buffer, Held, Machine, Ran, Sink};
+use crate::error::Error;
+use crate::plan::{Change, JoinedWrite, Write};
+
+/// A row to write: its key, and what the join's slots held.
+type Match<'rows> = (&'rows Bytes, &'rows Vec<Value>);
+
+impl<'run> Machine<'run> {
+    #[inline(never)]
+    pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Ran<u64> {
+        let (mut keys, mut seen) = (Vec::new(), BTreeSet::new());
+        let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
+        let read = self.join(&joined.inputs, ALL, &mut |machine| {
+            let key = machine.encode_key(write)?;
+            if !seen.insert(key.clone()) {
+                return Ok(());
+            }
+            held.add(2 * size_of::<Bytes>() + key.len())?;
+            keys.push(key);
+            rows.push(&mut joined.slots.iter().map(|&slot| machine.slot(slot).clone()).collect::<Values>())
+        });
+        read.map_err(|error| match error {
+            Error::Stop(Stop::NotHeld(fragment)) if fragment.table == write.table.id => Stop::NotOwned(fragment).into(),
+            other => other,
+        })?;
+        let matches: Vec<_> = keys.iter().zip(&rows.rows).collect();
+        match &joined.change {
+            Some(change) => self.update_matches(write, joined, change, &matches, sink)?,
+            None => self.delete_matches(write, joined, &matches, sink)?,
+        }
+        Ok(keys.len() as u64)
+    }
+
+    /// In the same steps as a plain `UPDATE`, for the same reasons.
+    fn update_matches(
+        &mut self,
+        write: &Write,
+        joined: &JoinedWrite,
+        change: &Change,
+        matches: &[Match],
+        sink: Sink<'_, 'run>,
+    ) -> Ran {
+        let (mut all, mut unchecked, mut held) = (Vec::new(), Vec::new(), Held::new(self.memory));
+        for (key, row) in matches {
+            self.recall(joined, row)?;
+            let pending = self.changed(write, change, key)?;
+            held.add(pending.footprint() + key.len())?;
+            all.push(pending);
+        }
+        all.iter_mut().try_for_each(|pending| self.leave(pending))?;
+        for (pending, (_, row)) in all.into_iter().zip(matches) {
+            self.recall(joined, row)?;
+            self.load(write, &pending.key, &pending.value)?;
+            unchecked.extend(self.put(write, pending, sink)?);
+        }
+        unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))
+    }
+
+    fn delete_matches(&mut self, write: &Write, joined: &JoinedWrite, matches: &[Match], sink: Sink<'_, 'run>) -> Ran {
+        let (mut all, mut held) = (Vec::new(), Held::new(self.memory));
+        for (key, row) in matches {
+            self.recall(joined, row)?;
+            let entries = self.entries(write, key, 0..write.table.indexes.len());
+            held.add(footprint(&entries))?;
+            all.push(entries);
+            self.returning(write, sink)?;
+        }
+        for (entries, &(key, _)) in all.into_iter().zip(matches) {
+            self.access.delete(key.clone())?;
+            self.remove_entries(entries)?;
+        }
+        Ok(())
+    }
+
+    fn recall(&mut self, joined: &JoinedWrite, row: &[Value]) -> Ran {
+        joined.slots.iter().zip(row).for_each(|(&slot, value)| self.set(slot, value.clone()));
+        Ok(self.spend(row.len())?)
+    }
+}
