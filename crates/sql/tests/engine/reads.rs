@@ -101,6 +101,8 @@ fn other_owners_rows_are_refused() {
         ("UPDATE copied SET port = 'NLRTM' WHERE port = 'SGSIN'", "42501"),
         ("DELETE FROM copied WHERE a = 1", "42501"),
         ("DELETE FROM private WHERE port = 'NLRTM'", "42501"),
+        ("DELETE FROM private p USING copied c WHERE p.port = 'NLRTM' AND c.port = 'SGSIN'", "42501"),
+        ("UPDATE copied SET n = 0 FROM generate_series(1, 2) x WHERE port = 'NLRTM' AND a = x", "42501"),
         ("INSERT INTO copied VALUES ('NLRTM', 1, 1) ON CONFLICT DO NOTHING", "42501"),
         ("INSERT INTO copied VALUES ('USLAX', 1, 1)", "42501"),
     ] {
