@@ -31,18 +31,20 @@ const SAMPLES: &str = "NULL;'';'2';'a%';true;0;1;(-3);7;2147483647;(-2147483647 
     9223372036854775807;0.0;2.50;(-0.375);12345678901234567890.123;0.00001234;1.0001;'NaN'::numeric;'-inf'::numeric;\
     0::float8;2.5::float8;(-1e300)::float8;'inf'::float8;'NaN'::float8;'Héllo wörld'::text;'l'::text;NULL::text;\
     'month'::text;'epoch'::text;'\\x00ff41'::bytea;'2024-01-31 23:59:58.5'::timestamptz;'infinity'::timestamptz;\
+    '2024-02-29'::date;'0044-03-15 BC'::date;'-infinity'::date;'2024-10-27 02:30:00.75'::timestamp;'infinity'::timestamp;\
+    'Europe/Berlin'::text;'2024-03-31 02:30+08';\
     '0044-03-15 12:00 BC'::timestamptz;'1 year 1 mon -3 days 04:05:06.7'::interval;'-36 hours'::interval;\
     'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid;ARRAY[1,NULL,7];ARRAY[7];'{}'::int[];NULL::int[];ARRAY['l','a b'];\
     ARRAY[2.5];'{\"l\": [1, 2.50], \"2\": \"x\"}'::json;'[1, null, \"b\"]'::jsonb";
 const OPERATORS: &str = "= <> < >= + - * / % ^ & | # << >> || ~~ !~~* @> <@ && -> ->> ^@";
 const TYPES: &str = "bool int2 int4 int8 numeric numeric(5,2) float8 text varchar(3) uuid timestamptz timestamptz(0) \
-    interval bytea json jsonb int4[] text[] numeric(2,0)[]";
+    date timestamp timestamp(0) interval bytea json jsonb int4[] text[] numeric(2,0)[]";
 const UNARY: &str = "abs sign round trunc floor ceil sqrt cbrt exp ln log scale min_scale trim_scale to_hex length \
     octet_length bit_length lower upper initcap reverse ascii chr btrim md5 sha256 concat format quote_literal \
     quote_nullable quote_ident cardinality array_ndims array_dims isfinite to_timestamp justify_days justify_hours \
-    justify_interval make_interval radians degrees sin acos json_typeof jsonb_typeof num_nulls";
+    justify_interval date make_interval radians degrees sin acos json_typeof jsonb_typeof num_nulls";
 const BINARY: &str = "mod div gcd lcm log power round trunc atan2 strpos position substr left right rtrim concat_ws format \
-    like_escape get_byte extract date_part date_trunc age array_append array_prepend array_cat array_length array_lower \
+    like_escape get_byte extract date_part date_trunc age timezone array_append array_prepend array_cat array_length array_lower \
     array_position array_positions array_remove trim_array array_to_string string_to_array";
 
 fn main() {

@@ -1,7 +1,9 @@
 //! Aggregate functions. DISTINCT, ORDER BY and FILTER are the caller's: it chooses which rows to add, and in what order.
 
 use crate::builtin::add_floats;
-use crate::builtin::slots::{BOOL, BYTEA, FLOAT, INT2, INT4, INT8, INTERVAL, NUMERIC, TEXT, TIMESTAMP};
+use crate::builtin::slots::{
+    BOOL, BYTEA, DATE, FLOAT, INT2, INT4, INT8, INTERVAL, NUMERIC, TEXT, TIMESTAMP, WALL_TIME,
+};
 use crate::overload::{Signature, Slot, choose};
 use crate::resolve::function_error;
 use crate::value::check_size;
@@ -144,7 +146,7 @@ fn signatures(name: &str) -> Vec<Signature<Kind>> {
         all.push(Signature::new(&[INT8], NUMERIC, kind));
         all
     };
-    let ordered = [INT2, INT4, INT8, NUMERIC, FLOAT, TEXT, TIMESTAMP, INTERVAL, Slot::SameArray];
+    let ordered = [INT2, INT4, INT8, NUMERIC, FLOAT, TEXT, DATE, WALL_TIME, TIMESTAMP, INTERVAL, Slot::SameArray];
     match name {
         "count" => vec![Signature::new(&[], INT8, Kind::Count), Signature::new(&[Slot::Any], INT8, Kind::Count)],
         "sum" => totals(Kind::Sum, INT8),

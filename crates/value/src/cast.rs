@@ -106,7 +106,7 @@ pub(crate) fn to_text(value: &Value) -> Result<Value> {
 
 fn pathway(from: Type, to: Type) -> Option<(CastContext, Option<Convert>)> {
     use CastContext::{Assignment, Explicit, Implicit};
-    use Type::{Bool, Float8, Int2, Int4, Int8, Json, Jsonb, Text, Unknown};
+    use Type::{Bool, Date, Float8, Int2, Int4, Int8, Json, Jsonb, Text, Timestamp, Timestamptz, Unknown};
 
     let (context, convert): (CastContext, Convert) = match (from, to) {
         _ if from == to => return Some((Implicit, None)),
@@ -122,6 +122,10 @@ fn pathway(from: Type, to: Type) -> Option<(CastContext, Option<Convert>)> {
         (Float8, Type::Numeric) => (Assignment, |value, _| Ok(Numeric::from_float(value.float()?)?.into())),
         (Int4, Bool) => (Explicit, |value, _| Ok(Value::Bool(value.int()? != 0))),
         (Bool, Int4) => (Explicit, |value, _| Ok(Value::Int(value.bool()?.into()))),
+        (Date | Timestamp, Timestamptz) => (Implicit, |value, _| value.timestamp().map(Value::Timestamp)),
+        (Date, Timestamp) => (Implicit, |value, _| value.timestamp().map(Value::WallTime)),
+        (Timestamptz, Timestamp) => (Assignment, |value, _| value.timestamp().map(Value::WallTime)),
+        (Timestamp | Timestamptz, Date) => (Assignment, |value, _| Ok(Value::Date(value.timestamp()?.midnight()))),
         (Json, Jsonb) => (Assignment, through_text),
         (Jsonb, Bool | Int2 | Int4 | Int8 | Type::Numeric | Float8) => (Explicit, json::to_scalar),
         (_, Text) => (Assignment, |value, _| to_text(value)),

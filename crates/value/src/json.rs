@@ -90,6 +90,7 @@ fn render(value: &Value, of: Type, binary: bool) -> String {
         Value::Float(number) if number.is_finite() => renormalize(value.to_string(), binary),
         Value::Text(text) if matches!(of, Type::Json | Type::Jsonb) => renormalize(text.to_string(), binary),
         Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),
+        Value::WallTime(_) => quote(&value.to_string().replacen(' ', "T", 1)),
         Value::Array(elements) => {
             let elements = elements.iter().map(|element| render(element, of.element().unwrap_or(of), binary));
             format!("[{}]", elements.collect::<Vec<_>>().join(if binary { ", " } else { "," }))

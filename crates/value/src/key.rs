@@ -10,7 +10,7 @@
 //! | integers of any width | the significant bytes, big-endian; the tag gives their sign and number |
 //! | text, bytea | the bytes, with `00` as `01 01` and `01` as `01 02`, then `00` |
 //! | numeric | exponent, pairs of significant digits plus one, `00`; all inverted if negative |
-//! | uuid, timestamp, float, interval | a fixed number of bytes, big-endian, with the sign flipped |
+//! | uuid, timestamp, date, float, interval | a fixed number of bytes, big-endian, with the sign flipped |
 //! | array | each element, then `00` |
 
 use crate::value::ordered_bits;
@@ -36,6 +36,8 @@ const TIMESTAMP: u8 = 0x33;
 const INTERVAL: u8 = 0x34;
 const BYTEA: u8 = 0x35;
 const ARRAY: u8 = 0x36;
+const DATE: u8 = 0x37;
+const WALL_TIME: u8 = 0x38;
 const NULL: u8 = 0xfe;
 
 /// Appends one column.
@@ -60,6 +62,8 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Float(number) => tagged(FLOAT, &ordered_bits(*number).to_be_bytes()),
         Value::Uuid(bytes) => tagged(UUID, bytes),
         Value::Timestamp(timestamp) => tagged(TIMESTAMP, &(timestamp.0 ^ i64::MIN).to_be_bytes()),
+        Value::Date(midnight) => tagged(DATE, &(midnight.days() ^ i32::MIN).to_be_bytes()),
+        Value::WallTime(time) => tagged(WALL_TIME, &(time.0 ^ i64::MIN).to_be_bytes()),
         Value::Interval(interval) => tagged(INTERVAL, &(interval.span() ^ i128::MIN).to_be_bytes()),
         Value::Text(text) => {
             encode_text_prefix(text, out);
@@ -156,6 +160,8 @@ fn read(input: &mut &[u8], may_be_array: bool) -> Option<Value> {
         BYTEA => Value::Bytea(unescape(until(END, input)?)?.into()),
         UUID => Value::Uuid(take(input)?),
         TIMESTAMP => Timestamp(i64::from_be_bytes(take(input)?) ^ i64::MIN).into(),
+        DATE => Value::Date(Timestamp::from_days(i32::from_be_bytes(take(input)?) ^ i32::MIN).ok()?),
+        WALL_TIME => Value::WallTime(Timestamp(i64::from_be_bytes(take(input)?) ^ i64::MIN)),
         INTERVAL => interval_of_span(i128::from_be_bytes(take(input)?) ^ i128::MIN)?.into(),
         ARRAY if may_be_array => {
             let mut elements = Vec::new();

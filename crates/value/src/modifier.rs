@@ -16,7 +16,7 @@ pub enum Modifier {
     },
     /// `varchar(n)`
     Length(u32),
-    /// `timestamptz(p)`
+    /// `timestamptz(p)` or `timestamp(p)`
     Fraction(u8),
 }
 
@@ -39,10 +39,13 @@ impl Modifier {
                     format!("value too long for type character varying({length})"),
                 )),
             },
-            (Self::Fraction(digits), Value::Timestamp(timestamp)) if timestamp.is_finite() => {
+            (Self::Fraction(digits), Value::Timestamp(timestamp) | Value::WallTime(timestamp))
+                if timestamp.is_finite() =>
+            {
                 let step = 10_i128.pow(6_u32.saturating_sub(digits.into()));
                 let micros = i128::from(timestamp.0);
-                Ok(Timestamp::checked((micros + micros.signum() * (step / 2)) / step * step)?.into())
+                let rounded = Timestamp::checked((micros + micros.signum() * (step / 2)) / step * step)?;
+                Ok(if matches!(value, Value::WallTime(_)) { Value::WallTime(rounded) } else { rounded.into() })
             }
             _ => Ok(value),
         }
@@ -64,7 +67,7 @@ impl Modifier {
             Self::None => of.to_string(),
             Self::Numeric { precision, scale } => format!("numeric({precision},{scale}){brackets}"),
             Self::Length(length) => format!("character varying({length}){brackets}"),
-            Self::Fraction(digits) => format!("timestamp({digits}) with time zone{brackets}"),
+            Self::Fraction(digits) => of.to_string().replacen("timestamp", &format!("timestamp({digits})"), 1),
         }
     }
 

@@ -24,6 +24,8 @@ const BYTEA: u8 = 0x09;
 const NUMERIC: u8 = 0x0a;
 /// The elements, as a row.
 const ARRAY: u8 = 0x0b;
+const DATE: u8 = 0x0c;
+const WALL_TIME: u8 = 0x0d;
 /// Plus the number of bytes, less one.
 const INTEGER: u8 = 0x10;
 const INTEGER_LAST: u8 = 0x17;
@@ -55,6 +57,8 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Float(number) => fixed(FLOAT, &number.to_le_bytes(), out),
         Value::Uuid(bytes) => fixed(UUID, bytes, out),
         Value::Timestamp(timestamp) => fixed(TIMESTAMP, &timestamp.0.to_le_bytes(), out),
+        Value::Date(midnight) => fixed(DATE, &midnight.days().to_le_bytes(), out),
+        Value::WallTime(time) => fixed(WALL_TIME, &time.0.to_le_bytes(), out),
         Value::Interval(interval) => fixed(INTERVAL, &interval.to_bytes(), out),
         Value::Bytea(bytes) => sized(BYTEA, &[bytes], out),
         Value::Array(elements) => {
@@ -101,7 +105,8 @@ impl<'a> Reader<'a> {
             NULL..=TRUE | SMALL_INTEGER.. => 0,
             SHORT_TEXT.. => usize::from(tag - SHORT_TEXT),
             INTEGER..=INTEGER_LAST => usize::from(tag - INTEGER) + 1,
-            FLOAT..=NUMERIC_SPECIAL => 8,
+            FLOAT..=NUMERIC_SPECIAL | WALL_TIME => 8,
+            DATE => 4,
             UUID | INTERVAL => 16,
             TEXT..=ARRAY => self.varint()?,
             _ => return None,
@@ -131,6 +136,8 @@ fn decode_uncommon(tag: u8, payload: &[u8]) -> Option<Value> {
     Some(match tag {
         FLOAT => Value::Float(f64::from_le_bytes(payload.try_into().ok()?)),
         TIMESTAMP => Timestamp(i64::from_le_bytes(payload.try_into().ok()?)).into(),
+        DATE => Value::Date(Timestamp::from_days(i32::from_le_bytes(payload.try_into().ok()?)).ok()?),
+        WALL_TIME => Value::WallTime(Timestamp(i64::from_le_bytes(payload.try_into().ok()?))),
         NUMERIC_SPECIAL => Numeric::special(f64::from_le_bytes(payload.try_into().ok()?)).into(),
         UUID => Value::Uuid(payload.try_into().ok()?),
         INTERVAL => Interval::from_bytes(payload.try_into().ok()?).into(),

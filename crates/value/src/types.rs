@@ -28,6 +28,9 @@ pub enum Type {
     Void,
     /// One dimension, numbered from 1.
     Array(Element),
+    Date,
+    /// `timestamp without time zone`.
+    Timestamp,
 }
 
 /// The types that an array can hold.
@@ -46,6 +49,8 @@ pub enum Element {
     Bytea,
     Json,
     Jsonb,
+    Date,
+    Timestamp,
 }
 
 impl Type {
@@ -58,6 +63,10 @@ impl Type {
             "timestamptz" | "timestamp with time zone" => {
                 return Ok((Self::Timestamptz, Modifier::fraction(modifiers)?));
             }
+            "timestamp" | "timestamp without time zone" => {
+                return Ok((Self::Timestamp, Modifier::fraction(modifiers)?));
+            }
+            "date" => Self::Date,
             "bool" | "boolean" => Self::Bool,
             "int2" | "smallint" => Self::Int2,
             "int4" | "int" | "integer" => Self::Int4,
@@ -84,7 +93,7 @@ impl Type {
     }
 
     /// The type that serves for a parameter declared as `oid`. Zero is `Unknown`. Types that drivers send but that we
-    /// lack (varchar, name, oid, real, timestamp, date) map to a wider one; `wire::read_parameter` reads their values.
+    /// lack (varchar, name, oid, real) map to a wider one; `wire::read_parameter` reads their values.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
             0 | 705 => Some(Self::Unknown),
@@ -95,8 +104,6 @@ impl Type {
             1028 => Some(Self::Array(Element::Int8)),
             700 => Some(Self::Float8),
             1021 => Some(Self::Array(Element::Float8)),
-            1082 | 1114 => Some(Self::Timestamptz),
-            1115 | 1182 => Some(Self::Array(Element::Timestamptz)),
             _ => FACTS.iter().find_map(|facts| {
                 (facts.oid == oid)
                     .then_some(facts.of)
@@ -119,8 +126,8 @@ impl Type {
         match self {
             Self::Bool => 1,
             Self::Int2 => 2,
-            Self::Int4 | Self::Void => 4,
-            Self::Int8 | Self::Float8 | Self::Timestamptz => 8,
+            Self::Int4 | Self::Date | Self::Void => 4,
+            Self::Int8 | Self::Float8 | Self::Timestamptz | Self::Timestamp => 8,
             Self::Uuid | Self::Interval => 16,
             Self::Unknown => -2,
             _ => -1,
@@ -176,6 +183,7 @@ impl Type {
         match self {
             Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 => Category::Number,
             Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => Category::Other,
+            Self::Date | Self::Timestamp | Self::Timestamptz => Category::Time,
             Self::Array(_) => Category::Array,
             _ => Category::Alone(self),
         }
@@ -209,6 +217,7 @@ impl fmt::Display for Type {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Category {
     Number,
+    Time,
     Array,
     Other,
     Alone(Type),
@@ -237,7 +246,7 @@ macro_rules! facts {
 }
 
 /// In the order of `Element`.
-static FACTS: [Facts; 13] = facts! {
+static FACTS: [Facts; 15] = facts! {
     Bool 16 1000 "bool" "boolean",
     Int2 21 1005 "int2" "smallint",
     Int4 23 1007 "int4" "integer",
@@ -251,17 +260,15 @@ static FACTS: [Facts; 13] = facts! {
     Bytea 17 1001 "bytea" "bytea",
     Json 114 199 "json" "json",
     Jsonb 3802 3807 "jsonb" "jsonb",
+    Date 1082 1182 "date" "date",
+    Timestamp 1114 1115 "timestamp" "timestamp without time zone",
 };
 
 fn missing_type(name: &str) -> SqlError {
     let hint = match name {
-        "timestamp"
-        | "timestamp without time zone"
-        | "date"
-        | "time"
-        | "timetz"
-        | "time with time zone"
-        | "time without time zone" => "Use timestamptz.",
+        "time" | "timetz" | "time with time zone" | "time without time zone" => {
+            "Use timestamp, or an interval since midnight."
+        }
         "char" | "character" | "bpchar" | "inet" | "cidr" | "macaddr" | "xml" | "tsvector" => "Use text.",
         "real" | "float4" | "money" => "Use numeric or double precision.",
         "smallserial" | "serial" | "bigserial" | "serial2" | "serial4" | "serial8" => {

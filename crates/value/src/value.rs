@@ -34,6 +34,10 @@ pub enum Value {
     Interval(Interval),
     Bytea(Arc<[u8]>),
     Array(Arc<[Value]>),
+    /// Its midnight in UTC.
+    Date(Timestamp),
+    /// A timestamp without a time zone.
+    WallTime(Timestamp),
 }
 
 impl Value {
@@ -101,6 +105,14 @@ impl Value {
             }
     }
 
+    /// Also of a date, or of a timestamp without a time zone.
+    pub(crate) fn timestamp(&self) -> Result<Timestamp> {
+        match self {
+            Self::Timestamp(inner) | Self::Date(inner) | Self::WallTime(inner) => Ok(*inner),
+            _ => Err(mistyped("timestamp")),
+        }
+    }
+
     fn rank(&self) -> u8 {
         match self {
             Self::Bool(_) => 0,
@@ -113,7 +125,9 @@ impl Value {
             Self::Interval(_) => 7,
             Self::Bytea(_) => 8,
             Self::Array(_) => 9,
-            Self::Null => 10,
+            Self::Date(_) => 10,
+            Self::WallTime(_) => 11,
+            Self::Null => 12,
         }
     }
 }
@@ -128,7 +142,9 @@ impl Ord for Value {
             (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
             (Self::Float(left), Self::Float(right)) => ordered_bits(*left).cmp(&ordered_bits(*right)),
             (Self::Uuid(left), Self::Uuid(right)) => left.cmp(right),
-            (Self::Timestamp(left), Self::Timestamp(right)) => left.cmp(right),
+            (Self::Timestamp(left), Self::Timestamp(right))
+            | (Self::Date(left), Self::Date(right))
+            | (Self::WallTime(left), Self::WallTime(right)) => left.cmp(right),
             (Self::Interval(left), Self::Interval(right)) => left.cmp(right),
             (Self::Bytea(left), Self::Bytea(right)) => left.cmp(right),
             (Self::Array(left), Self::Array(right)) => left.cmp(right),
@@ -164,7 +180,7 @@ impl Hash for Value {
             Self::Float(value) => ordered_bits(*value).hash(state),
             Self::Text(value) => value.hash(state),
             Self::Uuid(value) => value.hash(state),
-            Self::Timestamp(value) => value.hash(state),
+            Self::Timestamp(value) | Self::Date(value) | Self::WallTime(value) => value.hash(state),
             Self::Interval(value) => value.hash(state),
             Self::Bytea(value) => value.hash(state),
             Self::Array(value) => value.hash(state),
@@ -190,7 +206,6 @@ accessors! {
     numeric: Numeric(inner) => inner, &Numeric;
     float: Float(inner) => *inner, f64;
     str: Text(inner) => inner.as_str(), &str;
-    timestamp: Timestamp(inner) => *inner, Timestamp;
     interval: Interval(inner) => *inner, Interval;
     bytes: Bytea(inner) => inner, &[u8];
     elements: Array(inner) => inner, &[Value];

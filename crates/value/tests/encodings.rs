@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use tidemark_value::{Interval, Timestamp, Type, Value, key, row, wire};
 
-const SCALARS: [Type; 9] = [
+const SCALARS: [Type; 11] = [
     Type::Bool,
     Type::Int8,
     Type::Numeric,
@@ -15,6 +15,8 @@ const SCALARS: [Type; 9] = [
     Type::Text,
     Type::Uuid,
     Type::Timestamptz,
+    Type::Timestamp,
+    Type::Date,
     Type::Interval,
     Type::Bytea,
 ];
@@ -33,6 +35,8 @@ fn value(of: Type) -> BoxedStrategy<Value> {
         Type::Text => "[\\x01\\x02a é\"\\\\,{]{0,4}|null|a{60,200}".prop_map(read).boxed(),
         Type::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
         Type::Timestamptz => integer.prop_map(|micros| Timestamp(micros / 64).into()).boxed(),
+        Type::Timestamp => integer.prop_map(|micros| Value::WallTime(Timestamp(micros / 64))).boxed(),
+        Type::Date => "[12][09][09][19]-0[129]-2[18]( BC)?|-?infinity".prop_map(read).boxed(),
         Type::Interval => (-1..2, select(vec![-30, 0, 1, 30]), prop_oneof![Just(0), integer])
             .prop_map(|(months, days, micros)| Interval { months, days, micros }.into())
             .boxed(),

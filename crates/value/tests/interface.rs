@@ -74,6 +74,5 @@ fn parameters_of_types_that_we_lack_widen() {
     let read = |oid, bytes: &[u8]| wire::read_parameter(oid, true, bytes).unwrap().to_string();
     assert_eq!(read(700, &1.5_f32.to_be_bytes()), "1.5");
     assert_eq!(read(26, &[0xff; 4]), "4294967295");
-    assert_eq!(read(1082, &1_i32.to_be_bytes()), "2000-01-02 00:00:00+00");
     assert_eq!(read(1043, b"abc"), "abc");
 }

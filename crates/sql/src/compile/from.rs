@@ -151,9 +151,13 @@ impl Compiler<'_> {
                 format!("function {} is not unique", signature("generate_series", &types)),
             ));
         }
-        let of = [Type::Timestamptz, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));
+        let of =
+            [Type::Timestamptz, Type::Timestamp, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));
         let (of, step) = match of.unwrap_or(Type::Int4) {
-            of if of == Type::Timestamptz || types.contains(&Type::Interval) => (Type::Timestamptz, Type::Interval),
+            Type::Timestamp => (Type::Timestamp, Type::Interval),
+            of if of == Type::Timestamptz || types.contains(&Type::Date) || types.contains(&Type::Interval) => {
+                (Type::Timestamptz, Type::Interval)
+            }
             of => (of, of),
         };
         if arguments.len() == 2 {

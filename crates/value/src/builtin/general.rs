@@ -1,12 +1,15 @@
 //! Comparisons, randomness, and taking JSON apart.
 
 use super::Catalog;
-use super::slots::{BOOL, BYTEA, FLOAT, INT2, INT4, INT8, INTERVAL, JSON, JSONB, NUMERIC, TEXT, TIMESTAMP, UUID};
+use super::slots::{
+    BOOL, BYTEA, DATE, FLOAT, INT2, INT4, INT8, INTERVAL, JSON, JSONB, NUMERIC, TEXT, TIMESTAMP, UUID, WALL_TIME,
+};
 use crate::overload::Slot;
 use crate::{Context, Result, SqlError, Value, Volatility, json};
 
 pub(super) fn register(catalog: &mut Catalog) {
-    for slot in [BOOL, INT2, INT4, INT8, NUMERIC, FLOAT, TEXT, UUID, TIMESTAMP, INTERVAL, BYTEA, Slot::SameArray] {
+    let (numbers, times) = ([INT2, INT4, INT8, NUMERIC, FLOAT], [DATE, WALL_TIME, TIMESTAMP, INTERVAL]);
+    for slot in [BOOL, TEXT, UUID, BYTEA, Slot::SameArray].into_iter().chain(numbers).chain(times) {
         catalog.add("=", &[slot, slot], BOOL, |_, a| Ok((a[0] == a[1]).into()));
         catalog.add("<>", &[slot, slot], BOOL, |_, a| Ok((a[0] != a[1]).into()));
         catalog.add("<", &[slot, slot], BOOL, |_, a| Ok((a[0] < a[1]).into()));

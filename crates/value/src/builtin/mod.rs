@@ -4,6 +4,7 @@
 
 mod arrays;
 mod bytes;
+mod dates;
 mod floats;
 mod general;
 mod integers;
@@ -26,6 +27,7 @@ pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
     arrays::register(&mut catalog);
     bytes::register(&mut catalog);
+    dates::register(&mut catalog);
     floats::register(&mut catalog);
     general::register(&mut catalog);
     integers::register(&mut catalog);
@@ -50,6 +52,8 @@ pub(crate) mod slots {
     pub const TEXT: Slot = Slot::Is(Type::Text);
     pub const UUID: Slot = Slot::Is(Type::Uuid);
     pub const TIMESTAMP: Slot = Slot::Is(Type::Timestamptz);
+    pub const DATE: Slot = Slot::Is(Type::Date);
+    pub const WALL_TIME: Slot = Slot::Is(Type::Timestamp);
     pub const INTERVAL: Slot = Slot::Is(Type::Interval);
     pub const BYTEA: Slot = Slot::Is(Type::Bytea);
     pub const JSON: Slot = Slot::Is(Type::Json);
@@ -116,9 +120,9 @@ impl Catalog {
 /// Whether PostgreSQL has forms of `name` that we lack, so that a call is unsupported rather than mistaken.
 pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
     const NAMES: &str = "~ ~* !~ !~* @@ #> #>> age array_agg array_fill array_to_json bit_and bit_or bit_xor corr \
-        currval date generate_series generate_subscripts get_bit lag lastval lead make_date make_time make_timestamp \
+        currval date generate_series generate_subscripts get_bit lag lastval lead make_time current_time localtime \
         make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident quote_ident rank dense_rank \
-        row_number row_to_json set_bit setseed setval similar_to_escape string_to_table substring timeofday timezone \
+        row_number row_to_json to_regclass set_bit setseed setval similar_to_escape string_to_table substring timeofday timezone \
         to_char to_date to_json to_jsonb to_number to_timestamp to_tsquery to_tsvector unnest variance width_bucket \
         sinh cosh tanh cot factorial convert unistr date_trunc";
     const PREFIXES: [&str; 9] =

@@ -111,6 +111,13 @@ impl Interval {
     }
 }
 
+/// Refuses the fields that only a value with a clock has.
+pub(crate) fn require_calendar_field(field: &str, of: Type) -> Result<()> {
+    let field = field.to_ascii_lowercase();
+    let is_of_the_clock = Unit::named(&field).is_some_and(|unit| unit < Unit::Day) || field.starts_with("timezone");
+    if is_of_the_clock { Err(bad_unit(&field, of)) } else { Ok(()) }
+}
+
 fn clock_field(micros: i64, unit: Unit) -> Result<Numeric> {
     match unit {
         Unit::Hour => Ok((micros / HOUR).into()),

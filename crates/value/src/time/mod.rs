@@ -1,5 +1,6 @@
 //! Moments and lengths of time, held as PostgreSQL holds them. The time zone is always UTC, so a day is 24 hours.
 
+mod civil;
 mod fields;
 mod interval;
 mod interval_input;
@@ -10,6 +11,7 @@ mod unit;
 
 use std::fmt;
 
+pub(crate) use fields::require_calendar_field;
 pub use interval::Interval;
 pub use timestamp::Timestamp;
 pub(crate) use unit::{DAY, HOUR, MINUTE, SECOND};

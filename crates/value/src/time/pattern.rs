@@ -12,7 +12,8 @@ const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF
     IW IYYY IYY IY I J MI MM MONTH Month MON Mon MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
 
 impl Timestamp {
-    pub(crate) fn format(self, pattern: &str) -> Result<Option<String>> {
+    /// `zone` is what `TZ` shows.
+    pub(crate) fn format(self, pattern: &str, zone: &str) -> Result<Option<String>> {
         if pattern.len() > PATTERN_BYTES_MAX {
             return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "to_char pattern is too long"));
         }
@@ -25,7 +26,8 @@ impl Timestamp {
             if let Some(keyword) = keyword_at(rest) {
                 rest = &rest[keyword.len()..];
                 let suffixed = ["TH", "th", "SP"].iter().any(|suffix| rest.starts_with(suffix));
-                out += &self.field(keyword, unpadded).filter(|_| !suffixed).ok_or_else(|| unsupported(pattern))?;
+                out +=
+                    &self.field(keyword, unpadded, zone).filter(|_| !suffixed).ok_or_else(|| unsupported(pattern))?;
             } else if unpadded || first == '\\' || rest.starts_with("TM") || rest.starts_with("tm") {
                 return Err(unsupported(pattern));
             } else if let Some(quoted) = rest.strip_prefix('"') {
@@ -43,7 +45,7 @@ impl Timestamp {
         Ok(Some(out))
     }
 
-    fn field(self, keyword: &str, unpadded: bool) -> Option<String> {
+    fn field(self, keyword: &str, unpadded: bool, zone: &str) -> Option<String> {
         let (date, micros) = (self.date(), self.time_of_day());
         let width = |padded: usize| if unpadded { 0 } else { padded };
         let number = |value: i64, padded| format!("{value:00$}", width(padded));
@@ -80,7 +82,7 @@ impl Timestamp {
             "SS" => number(micros % MINUTE / SECOND, 2),
             "MS" | "FF3" => format!("{:03}", micros % SECOND / 1000),
             "US" | "FF6" => format!("{:06}", micros % SECOND),
-            "TZ" => word("UTC", 0),
+            "TZ" => word(zone, 0),
             "OF" => format!("+{}", number(0, 2)),
             "TZH" => "+00".to_owned(),
             "TZM" => "00".to_owned(),

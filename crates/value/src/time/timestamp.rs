@@ -5,7 +5,7 @@ use std::fmt;
 use chrono::{Datelike, Months, NaiveDate};
 use serde::{Deserialize, Serialize};
 
-use super::{DAY, Interval, out_of_range, write_clock};
+use super::{DAY, Interval, out_of_range};
 use crate::Result;
 
 const UNIX_MICROS_AT_2000: i64 = 946_684_800_000_000;
@@ -98,13 +98,6 @@ impl Timestamp {
 
 impl fmt::Display for Timestamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.is_finite() {
-            return formatter.write_str(if self.0 < 0 { "-infinity" } else { "infinity" });
-        }
-        let date = self.date();
-        let (common_era, year) = date.year_ce();
-        write!(formatter, "{year:04}-{:02}-{:02} ", date.month(), date.day())?;
-        write_clock(formatter, self.time_of_day().unsigned_abs())?;
-        formatter.write_str(if common_era { "+00" } else { "+00 BC" })
+        self.write_with_clock(formatter, "+00")
     }
 }

@@ -7,12 +7,19 @@ use chrono::NaiveDate;
 
 use super::{DAY, HOUR, MINUTE, SECOND, Timestamp, read_clock};
 use crate::wire::trim;
-use crate::{Result, SqlError, sqlstate};
+use crate::{Result, SqlError, Type, sqlstate};
 
 impl FromStr for Timestamp {
     type Err = SqlError;
 
     fn from_str(input: &str) -> Result<Self> {
+        Self::read(input, Type::Timestamptz)
+    }
+}
+
+impl Timestamp {
+    /// A timestamp without a time zone ignores an offset, and a date the clock as well.
+    pub(crate) fn read(input: &str, of: Type) -> Result<Self> {
         let text = trim(input).to_ascii_lowercase();
         match text.as_str() {
             "infinity" => return Ok(Self::INFINITY),
@@ -23,7 +30,7 @@ impl FromStr for Timestamp {
             }
             _ => {}
         }
-        let fields = Fields::read(&text).ok_or_else(|| unreadable(input))?;
+        let fields = Fields::read(&text).ok_or_else(|| unreadable(input, of))?;
         let overflow = |what| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("{what}: \"{input}\""));
         let Some((date, micros)) = fields.date().zip(fields.time_of_day()) else {
             return Err(overflow("date/time field value out of range"));
@@ -32,11 +39,13 @@ impl FromStr for Timestamp {
             let message = format!("time zone displacement out of range: \"{input}\"");
             return Err(SqlError::new(sqlstate::INVALID_TIME_ZONE_DISPLACEMENT_VALUE, message));
         };
-        Self::on(date, micros - offset).map_err(|_| overflow("timestamp out of range"))
+        match of {
+            Type::Date => Self::on(date, 0).map_err(|_| overflow("date out of range")),
+            Type::Timestamp => Self::on(date, micros).map_err(|_| overflow("timestamp out of range")),
+            _ => Self::on(date, micros - offset).map_err(|_| overflow("timestamp out of range")),
+        }
     }
-}
 
-impl Timestamp {
     /// `make_timestamptz`. A negative year is BC.
     pub(crate) fn make([year, month, day, hours, minutes]: [i64; 5], seconds: f64) -> Result<Self> {
         let overflow = |message| SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, message);
@@ -115,12 +124,13 @@ fn number(digits: &str) -> Option<i64> {
     digits.parse::<u32>().ok().map(i64::from)
 }
 
-fn unreadable(input: &str) -> SqlError {
+fn unreadable(input: &str, of: Type) -> SqlError {
     // Every other form of a date that PostgreSQL reads has at least three digits.
     if input.bytes().filter(u8::is_ascii_digit).count() >= 3 {
         let hint = "Write it as 2027-01-31 14:30:00+08, with a numeric offset or none.";
         return SqlError::unsupported(format_args!("the form of the timestamp \"{input}\""), hint);
     }
-    let message = format!("invalid input syntax for type timestamp with time zone: \"{input}\"");
+    let name = if of == Type::Timestamp { of.short_name().to_owned() } else { of.to_string() };
+    let message = format!("invalid input syntax for type {name}: \"{input}\"");
     SqlError::new(sqlstate::INVALID_DATETIME_FORMAT, message)
 }

@@ -2,12 +2,10 @@
 
 use super::{parameter_type, read_text, read_utf8};
 use crate::numeric::{DIGITS_MAX, Rounding};
-use crate::time::DAY;
 use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, sqlstate};
 
 const OID: u32 = 26;
 const REAL: u32 = 700;
-const DATE: u32 = 1082;
 const JSONB_VERSION: u8 = 1;
 
 const POSITIVE: u16 = 0;
@@ -28,10 +26,9 @@ pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
         Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,
         Type::Jsonb => read_text(of, read_utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?)?,
         Type::Uuid => Value::Uuid(exactly(bytes)?),
-        Type::Timestamptz => match Timestamp(i64::from_be_bytes(exactly(bytes)?)) {
-            finite if finite.is_finite() => Timestamp::checked(finite.0.into())?.into(),
-            infinite => infinite.into(),
-        },
+        Type::Timestamptz => Value::Timestamp(read_timestamp(bytes)?),
+        Type::Timestamp => Value::WallTime(read_timestamp(bytes)?),
+        Type::Date => Value::Date(Timestamp::from_days(i32::from_be_bytes(exactly(bytes)?))?),
         Type::Interval => Interval::from_bytes(exactly(bytes)?).into(),
         Type::Bytea => bytes.into(),
         Type::Array(element) => read_array(element.into(), bytes)?,
@@ -44,7 +41,10 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
         Value::Bool(truth) => out.push(u8::from(*truth)),
         Value::Int(number) if of == Type::Int2 => out.extend((*number as i16).to_be_bytes()),
         Value::Int(number) if of == Type::Int4 => out.extend((*number as i32).to_be_bytes()),
-        Value::Int(number) | Value::Timestamp(Timestamp(number)) => out.extend(number.to_be_bytes()),
+        Value::Int(number) | Value::Timestamp(Timestamp(number)) | Value::WallTime(Timestamp(number)) => {
+            out.extend(number.to_be_bytes())
+        }
+        Value::Date(midnight) => out.extend(midnight.days().to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
         Value::Float(number) => out.extend(number.to_be_bytes()),
         Value::Text(text) => {
@@ -63,13 +63,13 @@ pub(super) fn read(oid: u32, bytes: &[u8]) -> Result<Value> {
     Ok(match oid {
         OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
         REAL => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
-        DATE => Value::Timestamp(match i32::from_be_bytes(exactly(bytes)?) {
-            i32::MAX => Timestamp::INFINITY,
-            i32::MIN => Timestamp::NEGATIVE_INFINITY,
-            days => Timestamp::checked(i128::from(days) * i128::from(DAY))?,
-        }),
         _ => read_binary(parameter_type(oid)?, bytes)?,
     })
+}
+
+fn read_timestamp(bytes: &[u8]) -> Result<Timestamp> {
+    let timestamp = Timestamp(i64::from_be_bytes(exactly(bytes)?));
+    if timestamp.is_finite() { Timestamp::checked(timestamp.0.into()) } else { Ok(timestamp) }
 }
 
 fn read_numeric(mut bytes: &[u8]) -> Result<Numeric> {

@@ -3,7 +3,7 @@
 use std::num::IntErrorKind;
 
 use super::{array_text, is_space, read_utf8, trim};
-use crate::{Result, SqlError, Type, Value, json, sqlstate};
+use crate::{Result, SqlError, Timestamp, Type, Value, json, sqlstate};
 
 pub fn read_text(of: Type, text: &str) -> Result<Value> {
     match of {
@@ -15,6 +15,8 @@ pub fn read_text(of: Type, text: &str) -> Result<Value> {
         Type::Float8 => read_float(text).map(Value::Float),
         Type::Uuid => read_uuid(text).map(Value::Uuid).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Timestamptz => text.parse().map(Value::Timestamp),
+        Type::Timestamp => Timestamp::read(text, of).map(Value::WallTime),
+        Type::Date => Timestamp::read(text, of).map(Value::Date),
         Type::Interval => text.parse().map(Value::Interval),
         Type::Bytea => text.strip_prefix("\\x").map_or_else(|| read_bytea_escaped(text), read_hex).map(Value::from),
         Type::Json => json::validate(text).map(|()| text.into()),

@@ -29,6 +29,8 @@ impl fmt::Display for Value {
                 write!(formatter, "{}-{}-{}-{}-{}", &all[..8], &all[8..12], &all[12..16], &all[16..20], &all[20..])
             }
             Self::Timestamp(timestamp) => timestamp.fmt(formatter),
+            Self::WallTime(time) => time.write_with_clock(formatter, ""),
+            Self::Date(midnight) => midnight.write(formatter, |_| Ok(())),
             Self::Interval(interval) => interval.fmt(formatter),
             Self::Bytea(bytes) => write!(formatter, "\\x{}", hex::encode(bytes)),
             Self::Array(elements) => array_text::write(elements, formatter),
