@@ -84,7 +84,7 @@ fn a_backup_under_load_is_one_position_and_restores_into_a_larger_cluster() {
     new.write("data/endpoints.json", &endpoints.replace(&new.dsn("C"), &new.dsn("C").replacen('@', "x@", 1)));
     let mut killed = new.command(&restore).spawn().unwrap();
     let progress = || fs::read_to_string(new.path("data/restore.progress")).unwrap_or_default();
-    eventually(progress, |text| text.lines().count() > 3);
+    eventually(progress, |text| text.lines().count() > 4);
     killed.kill().and_then(|()| killed.wait()).unwrap();
     new.write("data/endpoints.json", &endpoints);
     new.run(&restore);

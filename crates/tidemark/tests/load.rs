@@ -17,7 +17,7 @@ fn a_load_resumes_after_a_bad_row_a_kill_and_lost_progress() {
     // So that the load cannot finish before it is killed.
     cluster.write("rows.csv", &rows.replace("A,89997,", "A,wrong,"));
     let mut killed = cluster.command(load).spawn().unwrap();
-    let noted = eventually(|| fs::read_to_string(&progress).unwrap_or_default(), |text| text.lines().count() > 2);
+    let noted = eventually(|| fs::read_to_string(&progress).unwrap_or_default(), |text| text.lines().count() > 3);
     killed.kill().and_then(|()| killed.wait()).unwrap();
 
     // Only their request ids now keep the finished batches from meeting their own keys.
