@@ -10,7 +10,7 @@ use toml::Spanned;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Topology {
     pub sites: Vec<String>,
-    /// Each site's part of the traffic. They sum to 1.
+    /// Each site's part of the traffic. They sum to 1. A site that `[load]` leaves out counts as an average one.
     pub shares: BTreeMap<String, f64>,
     /// Each group's name and members.
     pub groups: Vec<(String, Vec<String>)>,
@@ -31,7 +31,8 @@ impl Topology {
     pub fn parse(text: &str) -> Result<Self> {
         let file: File = toml::from_str(text)?;
         let sites: Vec<_> = in_file_order(file.sites).map(|(site, _)| site).collect();
-        let load = |site| if file.load.is_empty() { 1.0 } else { file.load.get(site).copied().unwrap_or(0.0) };
+        let average = if file.load.is_empty() { 1.0 } else { file.load.values().sum::<f64>() / file.load.len() as f64 };
+        let load = |site| file.load.get(site).copied().unwrap_or(average);
         let total: f64 = sites.iter().map(load).sum();
         ensure!(total > 0.0, "the cluster file has no site with any load");
         let shares = sites.iter().map(|site| (site.clone(), load(site) / total)).collect();
@@ -85,4 +86,15 @@ fn in_file_order<T>(section: Section<T>) -> impl Iterator<Item = (String, T)> {
     let mut entries: Vec<_> = section.into_iter().collect();
     entries.sort_by_key(|(name, _)| name.span().start);
     entries.into_iter().map(|(name, value)| (name.into_inner(), value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_with_no_load_given_gets_an_average_share() {
+        let topology = Topology::parse("[sites]\nA = 1\nB = 1\nC = 1\nD = 1\n[load]\nA = 3\nB = 1").unwrap();
+        assert_eq!(Vec::from_iter(topology.shares.into_values()), [0.375, 0.125, 0.25, 0.25]);
+    }
 }
