@@ -1,11 +1,13 @@
 //! The network faults that an operator has asked for, by name. Every node of a cluster is given the same.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+
+use crate::private_files;
 
 /// Kept as JSON. The default is a healthy network, with the cluster file's delays.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,14 +58,6 @@ impl Faults {
 
     /// Replaces the file at once, so that a node that starts meanwhile reads the old faults or the new.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let write = || {
-            let folder = path.parent().filter(|folder| folder != &Path::new("")).unwrap_or(Path::new("."));
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            file.write_all(&serde_json::to_vec_pretty(self)?)?;
-            file.as_file().sync_data()?;
-            file.persist(path)?;
-            anyhow::Ok(())
-        };
-        write().with_context(|| format!("cannot write the faults file {}", path.display()))
+        private_files::replace(path, &serde_json::to_string_pretty(self)?)
     }
 }

@@ -29,6 +29,7 @@ mod mailbox;
 mod memory;
 mod peer;
 mod poller;
+pub mod private_files;
 mod process;
 mod queue;
 mod secrets;

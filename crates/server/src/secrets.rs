@@ -1,13 +1,13 @@
 //! The secrets file: one credential each for clients, nodes, operators and fault injection, so that none implies another.
 
 use std::fmt;
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
+
+use crate::private_files;
 
 /// Kept as TOML, readable by its owner alone.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl Secrets {
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let shown = path.display();
-        let text = read_private(path)?;
+        let text = private_files::read(path)?;
         // The parser's full message quotes the line, and so would put a secret in the log.
         let secrets: Self =
             toml::from_str(&text).map_err(|error| anyhow!("the secrets file {shown}: {}", error.message()))?;
@@ -57,12 +57,7 @@ impl Secrets {
 
     /// Writes a new file with mode 0600. It never replaces one.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let write = || -> anyhow::Result<()> {
-            let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            file.write_all(toml::to_string(self)?.as_bytes())?;
-            Ok(file.sync_all()?)
-        };
-        write().with_context(|| format!("cannot write the secrets file {}", path.display()))
+        private_files::create(path, &toml::to_string(self)?)
     }
 
     pub fn load_or_generate(path: &Path) -> anyhow::Result<Self> {
@@ -79,14 +74,6 @@ impl fmt::Debug for Secrets {
     }
 }
 
-pub(crate) fn read_private(path: &Path) -> anyhow::Result<String> {
-    let shown = path.display();
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
-    let is_private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-    ensure!(is_private, "other users can read a file with secrets; run `chmod 600 {shown}`");
-    Ok(text)
-}
-
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     SystemRandom::new().fill(&mut bytes).expect("the operating system gives random bytes");
@@ -95,6 +82,8 @@ pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]

@@ -1,6 +1,5 @@
 //! A cluster's own certificate authority. No node needs its key.
 
-use std::io::Write;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -11,7 +10,7 @@ use rcgen::{
 };
 
 use super::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, identity};
-use crate::secrets::read_private;
+use crate::private_files;
 
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 const AUTHORITY_YEARS: u64 = 20;
@@ -30,17 +29,19 @@ impl Authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         if !certificate_file.exists() {
+            create_folder(folder)?;
             let key = generate_key()?;
-            write_private(&key_file, &key.serialize_pem())?;
-            write_private(&certificate_file, &parameters.self_signed(&key)?.pem())?;
+            private_files::replace(&key_file, &key.serialize_pem())?;
+            private_files::replace(&certificate_file, &parameters.self_signed(&key)?.pem())?;
         }
-        let issuer = Issuer::new(parameters, KeyPair::from_pem(&read_private(&key_file)?)?);
+        let issuer = Issuer::new(parameters, KeyPair::from_pem(&private_files::read(&key_file)?)?);
         Ok(Self { issuer, certificate: std::fs::read_to_string(certificate_file)? })
     }
 
     /// Writes the authority's certificate alone, for those who only call nodes.
     pub fn publish(&self, folder: &Path) -> anyhow::Result<()> {
-        write_private(&folder.join(AUTHORITY_FILE), &self.certificate)
+        create_folder(folder)?;
+        private_files::replace(&folder.join(AUTHORITY_FILE), &self.certificate)
     }
 
     /// Writes a fresh key, and all else that `node` needs. Clients may reach it by any of `hosts`.
@@ -51,11 +52,15 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
+        self.publish(folder)?;
         let key = generate_key()?;
-        write_private(&folder.join(KEY_FILE), &key.serialize_pem())?;
-        write_private(&folder.join(CERTIFICATE_FILE), &parameters.signed_by(&key, &self.issuer)?.pem())?;
-        self.publish(folder)
+        private_files::replace(&folder.join(KEY_FILE), &key.serialize_pem())?;
+        private_files::replace(&folder.join(CERTIFICATE_FILE), &parameters.signed_by(&key, &self.issuer)?.pem())
     }
+}
+
+fn create_folder(folder: &Path) -> anyhow::Result<()> {
+    std::fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))
 }
 
 /// Not rcgen's default, P-384: ring is so much slower at it that terminals cannot reconnect in time after a failover.
@@ -71,17 +76,4 @@ fn parameters(subject: &str, names: Vec<String>, years: u64) -> anyhow::Result<C
     let lifetime = std::time::Duration::from_secs(years * 365 * 24 * 3600);
     parameters.not_after = (SystemTime::now() + lifetime).into();
     Ok(parameters)
-}
-
-/// Replaces the file at once. Only its owner may read it.
-fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write = || {
-        let folder = path.parent().context("it has no folder")?;
-        std::fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_data()?;
-        anyhow::Ok(file.persist(path).map(drop)?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

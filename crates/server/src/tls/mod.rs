@@ -20,7 +20,7 @@ use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
-use crate::secrets::read_private;
+use crate::private_files;
 
 pub const AUTHORITY_FILE: &str = "authority.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
@@ -50,7 +50,7 @@ impl Credentials {
         let load = || {
             let roots = Arc::new(roots(&folder.join(AUTHORITY_FILE))?);
             let chain = vec![CertificateDer::from_pem_file(folder.join(CERTIFICATE_FILE)).context(CERTIFICATE_FILE)?];
-            let key = PrivateKeyDer::from_pem_slice(read_private(&folder.join(KEY_FILE))?.as_bytes())?;
+            let key = PrivateKeyDer::from_pem_slice(private_files::read(&folder.join(KEY_FILE))?.as_bytes())?;
             check_identity(&chain, node)?;
             let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
             let now = UnixTime::now();

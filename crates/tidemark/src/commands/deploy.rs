@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tidemark_plan::Cluster;
-use tidemark_server::{AUTHORITY_FILE, Authority, Secrets};
+use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
 
 use crate::local::{Folder, Wanted};
 use crate::output::say;
@@ -51,7 +51,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !arguments.inject_faults {
         secrets.fault_token.clear();
     }
-    fs::write(home.join("cluster.toml"), cluster.to_toml())?;
+    // The only record of the order of sites that a later `deploy` can find.
+    private_files::replace(&home.join("cluster.toml"), &cluster.to_toml())?;
     let roster = Roster::new(cluster, secrets, None)?;
     for member in &roster.members {
         let folder = out.join("nodes").join(&member.name);

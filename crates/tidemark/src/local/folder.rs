@@ -1,12 +1,12 @@
 //! The folder that `up` keeps a cluster in.
 
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidemark_server::{AUTHORITY_FILE, Secrets};
+use tidemark_server::{AUTHORITY_FILE, Secrets, private_files};
 
 use crate::local::Process;
 use crate::output::program;
@@ -144,14 +144,7 @@ impl Folder {
 
     /// A reader sees the old file or the new, also after a power cut. Only its owner may read it.
     pub fn replace(&self, _: &Lock, path: &Path, text: &str) -> anyhow::Result<()> {
-        let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-            file.write_all(text.as_bytes())?;
-            file.as_file().sync_data()?;
-            file.persist(path)?;
-            anyhow::Ok(File::open(&self.path)?.sync_all()?)
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        private_files::replace(path, text)
     }
 }
 
