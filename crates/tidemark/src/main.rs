@@ -2,6 +2,7 @@
 
 mod commands;
 mod local;
+mod out_folder;
 mod output;
 mod page;
 mod source;

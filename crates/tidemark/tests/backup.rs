@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -100,6 +101,15 @@ fn a_backup_under_load_is_one_position_and_restores_into_a_larger_cluster() {
     eventually(|| Client::connect(&as_desk, NoTls).map(drop), Result::is_ok).unwrap();
     let refusal = Client::connect(&as_desk, NoTls).unwrap().simple_query(dump).unwrap_err();
     assert_eq!(refusal.code().unwrap().code(), "42501");
+}
+
+#[test]
+fn a_backup_into_a_folder_that_was_made_for_it_is_private_all_the_same() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    fs::create_dir(cluster.path("saved")).unwrap();
+    fs::set_permissions(cluster.path("saved"), fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.run("backup saved");
+    assert_eq!(cluster.path("saved").metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
 
 #[test]

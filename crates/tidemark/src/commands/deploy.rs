@@ -1,7 +1,7 @@
 //! `tidemark deploy`. Run again on the same folder, it keeps the authority, the secrets and the placement.
 
-use std::fs::{self, DirBuilder, Permissions};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -10,6 +10,7 @@ use tidemark_plan::Cluster;
 use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
 
 use crate::local::{Folder, Wanted};
+use crate::out_folder;
 use crate::output::say;
 use crate::source::Source;
 use crate::survey::{Member, Roster};
@@ -39,13 +40,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (out, shown) = (&arguments.out, arguments.out.display());
     let home = out.join("authority");
-    let is_empty = fs::read_dir(out).map_or(true, |mut entries| entries.next().is_none());
+    let is_empty = out_folder::is_missing_or_empty(out);
     ensure!(is_empty || home.exists(), "{shown} holds other files, or has lost `authority`; give a new folder");
     let cluster = resolve(&Source::read(&arguments.cluster)?, &home.join("cluster.toml"))?;
     // Nothing is written for a file that lacks addresses.
     Roster::new(cluster.clone(), Secrets::generate(), None)?;
 
-    create_private(&home)?;
+    out_folder::make_private(&home)?;
     let authority = Authority::load_or_generate(&home)?;
     let mut secrets = Secrets::load_or_generate(&home.join("secrets.toml"))?;
     if !arguments.inject_faults {
@@ -96,7 +97,7 @@ fn write_node(
     roster: &Roster,
     member: &Member,
 ) -> anyhow::Result<()> {
-    create_private(folder)?;
+    out_folder::make_private(folder)?;
     fs::write(folder.join("cluster.toml"), roster.cluster.to_toml())?;
     replace_secrets(&folder.join("secrets.toml"), &roster.secrets)?;
     authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
@@ -120,7 +121,7 @@ exec "${{TIDEMARK:-tidemark}}" node "$here/cluster.toml" --name={name} --secrets
 
 /// It has the form of a folder from `up`, so that the same commands work on it, and it may be moved.
 fn write_operator(path: &Path, authority: &Authority, roster: Roster) -> anyhow::Result<()> {
-    create_private(path)?;
+    out_folder::make_private(path)?;
     let folder = Folder::at(path)?;
     let lock = folder.lock()?;
     folder.change_state(&lock, |state| state.is_deployed = true)?;
@@ -139,11 +140,6 @@ fn write_operator(path: &Path, authority: &Authority, roster: Roster) -> anyhow:
     });
     let endpoints = json!({ "sites": serde_json::Map::from_iter(sites) });
     folder.replace(&lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
-}
-
-fn create_private(path: &Path) -> anyhow::Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.with_context(|| format!("cannot make the folder {}", path.display()))
 }
 
 /// For a copy. The original is in `authority`.

@@ -2,9 +2,8 @@
 //!
 //! A block keeps its position's versions at its own node only. So if a node is lost, the backup starts again.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -17,6 +16,7 @@ use super::manifest::Manifest;
 use super::pages::Pages;
 use super::{SCHEMA_QUERY, ask};
 use crate::local::{Folder, FolderArgument};
+use crate::out_folder;
 use crate::output::{note, say};
 use crate::source::Source;
 
@@ -44,10 +44,8 @@ struct Site {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (folder, out, began) = (Folder::at(&arguments.folder.dir)?, &arguments.backup, Instant::now());
     let sites = sites(&folder)?;
-    let is_empty = fs::read_dir(out).map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty; give a new folder", out.display());
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(out);
-    created.with_context(|| format!("cannot make the folder {}", out.display()))?;
+    ensure!(out_folder::is_missing_or_empty(out), "{} is not empty; give a new folder", out.display());
+    out_folder::make_private(out)?;
 
     let (mut attempt, mut page_rows_max) = (1, PAGE_ROWS_MAX);
     let manifest = loop {
