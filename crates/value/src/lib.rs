@@ -38,4 +38,4 @@ pub use resolve::{Body, Function, Volatility, is_function, parameter_names, reso
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};
-pub use value::{Text, VALUE_BYTES_MAX, Value};
+pub use value::{Sharing, Text, VALUE_BYTES_MAX, Value};

@@ -40,6 +40,13 @@ pub enum Value {
     WallTime(Timestamp),
 }
 
+/// Which allocation a value is in, and how many values are in that one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sharing {
+    pub address: usize,
+    pub holders: usize,
+}
+
 impl Value {
     pub const VOID: Self = Self::Text(Text::new_inline(""));
 
@@ -110,6 +117,23 @@ impl Value {
         match self {
             Self::Timestamp(inner) | Self::Date(inner) | Self::WallTime(inner) => Ok(*inner),
             _ => Err(mistyped("timestamp")),
+        }
+    }
+
+    /// The memory that clones of this value share. None for one that is always small.
+    pub fn sharing(&self) -> Option<Sharing> {
+        fn of<T: ?Sized>(shared: &Arc<T>) -> Sharing {
+            Sharing { address: Arc::as_ptr(shared).addr(), holders: Arc::strong_count(shared) }
+        }
+        match self {
+            Self::Text(text) if text.is_heap_allocated() => {
+                // The only way to a text's counter is through one more holder.
+                let sharing = of(&Arc::<str>::from(text.clone()));
+                Some(Sharing { holders: sharing.holders - 1, ..sharing })
+            }
+            Self::Bytea(bytes) => Some(of(bytes)),
+            Self::Array(elements) => Some(of(elements)),
+            _ => None,
         }
     }
 

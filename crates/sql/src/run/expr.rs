@@ -79,9 +79,12 @@ impl Machine<'_> {
             Expr::Cast(cast, operand) => {
                 let value = self.value(operand)?;
                 self.spend(effort(&value))?;
-                cast.apply(value)?
+                self.made(cast.apply(value)?)?
             }
-            Expr::Fit(modifier, context, operand) => modifier.apply(self.value(operand)?, *context)?,
+            Expr::Fit(modifier, context, operand) => {
+                let value = self.value(operand)?;
+                self.made(modifier.apply(value, *context)?)?
+            }
             Expr::Let(slot, operands) => {
                 let value = self.value(&operands[0])?;
                 self.set(*slot, value);
@@ -107,8 +110,7 @@ impl Machine<'_> {
             Expr::Slice(operands) => {
                 let [whole, low, high] = &**operands;
                 let slice = array::slice(&self.value(whole)?, Some(&self.value(low)?), Some(&self.value(high)?));
-                self.spend(effort(&slice))?;
-                slice
+                self.made(slice)?
             }
             Expr::Subquery(subquery) => self.memoized(subquery)?,
             Expr::Fail(error) => return Err(error.clone().into()),
@@ -163,8 +165,8 @@ impl Machine<'_> {
             self.values(arguments, &mut values)?;
             (function.call(self.context, &values)?, values.iter().map(effort).sum())
         };
-        self.spend(read + effort(&result))?;
-        Ok(result)
+        self.spend(read)?;
+        self.made(result)
     }
 
     #[inline(never)]
@@ -176,7 +178,7 @@ impl Machine<'_> {
             held.add(element.footprint())?;
             elements.push(element);
         }
-        Ok(array::build(elements)?)
+        self.made(array::build(elements)?)
     }
 
     #[inline(never)]
@@ -220,7 +222,7 @@ impl Machine<'_> {
                     self.spend(elements.len() * 16)?;
                     elements.sort_unstable();
                 }
-                Ok(array::build(elements)?)
+                self.made(array::build(elements)?)
             }
         }
     }

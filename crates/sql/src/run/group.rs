@@ -91,7 +91,8 @@ impl<'run> Machine<'run> {
                 self.sort(&mut waiting, &call.sort)?;
                 waiting.iter().try_for_each(|row| accumulator.add(&row[..call.aggregate.arguments.len()]))?;
             }
-            self.set(call.result, accumulator.finish()?);
+            let result = self.made(accumulator.finish()?)?;
+            self.set(call.result, result);
         }
         if self.passes(grouping.having.as_ref())? { visit(self) } else { Ok(()) }
     }

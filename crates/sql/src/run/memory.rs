@@ -1,6 +1,10 @@
-//! The bound on what one statement may collect: its result, sorts, groups and pending writes together.
+//! The bounds on one statement's memory.
+//!
+//! What it collects (its result, sorts, groups and pending writes) is counted by whoever collects it, with a [`Held`].
+//! Values in variables and half-evaluated expressions have no such keeper, so [`LargeValues`] watches those.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 
 use tidemark_value::Value;
 
@@ -8,6 +12,11 @@ use super::Ran;
 use crate::error::{Checked, fail, sqlstate};
 
 const STATEMENT_BYTES_MAX: usize = 256 << 20;
+/// Twice that, as a collected array is counted along with its elements.
+const LARGE_VALUES_BYTES_MAX: usize = 2 * STATEMENT_BYTES_MAX;
+/// Smaller values are bounded well enough by the number of slots and expressions.
+pub const LARGE_VALUE_BYTES: usize = 512;
+const SWEEP_BYTES_MIN: usize = 1 << 20;
 
 /// A share of the statement's memory, given back when dropped.
 pub struct Held<'run> {
@@ -19,6 +28,14 @@ pub struct Held<'run> {
 pub struct Buffer<'run> {
     pub rows: Vec<Vec<Value>>,
     held: Held<'run>,
+}
+
+/// A clone of each large value that a statement has made. One that has no other holder is no longer in use.
+#[derive(Default)]
+pub struct LargeValues {
+    values: Vec<Value>,
+    bytes: usize,
+    bytes_after_sweep: usize,
 }
 
 impl<'run> Held<'run> {
@@ -66,5 +83,31 @@ impl<'run> Buffer<'run> {
         self.rows.truncate(length);
         self.held = Held::new(self.held.total);
         self.rows.iter().try_for_each(|row| self.held.add_row(row))
+    }
+}
+
+impl LargeValues {
+    #[inline(never)]
+    pub fn add(&mut self, value: &Value) -> Checked<()> {
+        self.values.push(value.clone());
+        self.bytes += value.footprint();
+        // A sweep goes through all the values, so it waits until they have grown by a fair part.
+        if self.bytes < self.bytes_after_sweep + SWEEP_BYTES_MIN.max(self.bytes_after_sweep / 4) {
+            return Ok(());
+        }
+        self.sweep();
+        if self.bytes > LARGE_VALUES_BYTES_MAX {
+            let message = format!("a statement may use at most {} MiB of values at once", LARGE_VALUES_BYTES_MAX >> 20);
+            return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self) {
+        let mut addresses = HashSet::new();
+        self.values.retain(|value| value.sharing().is_some_and(|sharing| addresses.insert(sharing.address)));
+        self.values.retain(|value| value.sharing().is_some_and(|sharing| sharing.holders > 1));
+        self.bytes = self.values.iter().map(Value::footprint).sum();
+        self.bytes_after_sweep = self.bytes;
     }
 }

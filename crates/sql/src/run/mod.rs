@@ -1,7 +1,7 @@
 //! Runs plans.
 //!
 //! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
-//! that is collected is counted by a [`Held`], and calls go only so deep.
+//! that is collected is counted by a [`Held`], new values pass through [`Machine::made`], and calls go only so deep.
 
 mod combination;
 mod explain;
@@ -28,7 +28,7 @@ use tidemark_base::{Access, Stop, TableId};
 use tidemark_value::{Context, Value};
 
 pub use expr::evaluate_constant;
-use memory::{Buffer, Held};
+use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
@@ -47,6 +47,8 @@ type Follow<'follow, 'run> = &'follow mut dyn FnMut(&mut Machine<'run>, u64) -> 
 
 /// As a number of rows wanted.
 const ALL: u64 = u64::MAX;
+/// How much of a value can be made or gone through in an eighth of a unit of time.
+const BYTES_PER_EIGHTH: usize = 8;
 
 /// The stack that one function's steps and expressions can need, given the limits on their depth.
 const STACK_BYTES_MIN: usize = 512 << 10;
@@ -67,6 +69,7 @@ struct Machine<'run> {
     /// Time spent that `access` has not yet been told of.
     owed: usize,
     memory: &'run Cell<usize>,
+    large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
     /// The tables whose existing rows the statements under way are changing.
@@ -138,6 +141,7 @@ impl<'run> Machine<'run> {
             call_depth: 0,
             owed: 0,
             memory,
+            large_values: LargeValues::default(),
             scratch: Vec::with_capacity(128),
             changing: SmallVec::new(),
             notices: Vec::new(),
@@ -207,6 +211,17 @@ impl<'run> Machine<'run> {
         if self.owed < 1024 { Ok(()) } else { self.settle() }
     }
 
+    /// Accounts for the time and the memory of a value that has just been made.
+    #[inline]
+    fn made(&mut self, value: Value) -> Ran<Value> {
+        let effort = effort(&value);
+        if effort > LARGE_VALUE_BYTES / BYTES_PER_EIGHTH {
+            self.large_values.add(&value)?;
+        }
+        self.spend(effort)?;
+        Ok(value)
+    }
+
     fn settle(&mut self) -> Result<(), Stop> {
         let units = std::mem::take(&mut self.owed) / 8;
         self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
@@ -217,8 +232,8 @@ impl<'run> Machine<'run> {
 #[inline]
 fn effort(value: &Value) -> usize {
     match value {
-        Value::Text(text) => text.len() / 8,
-        Value::Bytea(_) | Value::Numeric(_) | Value::Array(_) => value.footprint() / 8,
+        Value::Text(text) => text.len() / BYTES_PER_EIGHTH,
+        Value::Bytea(_) | Value::Numeric(_) | Value::Array(_) => value.footprint() / BYTES_PER_EIGHTH,
         _ => 0,
     }
 }

@@ -105,7 +105,7 @@ impl<'run> Machine<'run> {
             Step::AssignElement(slot, [index, element]) => {
                 let (index, element) = (self.value(index)?, self.value(element)?);
                 let array = array::assign(self.slot(*slot), &index, element)?;
-                self.spend(effort(&array))?;
+                let array = self.made(array)?;
                 self.set(*slot, array);
             }
             Step::Run { rows, least, most } => self.run_into(rows, *least, *most)?,
@@ -137,10 +137,10 @@ impl<'run> Machine<'run> {
     fn assign(&mut self, target: &Target, mut value: Value) -> Ran {
         if let Some(cast) = &target.cast {
             self.spend(effort(&value))?;
-            value = cast.apply(value)?;
+            value = self.made(cast.apply(value)?)?;
         }
         if target.modifier != Modifier::None {
-            value = target.modifier.apply(value, CastContext::Assignment)?;
+            value = self.made(target.modifier.apply(value, CastContext::Assignment)?)?;
         }
         if let (Some(name), Value::Null) = (&target.not_null, &value) {
             let message = format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");

@@ -9,6 +9,8 @@ use crate::error::Error;
 use crate::plan::{Expr, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
+/// The columns of a larger row count as large values.
+const LARGE_ROW_BYTES: usize = 16 << 10;
 
 /// One run of a scan.
 pub struct Reading<'plan> {
@@ -135,6 +137,9 @@ impl<'run> Machine<'run> {
         }
         table.decode_value(&row.value, decodes.iter().copied(), slots)?;
         slots[table.columns.len()] = row.version.cast_signed().into();
+        if row.value.len() > LARGE_ROW_BYTES {
+            slots[..table.columns.len()].iter().try_for_each(|value| self.large_values.add(value))?;
+        }
         if !self.passes(reading.filter)? {
             return Ok(0);
         }

@@ -108,6 +108,26 @@ fn memory_is_bounded() {
     assert_eq!(database.answer(&format!("SELECT sum(length(big)) {rows}")), "1000000000");
 }
 
+#[test]
+fn values_that_nothing_collects_are_bounded_too() {
+    let mut database = Database::new(
+        "CREATE TABLE t (port text PRIMARY KEY, big text); INSERT INTO t VALUES ('SGSIN', repeat('x', 20000000));
+         CREATE FUNCTION deeper(x text) RETURNS int LANGUAGE sql AS $$ SELECT deeper(x || 'x') $$",
+    );
+    for query in [
+        format!("SELECT num_nulls(1{}) FROM t", ", big || 'x'".repeat(50)),
+        format!("SELECT num_nulls(1{}) FROM t", ", big::varchar(10000000)".repeat(100)),
+        format!("SELECT num_nulls(1{})", ", (SELECT big FROM t)".repeat(50)),
+        "SELECT deeper(big) FROM t".to_owned(),
+    ] {
+        assert_eq!(database.answer(&query), "54000", "{query:.60}");
+    }
+    assert_eq!(
+        database.answer(&format!("SELECT num_nulls(1{}) FROM t", ", (big || 'x') IS NULL, big".repeat(30))),
+        "0"
+    );
+}
+
 /// Takes the statements of the SQL tests, and swaps, drops and repeats their words.
 #[test]
 fn damaged_statements_never_panic() {
