@@ -9,11 +9,24 @@ pub struct Context {
     pub now: Timestamp,
     seed: u64,
     draws: u64,
+    /// Nanoseconds, roughly.
+    unreported_work: usize,
 }
 
 impl Context {
     pub fn new(now: Timestamp, seed: u64) -> Self {
-        Self { now, seed, draws: 0 }
+        Self { now, seed, draws: 0, unreported_work: 0 }
+    }
+
+    /// Roughly the nanoseconds that functions have taken since the last call, beyond what the sizes of their arguments
+    /// and results suggest.
+    #[inline]
+    pub fn take_extra_work(&mut self) -> usize {
+        std::mem::take(&mut self.unreported_work)
+    }
+
+    pub(crate) fn add_extra_work(&mut self, nanoseconds: usize) {
+        self.unreported_work += nanoseconds;
     }
 
     /// The next 128 random bits. They are a hash of the time as well as the seed, because 64-bit seeds alone would

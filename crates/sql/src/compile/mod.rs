@@ -23,7 +23,7 @@ mod with;
 mod write;
 
 use tidemark_base::{Access, TableId};
-use tidemark_value::{Cast, CastContext, Modifier, Type, Value};
+use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, VALUE_BYTES_MAX, Value};
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
@@ -41,8 +41,9 @@ use crate::{Column, Description, syntax};
 /// Some forms repeat an operand, so a plan can be far larger than its text.
 const NODES_MAX: usize = 2_000_000;
 const NODE_BYTES: usize = 128;
-/// Past this much of the plan's size, constants are left to be computed when they are needed.
-const FOLDED_BYTES_MAX: usize = 16 << 20;
+/// Folding cannot be interrupted. Once it has cost this much, in bytes made and nanoseconds of extra work alike, constants
+/// are left to be computed when they are needed.
+const FOLDING_COST_MAX: usize = 16 << 20;
 
 type Bound<T> = Result<T, Error>;
 
@@ -77,6 +78,7 @@ struct Compiler<'run> {
     /// As the syntax counts it, but through the queries that `WITH` puts in.
     depth: usize,
     in_named_query: bool,
+    folding_cost: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,6 +166,7 @@ impl<'run> Compiler<'run> {
             nodes: 0,
             depth: 0,
             in_named_query: false,
+            folding_cost: 0,
         }
     }
 
@@ -264,14 +267,24 @@ impl<'run> Compiler<'run> {
         if modifier == Modifier::None { expr } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
     }
 
+    /// An operation that fails is left for run time, which may never reach it.
     fn fold(&mut self, expr: Expr) -> Expr {
-        match (self.unit.bytes < FOLDED_BYTES_MAX).then(|| evaluate_constant(&expr)).flatten() {
-            Some(value) => {
-                self.unit.bytes += value.footprint();
-                Expr::Constant(value)
-            }
-            None => expr,
+        if self.folding_cost >= FOLDING_COST_MAX {
+            return expr;
         }
+        let mut context = Context::new(Timestamp(0), 0);
+        let outcome = evaluate_constant(&expr, &mut context);
+        self.folding_cost += context.take_extra_work();
+        match outcome {
+            Some(Ok(value)) => {
+                self.folding_cost += value.footprint();
+                self.unit.bytes += value.footprint();
+                return Expr::Constant(value);
+            }
+            Some(Err(error)) if error.code == sqlstate::PROGRAM_LIMIT_EXCEEDED => self.folding_cost += VALUE_BYTES_MAX,
+            Some(Err(_)) | None => {}
+        }
+        expr
     }
 }
 

@@ -1,10 +1,10 @@
 //! Evaluates expressions. Conditions have a path of their own, which makes no value, and reads slots in place.
 
 use smallvec::SmallVec;
-use tidemark_value::{Context, Timestamp, Value, Volatility, array};
+use tidemark_value::{Context, Value, Volatility, array};
 
-use super::{ALL, Held, Machine, Ran, effort};
-use crate::error::{fail, sqlstate};
+use super::{ALL, Held, Machine, NANOSECONDS_PER_EIGHTH, Ran, effort};
+use crate::error::{Checked, fail, sqlstate};
 use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
 
 /// Most rows and argument lists fit without an allocation.
@@ -165,7 +165,8 @@ impl Machine<'_> {
             self.values(arguments, &mut values)?;
             (function.call(self.context, &values)?, values.iter().map(effort).sum())
         };
-        self.spend(read)?;
+        let extra = self.context.take_extra_work() / NANOSECONDS_PER_EIGHTH;
+        self.spend(read + extra)?;
         self.made(result)
     }
 
@@ -228,20 +229,19 @@ impl Machine<'_> {
     }
 }
 
-/// The value of an expression that is one operation on constants, if it is safe to compute ahead of time. One that
-/// fails is left for run time, which may never reach it.
-pub fn evaluate_constant(expr: &Expr) -> Option<Value> {
+/// The outcome of an expression that is one operation on constants, if it may be computed ahead of time.
+pub fn evaluate_constant(expr: &Expr, context: &mut Context) -> Option<Checked<Value>> {
     let operands = expr.children().iter().map(|child| child.as_constant().cloned()).collect::<Option<Values>>()?;
-    match (expr, &operands[..]) {
-        (Expr::Cast(cast, _), [value]) => cast.apply(value.clone()).ok(),
-        (Expr::Fit(modifier, context, _), [value]) => modifier.apply(value.clone(), *context).ok(),
-        (Expr::Array(_), _) => array::build(operands.into_vec()).ok(),
-        (Expr::Element(_), [array, index]) => Some(array::subscript(array, index)),
+    Some(match (expr, &operands[..]) {
+        (Expr::Cast(cast, _), [value]) => cast.apply(value.clone()),
+        (Expr::Fit(modifier, context, _), [value]) => modifier.apply(value.clone(), *context),
+        (Expr::Array(_), _) => array::build(operands.into_vec()),
+        (Expr::Element(_), [array, index]) => Ok(array::subscript(array, index)),
         (Expr::Builtin(builtin), _) if builtin.function.volatility == Volatility::Immutable => {
-            builtin.function.call(&mut Context::new(Timestamp(0), 0), &operands).ok()
+            builtin.function.call(context, &operands)
         }
-        _ => None,
-    }
+        _ => return None,
+    })
 }
 
 /// `needle = ANY (array)`, and how many comparisons that took.

@@ -49,6 +49,7 @@ type Follow<'follow, 'run> = &'follow mut dyn FnMut(&mut Machine<'run>, u64) -> 
 const ALL: u64 = u64::MAX;
 /// How much of a value can be made or gone through in an eighth of a unit of time.
 const BYTES_PER_EIGHTH: usize = 8;
+const NANOSECONDS_PER_EIGHTH: usize = 12;
 
 /// The stack that one function's steps and expressions can need, given the limits on their depth.
 const STACK_BYTES_MIN: usize = 512 << 10;

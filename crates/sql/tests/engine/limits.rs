@@ -91,6 +91,20 @@ fn endless_work_is_stopped() {
 }
 
 #[test]
+fn slow_functions_on_small_values_spend_their_time() {
+    let like = "repeat('a', 1800) LIKE '%' || repeat('a', 900) || chr(i)";
+    for query in [
+        "SELECT count(ln(i + 0.5)) FROM generate_series(1, 1000) i".to_owned(),
+        format!("SELECT count({like}) FROM generate_series(98, 118) i"),
+        format!("SELECT 1{}", ", ln(1.1e-400)".repeat(200)),
+    ] {
+        let mut database = Database::new("");
+        database.memory.time_left = 100_000;
+        assert_eq!(database.answer(&query), "57014", "{query:.60}");
+    }
+}
+
+#[test]
 fn memory_is_bounded() {
     let rows = "FROM (SELECT i, repeat('x', 1000000) AS big FROM generate_series(1, 1000) i) t";
     let mut database = Database::new("");
