@@ -86,7 +86,7 @@ fn render(value: &Value, of: Type, binary: bool) -> String {
     match value {
         Value::Null | Value::Int(_) => value.to_string(),
         Value::Bool(truth) => truth.to_string(),
-        Value::Numeric(number) if number.as_special().is_none() => number.to_string(),
+        Value::Numeric(number) if number.is_finite() => number.to_string(),
         Value::Float(number) if number.is_finite() => renormalize(value.to_string(), binary),
         Value::Text(text) if matches!(of, Type::Json | Type::Jsonb) => renormalize(text.to_string(), binary),
         Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),

@@ -57,6 +57,12 @@ impl<'run> Machine<'run> {
             Value::Interval(_) => Value::Interval(Interval::default()),
             _ => Value::Int(0),
         });
+        let is_special = |value: &Value| matches!(value, Value::Numeric(number) if !number.is_finite());
+        if [&next, last, step].into_iter().any(is_special) {
+            return Err(
+                SqlError::invalid_parameter("the bounds and the step of a series cannot be NaN or infinity").into()
+            );
+        }
         if sign.is_eq() {
             return Err(SqlError::invalid_parameter("step size cannot equal zero").into());
         }

@@ -59,5 +59,5 @@ fn round(a: &[Value], rounding: Rounding) -> Result<Value> {
 }
 
 fn scale(number: &Numeric) -> Value {
-    number.as_special().is_none().then_some(i64::from(number.scale())).into()
+    number.is_finite().then_some(i64::from(number.scale())).into()
 }

@@ -71,10 +71,10 @@ impl Numeric {
 
     pub(crate) fn remainder(&self, divisor: &Self) -> Result<Self> {
         self.check_divisor(divisor)?;
-        if self.as_special().is_some() || divisor.outline().is_nan() {
+        if !self.is_finite() || divisor.outline().is_nan() {
             return Ok(Self::special(f64::NAN));
         }
-        if divisor.as_special().is_some() {
+        if !divisor.is_finite() {
             return Ok(self.clone());
         }
         let (top, bottom) = self.aligned(divisor);
@@ -94,7 +94,7 @@ impl Numeric {
     pub(crate) fn round(&self, scale: i32, rounding: Rounding) -> Result<Self> {
         // One digit past each limit is enough to give zero, or the overflow.
         let scale = scale.clamp(-(DIGITS_MAX as i32) - 1, DIGITS_MAX as i32 + 1);
-        if self.as_special().is_some() || scale == self.scale() as i32 {
+        if !self.is_finite() || scale == self.scale() as i32 {
             return Ok(self.clone());
         }
         let kept = scale.max(0) as u32;

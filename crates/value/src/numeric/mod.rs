@@ -45,6 +45,11 @@ impl Numeric {
         }
     }
 
+    /// Whether it is neither NaN nor an infinity.
+    pub fn is_finite(&self) -> bool {
+        self.as_special().is_none()
+    }
+
     pub(crate) fn new(coefficient: BigInt, scale: u32) -> Result<Self> {
         if scale > DIGITS_MAX {
             return Err(overflow());

@@ -15,7 +15,7 @@ const SERIES_DIGITS_MAX: u32 = 500;
 impl Numeric {
     pub(crate) fn sqrt(&self) -> Result<Self> {
         check_root(self.outline())?;
-        if self.as_special().is_some() {
+        if !self.is_finite() {
             return Ok(self.clone());
         }
         let scale = inexact_scale(self.digits().weight() * 2 + 1, &[self]);
@@ -35,7 +35,7 @@ impl Numeric {
 
     pub(crate) fn ln(&self) -> Result<Self> {
         check_logarithm(self.outline())?;
-        if self.as_special().is_some() {
+        if !self.is_finite() {
             return Ok(self.clone());
         }
         let scale = inexact_scale(self.ln_magnitude()?, &[self]);
