@@ -218,3 +218,15 @@ fn bad_messages_get_an_error_or_end_their_own_connection() {
     assert_eq!(Wire::log_in(&server.dsn.replace("//", "//x"), &[]).1, "!28P01; gone");
     assert_eq!(Wire::connect(&server.dsn).value("SELECT 1"), "1");
 }
+
+#[test]
+fn short_statements_with_long_descriptions_count_against_the_node_s_memory() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", "");
+    let mut wire = Wire::connect(&cluster.dsn("A"));
+    // Each has 65,535 parameters, so together they would keep 2.4 GiB.
+    let is_refused = (0..9999).any(|number| {
+        wire.parse(&format!("s{number}"), "SELECT current_setting($65535)").message(b'S', &[]).replies()
+            == "!53200; idle"
+    });
+    assert!(is_refused);
+}

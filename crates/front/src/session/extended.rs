@@ -49,7 +49,7 @@ pub fn no_such_statement(name: &str) -> SqlError {
 impl Session {
     pub(super) async fn parse(&mut self, frame: Frame) -> Result<()> {
         frame.check_strings(2)?;
-        let bytes = frame.body.len() + size_of::<Prepared>();
+        let text_bytes = frame.body.len();
         let Parse { name, query, type_oids, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
         let (query, mut parts) = self.split(query).await?;
@@ -71,6 +71,7 @@ impl Session {
             return Err(SqlError::new(sqlstate::DUPLICATE_PREPARED_STATEMENT, message));
         }
         self.check_count(self.statements.len(), &name, "prepared statements")?;
+        let bytes = size_of::<Prepared>() + text_bytes + size_of_val(&oids[..]) + kind.description_bytes();
         self.prepared_share.check_room(bytes)?;
         self.name_statement(name, Some(Arc::new(Prepared { oids, kind, bytes })));
         reply::bare(&mut self.socket.output, reply::PARSE_COMPLETE);
@@ -89,13 +90,16 @@ impl Session {
             )));
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
-        let read = |(index, (bytes, &oid)): (usize, (&Option<bytes::Bytes>, &u32))| match bytes {
-            Some(bytes) => wire::read_parameter(oid, sent_as.is_binary(index), bytes)
-                .map_err(|error| error.with_context(format_args!("portal parameter ${}", index + 1))),
-            None => Ok(Value::Null),
-        };
-        let values = bind.parameters.iter().zip(&prepared.oids).enumerate().map(read).collect::<Result<Vec<_>>>()?;
-        self.hold(values.iter().map(Value::footprint).sum())?;
+        let mut values = Vec::with_capacity(supplied);
+        for (index, (bytes, &oid)) in bind.parameters.iter().zip(&prepared.oids).enumerate() {
+            let value = bytes
+                .as_ref()
+                .map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, sent_as.is_binary(index), bytes));
+            let value = value.map_err(|error| error.with_context(format_args!("portal parameter ${}", index + 1)))?;
+            // One by one, as a value can be a hundred times larger than its text.
+            self.hold(value.footprint())?;
+            values.push(value);
+        }
         let formats = match prepared.columns() {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len(), "result")?,
             None => Formats::Text,
@@ -217,6 +221,14 @@ impl Session {
         }
         let message = format!("a connection may have at most {count_max} {what}");
         Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Close those that are no longer used."))
+    }
+}
+
+impl Kind {
+    /// A short text can have a long description, as `SELECT *` does.
+    fn description_bytes(&self) -> usize {
+        let Self::Engine(_, description) = self else { return 0 };
+        description.columns.iter().flatten().map(|column| size_of::<Column>() + column.name.len()).sum()
     }
 }
 

@@ -101,7 +101,7 @@ impl Compiler<'_> {
         self.columns_win = true;
         let unused = self.allocate(1);
         let types: Vec<_> = results.iter().map(|place| place.column.of).collect();
-        let texts = scan::statements(&function.body);
+        let texts: Vec<_> = scan::statements(&function.body).collect();
         let (mut all, mut last_columns) = (Vec::new(), None);
         for (index, text) in texts.iter().enumerate() {
             let Statement::Data(data) = parse_statement(text)? else {

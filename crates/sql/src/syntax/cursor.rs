@@ -48,7 +48,7 @@ impl<'text> Cursor<'text> {
     pub fn source_of<T>(&mut self, grammar: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<&'text str> {
         let start = self.offset_ahead();
         grammar(self)?;
-        Ok(scan::statements(&self.text[start..self.offset_ahead()]).first().copied().unwrap_or_default())
+        Ok(scan::statements(&self.text[start..self.offset_ahead()]).next().unwrap_or_default())
     }
 
     pub fn peek(&self, ahead: usize) -> &Token {

@@ -26,18 +26,14 @@ pub fn pieces(text: &str) -> impl Iterator<Item = (Piece, Range<usize>)> {
 }
 
 /// The statements between semicolons, trimmed. Empty ones are left out.
-pub fn statements(text: &str) -> Vec<&str> {
-    let mut found = Vec::new();
-    let mut current: Option<Range<usize>> = None;
-    for (piece, range) in pieces(text) {
-        match piece {
-            Piece::Blank => {}
-            Piece::Symbol(b';') => found.extend(current.take().map(|range| &text[range])),
-            _ => current.get_or_insert(range.clone()).end = range.end,
-        }
-    }
-    found.extend(current.map(|range| &text[range]));
-    found
+pub fn statements(text: &str) -> impl Iterator<Item = &str> {
+    let mut pieces = pieces(text).filter(|(piece, _)| *piece != Piece::Blank);
+    let is_end = |piece: &Piece| *piece == Piece::Symbol(b';');
+    std::iter::from_fn(move || {
+        let (_, first) = pieces.find(|(piece, _)| !is_end(piece))?;
+        let last = pieces.by_ref().take_while(|(piece, _)| !is_end(piece)).last();
+        Some(&text[first.start..last.map_or(first.end, |(_, last)| last.end)])
+    })
 }
 
 fn first_piece(text: &str) -> Option<(Piece, usize)> {
@@ -102,6 +98,9 @@ mod tests {
     fn semicolons_inside_quotes_and_comments_do_not_split() {
         let text = r#" a ';''' ";" ; /* ; /* ; */ ; */ b E'\';' -- ;
             ;; $x$ $$ ; $x$ $1 a$b$ ; 'é;"#;
-        assert_eq!(statements(text), [r#"a ';''' ";""#, r"b E'\';'", "$x$ $$ ; $x$ $1 a$b$", "'é;"]);
+        assert_eq!(
+            statements(text).collect::<Vec<_>>(),
+            [r#"a ';''' ";""#, r"b E'\';'", "$x$ $$ ; $x$ $1 a$b$", "'é;"]
+        );
     }
 }

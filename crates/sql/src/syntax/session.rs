@@ -7,6 +7,8 @@ use super::{copy, parse_statement, scan, setting_call};
 use crate::command::{Command, Discard, Modes, Statement};
 use crate::error::{Checked, SqlError, sqlstate, unsupported};
 
+/// More than a transaction has room for. Each takes about a hundred bytes here, however short its text.
+const STATEMENTS_MAX: usize = 1_000_000;
 const SESSION_WORDS: [&str; 14] = [
     "begin",
     "start",
@@ -27,7 +29,11 @@ const SESSION_WORDS: [&str; 14] = [
 /// The statements of a query string; none if it is empty. As in PostgreSQL, a syntax error in one of several
 /// statements fails them all. A lone engine statement is not parsed here, since it is probably compiled already.
 pub fn split(query: &str) -> Result<Vec<Statement<'_>>, SqlError> {
-    let texts = scan::statements(query);
+    let texts: Vec<_> = scan::statements(query).take(STATEMENTS_MAX + 1).collect();
+    if texts.len() > STATEMENTS_MAX {
+        let message = format!("a query string may have at most {STATEMENTS_MAX} statements");
+        return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+    }
     let several = texts.len() > 1;
     let classify = |text| {
         let first = scan::pieces(text).next().map_or("", |(_, range)| &text[range]);

@@ -33,6 +33,7 @@ fn deep_and_long_statements_are_too_complex() {
     assert_eq!(database.answer(&format!("SELECT {}1{}", "(".repeat(300), ")".repeat(300))), "54001");
     assert_eq!(database.answer(&format!("SELECT 1{}", " + 1".repeat(200_000))), "54001");
     assert_eq!(database.answer(&format!("SELECT 1{}", ", 1".repeat(2_000_000))), "54000");
+    assert_eq!(database.answer(&"END;".repeat(1_000_001)), "54000");
 }
 
 #[test]
