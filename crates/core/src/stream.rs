@@ -119,7 +119,7 @@ pub(crate) struct Destination {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReseedChunk {
     pub lineage: Lineage,
-    pub place: ReseedProgress,
+    pub progress: ReseedProgress,
     pub updates: Vec<Update>,
     pub end: Option<ReseedEnd>,
 }
@@ -253,7 +253,7 @@ mod tests {
             let (position, feeds) = (Position::MIN, vec![(Fragment::SCHEMA, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
                 lineage: Lineage(0),
-                place: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
+                progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 updates: vec![Update { position, writes }],
                 end: Some(ReseedEnd { position, exact_from: position, feeds }),
             };

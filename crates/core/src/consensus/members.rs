@@ -30,12 +30,13 @@ pub(super) struct Hello {
     /// When the receiver's latest hello was sent. It shows that messages get through both ways.
     pub echo: Moment,
     pub time: Option<Tick>,
-    pub standing: Standing,
+    pub condition: Condition,
     pub wants_admission: bool,
 }
 
+/// What a member says of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Standing {
+pub(super) struct Condition {
     pub is_voter: bool,
     pub is_disk_full: bool,
     /// Whether its real data lies set aside as damaged, so that its log says nothing of what it once held.
@@ -81,8 +82,8 @@ impl Members {
         Some(self.get(member)?.incarnation)
     }
 
-    pub fn standing(&self, member: u8) -> Option<Standing> {
-        Some(self.get(member)?.hello.standing)
+    pub fn condition(&self, member: u8) -> Option<Condition> {
+        Some(self.get(member)?.hello.condition)
     }
 
     pub fn is_admitted(&self, member: u8) -> bool {

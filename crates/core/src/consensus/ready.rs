@@ -95,11 +95,11 @@ impl Consensus {
     /// there and catching up, or a large snapshot would be too old by the time that it had arrived, again and again.
     pub fn trim(&mut self, now: Moment, flushed: LogIndex) {
         let spared_by = |member| {
-            let standing = self.members.standing(member);
-            let can_catch_up = self.members.is_reachable(now, member) && standing.is_some_and(|it| !it.is_disk_full);
+            let condition = self.members.condition(member);
+            let can_catch_up = self.members.is_reachable(now, member) && condition.is_some_and(|it| !it.is_disk_full);
             let factor = if can_catch_up && !self.is_disk_full { CATCH_UP_FACTOR } else { 1 };
             let at_limit = self.raft.store().index_leaving(self.tuning.log_bytes_max.saturating_mul(factor));
-            standing.map_or(at_limit, |it| it.last.index.max(at_limit))
+            condition.map_or(at_limit, |it| it.last.index.max(at_limit))
         };
         let through = self.members.others().map(spared_by).min().unwrap_or(flushed);
         let through = through.min(flushed).min(LogIndex(self.raft.raft.raft_log.applied));

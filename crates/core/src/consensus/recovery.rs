@@ -14,7 +14,7 @@
 //! The second way stays shut if so many have set their data aside as damaged that a commit may be on no other disk.
 //! The site would start afresh without it, and they would then delete what an operator could have saved.
 
-use super::members::{Members, Standing};
+use super::members::{Condition, Members};
 use crate::{EntryId, LogIndex, Term};
 
 pub(super) struct Recovery {
@@ -80,15 +80,15 @@ impl Recovery {
     }
 
     /// If the second way has just opened, returns the term to join in.
-    pub fn consult(&mut self, own: Standing, members: &Members) -> Option<Term> {
+    pub fn consult(&mut self, own: Condition, members: &Members) -> Option<Term> {
         if self.most_advanced.is_some() {
             return None;
         }
         let mut all = vec![own];
         for member in members.others().filter(|&member| !self.is_lost(member)) {
-            all.push(members.standing(member)?);
+            all.push(members.condition(member)?);
         }
-        if all.iter().filter(|standing| standing.is_voter).count() >= members.majority() {
+        if all.iter().filter(|condition| condition.is_voter).count() >= members.majority() {
             return None;
         }
         let emptied = all.iter().filter(|it| it.has_set_aside || !it.is_voter && it.last.index == LogIndex(0));
@@ -99,8 +99,8 @@ impl Recovery {
             return None;
         }
         self.has_joined = true;
-        self.most_advanced = all.iter().map(|standing| standing.last).max();
-        all.iter().map(|standing| standing.term).max()
+        self.most_advanced = all.iter().map(|condition| condition.last).max();
+        all.iter().map(|condition| condition.term).max()
     }
 
     pub fn note_synced(&mut self, last: EntryId) {

@@ -56,7 +56,7 @@ enum Stage {
 pub(super) enum Next {
     RunHere,
     /// This is as good as a run at the site's next position.
-    Judge(Ran),
+    Judge(Box<Ran>),
     Wait(Blocker),
     Refuse(Refusal),
 }
@@ -126,11 +126,9 @@ impl LongRuns {
         let at = turn.ahead.frontier.next_position();
         if let Stage::Prepared(ran, _) = &mut long.stage {
             match ran.take().filter(|ran| ran.newest_seen < at) {
-                Some(ran) => {
-                    return Next::Judge(Ran {
-                        limit: ran.reads.limit(&self.context, &turn.ahead.frontier, at),
-                        ..*ran
-                    });
+                Some(mut ran) => {
+                    ran.limit = ran.reads.limit(&self.context, &turn.ahead.frontier, at);
+                    return Next::Judge(ran);
                 }
                 None => long.stage = Stage::Conflicted,
             }

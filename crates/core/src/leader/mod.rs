@@ -10,6 +10,7 @@ mod clock;
 mod contacts;
 mod crowding;
 mod fences;
+mod intake;
 mod interest;
 mod long;
 mod needs;
@@ -33,6 +34,7 @@ use tidemark_base::{Moment, NodeId, Position, Tick};
 use self::ahead::Ahead;
 use self::clock::Clock;
 use self::contacts::Contacts;
+use self::intake::{Intake, Sorted};
 use self::scheduler::{Scheduler, Turn};
 use self::sender::Sender;
 use self::tides::Tides;
@@ -58,8 +60,7 @@ pub(crate) struct Leader {
     scheduler: Scheduler,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
-    /// By member: the requests that have come from its gateway, so that none runs twice.
-    received: BTreeMap<u8, Received>,
+    intake: Intake,
     /// Schema changes that not every site can see yet, with when to stop waiting.
     spreading: Vec<(Position, Moment)>,
     beat_at: Moment,
@@ -77,19 +78,6 @@ pub(crate) struct Surroundings<'a> {
     pub is_congested: bool,
     pub is_disk_full: bool,
     pub outputs: &'a mut Vec<Output>,
-}
-
-struct Received {
-    incarnation: Incarnation,
-    oldest_open: u64,
-    sequences: BTreeMap<u64, Fate>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
-    Taken,
-    /// Given back without running. The word of that may be lost, so every repeat is answered the same.
-    Returned,
 }
 
 impl Leader {
@@ -114,7 +102,7 @@ impl Leader {
             scheduler: Scheduler::new(context.clone(), term),
             context,
             admissions: BTreeMap::new(),
-            received: BTreeMap::new(),
+            intake: Intake::default(),
             spreading: Vec::new(),
             beat_at: now,
             tidied_at: now,
@@ -169,26 +157,10 @@ impl Leader {
             }
             _ => return Vec::new(),
         };
-        let fresh = || Received { incarnation, oldest_open, sequences: BTreeMap::new() };
-        let mut received =
-            self.received.remove(&member).filter(|it| it.incarnation == incarnation).unwrap_or_else(fresh);
-        received.oldest_open = received.oldest_open.max(oldest_open);
-        while received.sequences.first_key_value().is_some_and(|(&first, _)| first < received.oldest_open) {
-            received.sequences.pop_first();
+        let Sorted { new, returned } = self.intake.sort(member, incarnation, oldest_open, requests);
+        for request in new {
+            self.with_scheduler(around, |scheduler, turn| scheduler.submit(turn, origin(request.sequence), request));
         }
-        let mut returned = Vec::new();
-        for request in requests.into_iter().filter(|request| request.sequence >= received.oldest_open) {
-            let sequence = request.sequence;
-            match received.sequences.get(&sequence) {
-                Some(Fate::Taken) => {}
-                Some(Fate::Returned) => returned.push(sequence),
-                None => {
-                    received.sequences.insert(sequence, Fate::Taken);
-                    self.with_scheduler(around, |scheduler, turn| scheduler.submit(turn, origin(sequence), request));
-                }
-            }
-        }
-        self.received.insert(member, received);
         returned
     }
 
@@ -196,11 +168,7 @@ impl Leader {
     pub fn return_requests(&mut self) -> Vec<(u8, Incarnation, Vec<u64>)> {
         let mut by_gateway: BTreeMap<_, Vec<u64>> = BTreeMap::new();
         for origin in self.scheduler.clear(&mut self.ahead) {
-            if let Some(received) =
-                self.received.get_mut(&origin.member).filter(|it| it.incarnation == origin.incarnation)
-            {
-                received.sequences.insert(origin.sequence, Fate::Returned);
-            }
+            self.intake.note_returned(origin);
             by_gateway.entry((origin.member, origin.incarnation)).or_default().push(origin.sequence);
         }
         by_gateway.into_iter().map(|((member, incarnation), sequences)| (member, incarnation, sequences)).collect()

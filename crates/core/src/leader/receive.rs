@@ -53,14 +53,15 @@ impl Leader {
     }
 
     pub fn handle_reseed(&mut self, around: &mut Surroundings, writer: SiteId, mut chunk: ReseedChunk) {
-        let (placement, inbox, place) = (self.context.placement(), self.ahead.frontier.inbox(writer), chunk.place);
-        let follows_on = match place.chunk.checked_sub(1) {
-            Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..place }),
-            None => inbox.reseed < Some(place),
+        let (placement, inbox, progress) =
+            (self.context.placement(), self.ahead.frontier.inbox(writer), chunk.progress);
+        let follows_on = match progress.chunk.checked_sub(1) {
+            Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..progress }),
+            None => inbox.reseed < Some(progress),
         };
         let is_genuine =
             inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
-        if !follows_on || !is_genuine || place.base <= inbox.received || around.is_congested || around.is_disk_full {
+        if !follows_on || !is_genuine || progress.base <= inbox.received || around.is_congested || around.is_disk_full {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.

@@ -61,7 +61,7 @@ impl Reseed {
     }
 
     pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
-        self.unconfirmed.take_if(|(chunk, _)| Some(chunk.place) == progress);
+        self.unconfirmed.take_if(|(chunk, _)| Some(chunk.progress) == progress);
     }
 
     /// Does a little of the work, and says whether more could be done at once.
@@ -92,8 +92,8 @@ impl Reseed {
                 exact_from,
                 feeds: base.feeds.clone(),
             });
-            let place = ReseedProgress { term: self.term, base: base.number, chunk: self.next_chunk };
-            let chunk = ReseedChunk { lineage, place, updates: std::mem::take(&mut self.gathered), end };
+            let progress = ReseedProgress { term: self.term, base: base.number, chunk: self.next_chunk };
+            let chunk = ReseedChunk { lineage, progress, updates: std::mem::take(&mut self.gathered), end };
             (self.unconfirmed, self.gathered_bytes) = (Some((chunk, around.now)), 0);
             self.next_chunk += 1;
         }

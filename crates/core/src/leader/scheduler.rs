@@ -5,6 +5,7 @@
 //! only for sites lower in the order, so nothing deadlocks.
 
 mod judging;
+mod last_run;
 mod parties;
 mod refusals;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, SiteId, Tick};
 
+use self::last_run::LastRun;
 use super::admission::Admission;
 use super::ahead::Ahead;
 use super::clock::Clock;
@@ -27,7 +29,7 @@ use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::run::Ran;
+
 use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Notice, Sites};
 use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};
@@ -87,8 +89,8 @@ pub(super) struct Transaction {
     pub has_timeout: bool,
     queueing: Option<Queueing>,
     claim: Claim,
-    /// Its last run, and which peers that needed: a guess at the next, and often as good.
-    ran: Option<Box<Ran>>,
+    last_run: LastRun,
+    /// The peers that its last run needed: a guess at what the next will.
     peers: Sites,
     blocker: Option<Blocker>,
     /// The incomplete copy that it is waiting for, if that is what it is waiting for.
@@ -198,7 +200,7 @@ impl Scheduler {
             has_timeout: request.timeout.is_some(),
             queueing: request.queueing,
             claim: Claim::default(),
-            ran: None,
+            last_run: LastRun::default(),
             peers: Sites::new(),
             blocker: None,
             limit: None,

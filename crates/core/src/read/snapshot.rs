@@ -14,18 +14,25 @@ use crate::{Budget, Refusal};
 pub struct Snapshot {
     request: ReadRequest,
     can_write: bool,
+    anchor: Anchor,
+    writes: WriteSet,
+    newest_seen: Position,
+    seen: Vec<(Bytes, Position)>,
+
+    hold_until: Moment,
+    /// The only position at which it may read, if the client has named one.
+    exactly: Option<Position>,
+}
+
+/// Where a snapshot stands. Unlike what it has read and written, this outlasts a wait.
+#[derive(Default)]
+struct Anchor {
     position: Option<Position>,
     /// What last made it move back.
     limit: Option<Limit>,
     pin: Option<Pin>,
-    writes: WriteSet,
-    newest_seen: Position,
-    seen: Vec<(Bytes, Position)>,
-    /// The newest version that a finished statement has read at this position. It outlasts a wait.
+    /// The newest version that a finished statement has read at this position.
     newest_answered: Position,
-    hold_until: Moment,
-    /// The only position at which it may read, if the client has named one.
-    exactly: Option<Position>,
 }
 
 /// What came of one statement on a [`Snapshot`].
@@ -45,13 +52,11 @@ impl Snapshot {
         Self {
             request,
             can_write,
-            position: None,
-            limit: None,
-            pin: None,
+            anchor: Anchor::default(),
             writes: WriteSet::default(),
             newest_seen: Position::MIN,
             seen: Vec::new(),
-            newest_answered: Position::MIN,
+
             hold_until: Moment::MAX,
             exactly: None,
         }
@@ -61,7 +66,8 @@ impl Snapshot {
     /// longer kept.
     pub fn exactly_at(at: Position, began: Moment) -> Self {
         let request = ReadRequest { began, freshness: Default::default(), previous: Position::MIN };
-        Self { position: Some(at), exactly: Some(at), ..Self::new(request, false) }
+        let anchor = Anchor { position: Some(at), ..Anchor::default() };
+        Self { anchor, exactly: Some(at), ..Self::new(request, false) }
     }
 
     /// Rather than change an earlier answer, a statement waits for a copy that is only a little behind to become
@@ -83,44 +89,42 @@ impl Snapshot {
         }
         let before = std::mem::replace(self, Self::new(self.request, self.can_write));
         self.hold_until = before.hold_until;
-        let at = before.position.unwrap_or(view.position());
+        let at = before.anchor.position.unwrap_or(view.position());
         // A new store, from a snapshot of another node, knows nothing of the old pin.
         let Some(pin) = view.readers.pin(at) else {
-            let refusal = view.accept(now, self.request, at, before.limit).err();
-            return refusal.filter(|_| before.position.is_none()).map_or(Step::Replay, Step::Wait);
+            let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
+            return refusal.filter(|_| before.anchor.position.is_none()).map_or(Step::Replay, Step::Wait);
         };
         let mut run = Run::on_snapshot(view, now, at, budget);
-        (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.limit);
+        (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         let result = statement(&mut run);
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
         let accepted = view.accept(now, self.request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
-        let would_change = run.at < before.newest_answered || accepted.is_err();
-        let may_hold = before.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
+        let would_change = run.at < before.anchor.newest_answered || accepted.is_err();
+        let may_hold = before.anchor.position.is_some() && now < self.hold_until && !view.has_stalled(now, run.at);
         let awaited = run.limit.filter(|_| run.at < at && would_change && may_hold);
         match (result, accepted) {
             (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
             (Err(stop @ Stop::OutOfTime), _) => {
                 // The caller will try again with more time, and the earlier statements should see what they saw.
-                (self.position, self.limit, self.pin) = (before.position, before.limit, before.pin);
-                self.newest_answered = before.newest_answered;
+                self.anchor = before.anchor;
                 Step::Refused(Refusal::Stopped(stop))
             }
             _ if let Some(limit) = awaited => {
-                (self.position, self.limit, self.pin) = (before.position, before.limit, before.pin);
-                self.newest_answered = before.newest_answered;
+                self.anchor = before.anchor;
                 Step::Wait(limit.refusal(view.time.at(now)))
             }
             (_, Err(refusal)) => Step::Wait(refusal),
             (Err(Stop::Incomplete), Ok(())) => {
-                (self.position, self.limit, self.pin) = (Some(run.at), run.limit, pin);
+                self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered: Position::MIN };
                 Step::Replay
             }
             (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
             (Ok(value), Ok(())) => {
-                (self.position, self.limit, self.pin) = (Some(run.at), run.limit, pin);
-                self.newest_answered = run.newest_seen.max(before.newest_answered.min(run.at));
+                let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
+                self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered };
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
                 Step::Done(value)
@@ -129,7 +133,7 @@ impl Snapshot {
     }
 
     pub fn position(&self) -> Option<Position> {
-        self.position
+        self.anchor.position
     }
 
     pub fn has_writes(&self) -> bool {
@@ -138,7 +142,7 @@ impl Snapshot {
 
     /// Where the statements so far stand, if they are to commit as a read-only transaction.
     pub fn answer(&self, view: &View) -> Answer<()> {
-        view.answer(self.request, self.position.unwrap_or(view.position()), self.limit, ())
+        view.answer(self.request, self.anchor.position.unwrap_or(view.position()), self.anchor.limit, ())
     }
 
     /// The keys of users' rows that were read with [`Access::get`] or found by a scan, up to a few hundred, with the
@@ -163,8 +167,8 @@ impl Snapshot {
             return Step::Wait(behind(view.position()));
         }
         // Taken anew each time, since a new store knows nothing of the old pin.
-        self.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
-        if self.pin.is_none() {
+        self.anchor.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
+        if self.anchor.pin.is_none() {
             return Step::Refused(behind(at));
         }
         let mut run = Run::on_snapshot(view, now, at, budget);

@@ -27,7 +27,7 @@ pub(crate) struct Changed {
 
 /// The start of a key. It keeps the keys' order, and compares without following a pointer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Abridged([u64; 4]);
+struct Abridged(u128, u128);
 
 impl Changed {
     pub fn new(frontier: &Frontier) -> Self {
@@ -85,11 +85,11 @@ impl Changed {
 
 impl Abridged {
     fn of(key: &[u8]) -> Self {
-        let mut words = [[0; 8]; 4];
-        let bytes = words.as_flattened_mut();
+        let mut halves = [[0; 16]; 2];
+        let bytes = halves.as_flattened_mut();
         let length = key.len().min(bytes.len());
         bytes[..length].copy_from_slice(&key[..length]);
-        Self(words.map(u64::from_be_bytes))
+        Self(u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
     }
 }
 

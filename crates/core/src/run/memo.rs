@@ -40,20 +40,18 @@ pub(super) struct Scan {
 
 impl Memo {
     /// Moves to the later position `at`, dropping the reads that could find something else there. Returns whether
-    /// the last run would go just the same.
+    /// there were none, and the schema is the same too.
     pub fn advance(&mut self, at: Position, changed: &Changed) -> bool {
         let (since, count) = (std::mem::replace(&mut self.at, at), self.reads.len());
         #[cfg(debug_assertions)]
         let since = crate::mistake::overlook_changes(since);
         self.reads.retain(|read| !changed.is_any_since(read.keys(), since));
-        self.has_gaps |= self.reads.len() < count || changed.is_all_since(since);
-        !self.has_gaps
+        self.reads.len() == count && !changed.is_all_since(since)
     }
 
-    /// Whether the last run's result is of any use later. It is not if it is too large to keep.
-    pub fn has_room_for(&mut self, bytes: usize) -> bool {
-        self.has_gaps |= self.bytes + bytes > BYTES_MAX;
-        !self.has_gaps
+    /// Whether it has all that the last run read, and would still be small with `bytes` more.
+    pub fn is_whole_with(&self, bytes: usize) -> bool {
+        !self.has_gaps && self.bytes + bytes <= BYTES_MAX
     }
 
     /// For a run at `at`, to which a memo that is not new must have been advanced.
@@ -99,7 +97,8 @@ impl Memo {
             return;
         }
         let read = read();
-        if self.has_room_for(read.bytes()) {
+        self.has_gaps = !self.is_whole_with(read.bytes());
+        if !self.has_gaps {
             self.bytes += read.bytes();
             self.reads.reserve(READS_USUAL.saturating_sub(self.reads.len()));
             self.reads.push(read);

@@ -87,16 +87,6 @@ pub(crate) struct Ran {
     pub spent: u64,
 }
 
-impl Ran {
-    /// Lets go of the result, for a transaction that must wait, unless it may yet be used and is small.
-    pub fn shrink(&mut self) {
-        let bytes = self.writes.bytes() + self.result.as_ref().map_or(0, |verdict| verdict.answer.len());
-        if !self.memo.as_mut().is_some_and(|memo| memo.has_room_for(bytes)) {
-            (self.result, self.writes) = (Err(Stop::Incomplete), WriteSet::default());
-        }
-    }
-}
-
 impl<'a> Run<'a> {
     pub fn on_snapshot(view: &'a View, now: Moment, at: Position, budget: Budget<'a>) -> Self {
         Self { can_write: false, at, ..Self::new(view, &view.frontier, None, Discipline::Snapshot, now, budget) }

@@ -235,10 +235,10 @@ impl Frontier {
     fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool) {
         let inbox = self.inboxes.get_mut(writer);
         inbox.lineage = Some(chunk.lineage);
-        inbox.reseed = Some(chunk.place);
+        inbox.reseed = Some(chunk.progress);
         let Some(end) = &chunk.end else { return };
         inbox.reseed = None;
-        inbox.received = chunk.place.base;
+        inbox.received = chunk.progress.base;
         inbox.last_update = end.position;
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let first_fence = inbox.fences.iter().map(|fence| fence.start).min();

@@ -2,12 +2,13 @@
 
 use tidemark_base::{Fragment, Stop};
 
+use super::last_run::{LastRun, Resumed};
 use super::{Decision, PRESSING_COUNT, Scheduler, Transaction, Turn};
 use crate::leader::ahead::Ahead;
 use crate::leader::long::Next;
 use crate::leader::needs::Needs;
 use crate::leader::waiting::{Blocker, TransactionId};
-use crate::run::{Discipline, Keys, Memo, Ran, Run};
+use crate::run::{Discipline, Keys, Ran, Run};
 use crate::site::{Event, Limit};
 use crate::stream::{Item, Update};
 use crate::{Budget, DiskError, Finished, Outcome, Refusal};
@@ -38,7 +39,7 @@ impl Scheduler {
         {
             return Ok(Decision::Wait(blocker));
         }
-        let limit = transaction.ran.as_ref().and_then(|ran| ran.reads.limit(&self.context, &turn.ahead.frontier, at));
+        let limit = transaction.last_run.reads.limit(&self.context, &turn.ahead.frontier, at);
         if let Some(limit) = limit
             && (transaction.claim.has_asked() || transaction.peers.is_empty() || self.must_give_way(limit))
         {
@@ -47,7 +48,7 @@ impl Scheduler {
         let ran = match self.long.next(turn, id, transaction) {
             Next::Wait(blocker) => return Ok(Decision::Wait(blocker)),
             Next::Refuse(refusal) => return Ok(Decision::End(Outcome::Refused(refusal))),
-            Next::Judge(ran) => ran,
+            Next::Judge(ran) => *ran,
             Next::RunHere => {
                 let ran = self.run_here(turn, transaction, limit)?;
                 self.spent += ran.spent;
@@ -66,13 +67,10 @@ impl Scheduler {
     /// read rule now says of it.
     fn run_here(&self, turn: &Turn, transaction: &mut Transaction, limit: Option<Limit>) -> Result<Ran, DiskError> {
         let Ahead { frontier, overlay, changed, .. } = &*turn.ahead;
-        let mut memo = Memo::default();
-        if let Some(mut last) = transaction.ran.take() {
-            if last.memo.as_mut().is_some_and(|memo| memo.advance(frontier.next_position(), changed)) {
-                return Ok(Ran { limit, ..*last });
-            }
-            memo = last.memo.unwrap_or_default();
-        }
+        let memo = match std::mem::take(&mut transaction.last_run).resume(frontier.next_position(), changed) {
+            Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
+            Resumed::Again(memo) => memo,
+        };
         let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
         let mut run =
             Run::new(turn.view, frontier, Some(overlay), Discipline::Serial, turn.now, budget).with_memo(memo);
@@ -115,8 +113,7 @@ impl Scheduler {
             }
             (None, None) => return Decision::End(self.commit(turn, transaction, ran)),
         };
-        transaction.ran = self.long.keep(id, ran).map(Box::new);
-        transaction.ran.iter_mut().for_each(|ran| ran.shrink());
+        transaction.last_run = self.long.keep(id, ran).map(LastRun::new).unwrap_or_default();
         decision
     }
 

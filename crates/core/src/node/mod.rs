@@ -1,24 +1,27 @@
 //! One node: the parts that every member has, and the leader while it is one.
 
+mod messages;
+mod office;
+
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{Moment, NodeId, Tick};
 
-use crate::codec::{decode, encode};
-use crate::consensus::{Consensus, Incarnation, News};
+use crate::codec::decode;
+use crate::consensus::{Consensus, Incarnation};
 use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
-use crate::leader::{Leader, Surroundings};
-use crate::message::{Body, Errand};
+use crate::leader::Leader;
+use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
     Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status,
-    Store, Term, Ticket, TideStatus,
+    Store, Ticket, TideStatus,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -234,117 +237,6 @@ impl Node {
         backlog_bytes(&self.consensus, &self.replica).saturating_sub(unapplied) > self.context.tuning.backlog_bytes_max
     }
 
-    fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
-        let placement = self.context.placement();
-        let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
-        let is_member = matches!(body, Body::Member(_));
-        if !exists || from == self.id || is_member != (from.site == self.id.site) {
-            return Ok(());
-        }
-        match body {
-            Body::Member(addressed) => {
-                let is_congested = self.is_congested();
-                match self.consensus.handle_message(now, from.member, addressed, &mut self.time, is_congested) {
-                    Some(News::Errand(incarnation, errand)) => {
-                        self.handle_errand(now, from.member, incarnation, errand)
-                    }
-                    Some(News::WantsAdmission(incarnation)) => self.admit(from.member, incarnation),
-                    None => {}
-                }
-            }
-            Body::Ping(ping) => {
-                self.time.hear(now, ping.time);
-                self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;
-            }
-            Body::Packet(packet) => {
-                self.with_leader(now, |leader, around| leader.handle_packet(around, from.site, packet));
-            }
-            Body::Reseed(chunk) => {
-                self.with_leader(now, |leader, around| leader.handle_reseed(around, from.site, chunk));
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_errand(&mut self, now: Moment, member: u8, incarnation: Incarnation, errand: Errand) {
-        if let Errand::Returned { sequences } = errand {
-            self.gateway.take_back(now, &sequences);
-        } else if self.leader.is_some() {
-            let returned =
-                self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
-            if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
-                self.send_errand(now, member, Errand::Returned { sequences });
-            }
-        } else if self.consensus.is_leader() && self.early_errands.len() < self.context.tuning.requests_max {
-            self.early_errands.push((member, incarnation, errand));
-        }
-    }
-
-    fn send_to_leader(&mut self, now: Moment, errand: Errand) {
-        if let Some(member) = self.consensus.leader() {
-            self.send_errand(now, member, errand);
-        }
-    }
-
-    fn send_errand(&mut self, now: Moment, member: u8, errand: Errand) {
-        if member == self.id.member {
-            self.handle_errand(now, member, self.consensus.incarnation(), errand);
-        } else {
-            self.consensus.send_errand(member, errand);
-        }
-    }
-
-    fn admit(&mut self, member: u8, incarnation: Incarnation) {
-        if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation)) {
-            self.consensus.admit(member, incarnation, entry);
-        }
-    }
-
-    fn take_office(&mut self, now: Moment) {
-        let applied = self.replica.state.applied;
-        let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;
-        if self.leader.is_some() || !self.consensus.is_leader() || !is_current {
-            return;
-        }
-        tracing::info!(term = applied.term.0, "leading");
-        self.time.lead(now, self.replica.state.frontier.clock());
-        self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
-        if self.consensus.wants_admission() {
-            self.admit(self.id.member, self.consensus.incarnation());
-        }
-        for (member, incarnation, errand) in std::mem::take(&mut self.early_errands) {
-            self.handle_errand(now, member, incarnation, errand);
-        }
-    }
-
-    fn resign_if_deposed(&mut self, now: Moment) {
-        let term: Option<Term> = self.consensus.is_leader().then(|| self.consensus.term());
-        if self.leader.as_ref().is_some_and(|leader| Some(leader.term()) != term) {
-            tracing::info!("no longer leading");
-            self.return_requests(now);
-            self.leader = None;
-        }
-    }
-
-    /// Gives the requests that have not run back to their gateways, which can refuse them for certain or try elsewhere.
-    fn return_requests(&mut self, now: Moment) {
-        for (member, incarnation, sequences) in self.leader.as_mut().map(Leader::return_requests).unwrap_or_default() {
-            if self.consensus.incarnation_of(member) == Some(incarnation) {
-                self.send_errand(now, member, Errand::Returned { sequences });
-            }
-        }
-    }
-
-    fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
-        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
-            self.return_requests(now);
-        }
-        let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
-        let index = self.consensus.propose(encode(&events));
-        self.leader.as_mut().expect("it has just been polled").note_proposed(index, events);
-        Ok(())
-    }
-
     fn apply(&mut self, now: Moment, entries: Vec<LogEntry>, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
         for LogEntry { id, data } in entries {
@@ -395,21 +287,6 @@ impl Node {
             }
             _ => {}
         }
-    }
-
-    fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Surroundings) -> T) -> Option<T> {
-        let leader = self.leader.as_mut()?;
-        let mut around = Surroundings {
-            now,
-            time: self.time,
-            replica: &self.replica,
-            can_propose: self.consensus.can_propose()
-                && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
-            is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
-            is_disk_full: !self.consensus.has_room(),
-            outputs: &mut self.outbox,
-        };
-        Some(act(leader, &mut around))
     }
 }
 

@@ -1,0 +1,104 @@
+//! When to stand for election, when to hold off, and when to let another lead. Raft alone decides who wins.
+
+use super::members::Condition;
+use super::wire::Letter;
+use super::{Consensus, raft_id};
+use crate::network_time::NetworkTime;
+use raft::INVALID_ID;
+use rand::RngExt;
+use std::time::Duration;
+use tidemark_base::Moment;
+
+/// Several times what committing a row takes, for a busy machine's sake.
+const STRAIN_PER_ROW: Duration = Duration::from_micros(5);
+
+impl Consensus {
+    /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
+    pub fn tick(&mut self, now: Moment, time: NetworkTime) {
+        self.recover(now);
+        let may_campaign = self.is_voter() && !self.is_leaving;
+        if self.campaign_at.take_if(|at| *at <= now).is_some() && may_campaign && self.leader().is_none() {
+            self.raft.campaign().expect("a local message is never refused");
+        }
+        if now < self.tick_at {
+            return;
+        }
+        self.tick_at = now + self.tuning.heartbeat;
+        // A leader that is handing over needs the count, to give up on a successor.
+        if self.is_strained(now) && self.raft.raft.lead_transferee.is_none() {
+            self.raft.raft.election_elapsed = 0;
+        }
+        if self.is_leader() {
+            self.raft.tick();
+            self.offer_snapshots();
+            self.seek_successor(now);
+        } else if may_campaign {
+            // raft-rs draws its timeout from a global generator, which would make runs unrepeatable.
+            let least = self.raft.raft.election_timeout();
+            let timeout = match self.raft.raft.election_elapsed.checked_sub(least) {
+                Some(over) if over >= least / 2 || self.random.random_ratio(1, 3) => least,
+                _ => 2 * least - 1,
+            };
+            self.raft.raft.set_randomized_election_timeout(timeout);
+            self.raft.tick();
+        } else {
+            // Its loyalty to a leader must still run out, or it would ignore every other candidate.
+            self.raft.raft.election_elapsed += 1;
+        }
+        for member in self.members.others() {
+            self.greet(now, member, None, time);
+        }
+    }
+
+    /// A closed connection to the leader nearly always means that it has died. A wrong guess costs only a pre-vote.
+    pub fn handle_disconnect(&mut self, now: Moment, member: u8) {
+        if self.leader() == Some(member) && !self.is_leader() {
+            self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
+            let place = self.node.member - u8::from(member < self.node.member);
+            self.campaign_soon(now, place);
+        }
+    }
+
+    pub fn hand_over(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Holds off elections for as long as a commit of `rows` may keep the members busy.
+    pub fn announce_strain(&mut self, now: Moment, rows: usize) {
+        let rows = u32::try_from(rows).unwrap_or(u32::MAX);
+        self.expect_strain(now, rows);
+        for member in self.members.others() {
+            self.send(member, Letter::Strain(rows));
+        }
+    }
+
+    pub fn is_strained(&self, now: Moment) -> bool {
+        now < self.strained_until && self.leader().is_some()
+    }
+
+    /// The commit may first wait for its fences.
+    pub(super) fn expect_strain(&mut self, now: Moment, rows: u32) {
+        let span = self.tuning.wait_max + STRAIN_PER_ROW * rows.min(self.tuning.transaction_rows_max as u32);
+        self.strained_until = self.strained_until.max(now + span);
+    }
+
+    /// Members stand one after another, so that they do not split the vote.
+    pub(super) fn campaign_soon(&mut self, now: Moment, place: u8) {
+        self.campaign_at = Some(now + Duration::from_millis(5) + self.tuning.heartbeat / 2 * u32::from(place));
+    }
+
+    /// One full disk should cost the site no more than one dead node does.
+    fn seek_successor(&mut self, now: Moment) {
+        if !(self.is_leaving || self.is_disk_full) || !self.can_propose() {
+            return;
+        }
+        let matched = |&member: &u8| self.raft.raft.prs().get(raft_id(member)).map(|progress| progress.matched);
+        let fit = |&member: &u8| {
+            let is_better = |it: Condition| it.is_voter && (self.is_leaving || !it.is_disk_full);
+            self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(is_better)
+        };
+        if let Some(successor) = self.members.others().filter(fit).max_by_key(matched) {
+            self.raft.transfer_leader(raft_id(successor));
+        }
+    }
+}

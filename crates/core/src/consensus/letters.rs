@@ -1,0 +1,105 @@
+//! Takes in what other members send, and lets through to Raft only what the restart rule allows.
+
+use super::members::{Condition, Hello};
+use super::wire::{Letter, RaftMessage};
+use super::{Addressed, Consensus, Incarnation, News, raft_id};
+use crate::network_time::NetworkTime;
+use crate::{EntryId, LogIndex, Term};
+use raft::eraftpb::MessageType;
+use tidemark_base::Moment;
+
+impl Consensus {
+    /// `is_congested` sheds new entries, so that a slow store holds back the log instead of filling memory.
+    pub fn handle_message(
+        &mut self,
+        now: Moment,
+        member: u8,
+        addressed: Addressed,
+        time: &mut NetworkTime,
+        is_congested: bool,
+    ) -> Option<News> {
+        let from = addressed.from;
+        if let Letter::Hello(hello) = &addressed.letter {
+            return self.handle_hello(now, member, &addressed, hello, time);
+        }
+        match self.members.open(member, addressed)? {
+            Letter::Hello(_) => {}
+            Letter::Errand(errand) => return Some(News::Errand(from, errand)),
+            Letter::Admitted(entry) => self.handle_admitted(entry),
+            Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
+            Letter::Raft(message) => self.handle_raft(member, message),
+            Letter::Committed(entry) if self.recovery.has_joined() && !self.is_leader() => {
+                // Two logs that share an entry share all before it, whoever says that it is committed.
+                if entry.term > Term(0) {
+                    self.raft.raft.raft_log.maybe_commit(entry.index.0, entry.term.0);
+                }
+            }
+            Letter::Strain(rows) if self.leader() == Some(member) => self.expect_strain(now, rows),
+            Letter::Committed(_) | Letter::Strain(_) => {}
+            Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
+        }
+        None
+    }
+
+    pub(super) fn greet(
+        &mut self,
+        now: Moment,
+        member: u8,
+        stranger: Option<(Incarnation, Moment)>,
+        time: NetworkTime,
+    ) {
+        let hello = Hello {
+            sent: now,
+            echo: Moment(0),
+            time: time.shared(now),
+            condition: self.condition(),
+            wants_admission: self.wants_admission(),
+        };
+        self.outbox.push(self.members.greeting(member, stranger, hello));
+    }
+
+    pub(super) fn condition(&self) -> Condition {
+        let log = &self.raft.raft.raft_log;
+        let last = EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) };
+        let (is_voter, is_disk_full) = (self.is_voter(), self.is_disk_full);
+        Condition { is_voter, is_disk_full, has_set_aside: self.has_set_aside && !is_voter, term: self.term(), last }
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Moment,
+        member: u8,
+        addressed: &Addressed,
+        hello: &Hello,
+        time: &mut NetworkTime,
+    ) -> Option<News> {
+        let was_known = self.members.incarnation_of(member) == Some(addressed.from);
+        if !self.members.hear(now, member, addressed, hello) {
+            self.greet(now, member, Some((addressed.from, hello.sent)), *time);
+            return None;
+        }
+        if let Some(heard) = hello.time {
+            time.hear(now, heard);
+        }
+        if !was_known {
+            self.forget_progress(member);
+            self.recovery.member_restarted();
+            self.greet(now, member, None, *time);
+        }
+        hello.wants_admission.then_some(News::WantsAdmission(addressed.from))
+    }
+
+    pub(super) fn handle_raft(&mut self, member: u8, message: RaftMessage) {
+        let Some(message) = message.into_raft(raft_id(member), self.raft.raft.id) else { return };
+        let is_allowed = match message.get_msg_type() {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                self.recovery.may_vote_for(EntryId { term: Term(message.log_term), index: LogIndex(message.index) })
+            }
+            MessageType::MsgTimeoutNow => self.is_voter() && !self.is_leaving,
+            _ => self.recovery.has_joined(),
+        };
+        if is_allowed && let Err(error) = self.raft.step(message) {
+            tracing::debug!(%error, "Raft dropped a message");
+        }
+    }
+}

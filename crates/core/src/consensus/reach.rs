@@ -1,0 +1,46 @@
+//! What the members within reach could do. These answers decide whether to wait or to refuse, never what is committed.
+
+use super::Consensus;
+use tidemark_base::Moment;
+
+impl Consensus {
+    /// The leader, if messages are getting through to it and back. For the leader itself, that is to a majority.
+    pub fn reachable_leader(&self, now: Moment) -> Option<u8> {
+        let leader = self.leader()?;
+        let is_reachable =
+            if self.is_leader() { self.reaches_majority(now) } else { self.members.is_reachable(now, leader) };
+        is_reachable.then_some(leader)
+    }
+
+    pub fn reaches_majority(&self, now: Moment) -> bool {
+        self.members.reaches_majority(now)
+    }
+
+    /// Whether the members within reach could commit anything without another's return. One that has restarted is
+    /// no help, unless it has been admitted and has a leader to catch up from, or every member is there.
+    pub fn reaches_quorum(&self, now: Moment) -> bool {
+        let members = &self.members;
+        let has_leader = self.reachable_leader(now).is_some();
+        let counts = |&member: &u8| {
+            let is_voter = members.condition(member).is_some_and(|it| it.is_voter);
+            members.is_reachable(now, member) && (is_voter || has_leader && members.is_admitted(member))
+        };
+        let own = usize::from(self.is_voter() || has_leader && !self.wants_admission());
+        let is_accounted_for = |member| members.is_reachable(now, member) || self.recovery.is_lost(member);
+        own + members.others().filter(counts).count() >= members.majority()
+            || self.reaches_majority(now) && members.others().all(is_accounted_for)
+    }
+
+    /// Whether this node, and enough others to make a majority, have room on their disks, as far as it has heard.
+    pub fn has_room(&self) -> bool {
+        let is_full = |&member: &u8| self.members.condition(member).is_some_and(|it| it.is_disk_full);
+        !self.is_disk_full && self.members.others().filter(is_full).count() * 2 <= self.members.others().count()
+    }
+
+    pub fn has_stand_ins(&self, now: Moment) -> bool {
+        let votes = |&member: &u8| {
+            self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(|it| it.is_voter)
+        };
+        self.members.others().filter(votes).count() >= self.members.majority().min(self.members.others().count())
+    }
+}

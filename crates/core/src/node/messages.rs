@@ -1,0 +1,76 @@
+//! Passes each message to the part of the node that it is for. Errands between a node's own gateway and its own leader
+//! go the same way, without the network.
+
+use super::Node;
+use crate::DiskError;
+use crate::consensus::{Incarnation, News};
+use crate::message::{Body, Errand};
+use tidemark_base::{Moment, NodeId};
+
+impl Node {
+    pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
+        let placement = self.context.placement();
+        let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
+        let is_member = matches!(body, Body::Member(_));
+        if !exists || from == self.id || is_member != (from.site == self.id.site) {
+            return Ok(());
+        }
+        match body {
+            Body::Member(addressed) => {
+                let is_congested = self.is_congested();
+                match self.consensus.handle_message(now, from.member, addressed, &mut self.time, is_congested) {
+                    Some(News::Errand(incarnation, errand)) => {
+                        self.handle_errand(now, from.member, incarnation, errand)
+                    }
+                    Some(News::WantsAdmission(incarnation)) => self.admit(from.member, incarnation),
+                    None => {}
+                }
+            }
+            Body::Ping(ping) => {
+                self.time.hear(now, ping.time);
+                self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;
+            }
+            Body::Packet(packet) => {
+                self.with_leader(now, |leader, around| leader.handle_packet(around, from.site, packet));
+            }
+            Body::Reseed(chunk) => {
+                self.with_leader(now, |leader, around| leader.handle_reseed(around, from.site, chunk));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_errand(&mut self, now: Moment, member: u8, incarnation: Incarnation, errand: Errand) {
+        if let Errand::Returned { sequences } = errand {
+            self.gateway.take_back(now, &sequences);
+        } else if self.leader.is_some() {
+            let returned =
+                self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
+            if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
+                self.send_errand(now, member, Errand::Returned { sequences });
+            }
+        } else if self.consensus.is_leader() && self.early_errands.len() < self.context.tuning.requests_max {
+            self.early_errands.push((member, incarnation, errand));
+        }
+    }
+
+    pub(super) fn send_to_leader(&mut self, now: Moment, errand: Errand) {
+        if let Some(member) = self.consensus.leader() {
+            self.send_errand(now, member, errand);
+        }
+    }
+
+    pub(super) fn send_errand(&mut self, now: Moment, member: u8, errand: Errand) {
+        if member == self.id.member {
+            self.handle_errand(now, member, self.consensus.incarnation(), errand);
+        } else {
+            self.consensus.send_errand(member, errand);
+        }
+    }
+
+    pub(super) fn admit(&mut self, member: u8, incarnation: Incarnation) {
+        if let Some(entry) = self.leader.as_mut().and_then(|leader| leader.admit(member, incarnation)) {
+            self.consensus.admit(member, incarnation, entry);
+        }
+    }
+}

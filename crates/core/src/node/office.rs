@@ -1,0 +1,78 @@
+//! When a node has a [`Leader`], and what that may see of the node.
+//!
+//! Winning an election is not enough. A leader reads the store, so it takes office only once that holds all that earlier
+//! leaders committed.
+
+use super::Node;
+use super::backlog_bytes;
+use crate::codec::encode;
+use crate::leader::{Leader, Surroundings};
+use crate::message::Errand;
+use crate::{DiskError, Term};
+use tidemark_base::Moment;
+
+impl Node {
+    pub(super) fn take_office(&mut self, now: Moment) {
+        let applied = self.replica.state.applied;
+        let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;
+        if self.leader.is_some() || !self.consensus.is_leader() || !is_current {
+            return;
+        }
+        tracing::info!(term = applied.term.0, "leading");
+        self.time.lead(now, self.replica.state.frontier.clock());
+        self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
+        if self.consensus.wants_admission() {
+            self.admit(self.id.member, self.consensus.incarnation());
+        }
+        for (member, incarnation, errand) in std::mem::take(&mut self.early_errands) {
+            self.handle_errand(now, member, incarnation, errand);
+        }
+    }
+
+    pub(super) fn resign_if_deposed(&mut self, now: Moment) {
+        let term: Option<Term> = self.consensus.is_leader().then(|| self.consensus.term());
+        if self.leader.as_ref().is_some_and(|leader| Some(leader.term()) != term) {
+            tracing::info!("no longer leading");
+            self.return_requests(now);
+            self.leader = None;
+        }
+    }
+
+    pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
+            self.return_requests(now);
+        }
+        let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
+        let index = self.consensus.propose(encode(&events));
+        self.leader.as_mut().expect("it has just been polled").note_proposed(index, events);
+        Ok(())
+    }
+
+    pub(super) fn with_leader<T>(
+        &mut self,
+        now: Moment,
+        act: impl FnOnce(&mut Leader, &mut Surroundings) -> T,
+    ) -> Option<T> {
+        let leader = self.leader.as_mut()?;
+        let mut around = Surroundings {
+            now,
+            time: self.time,
+            replica: &self.replica,
+            can_propose: self.consensus.can_propose()
+                && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
+            is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
+            is_disk_full: !self.consensus.has_room(),
+            outputs: &mut self.outbox,
+        };
+        Some(act(leader, &mut around))
+    }
+
+    /// Gives the requests that have not run back to their gateways, which can refuse them for certain or try elsewhere.
+    fn return_requests(&mut self, now: Moment) {
+        for (member, incarnation, sequences) in self.leader.as_mut().map(Leader::return_requests).unwrap_or_default() {
+            if self.consensus.incarnation_of(member) == Some(incarnation) {
+                self.send_errand(now, member, Errand::Returned { sequences });
+            }
+        }
+    }
+}
