@@ -42,6 +42,11 @@ pub struct Holding {
 }
 
 impl Mode {
+    /// Whether the site that holds a fragment so may write it.
+    pub fn is_writable(self) -> bool {
+        matches!(self, Self::Own | Self::Group)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Own => "own",
@@ -55,19 +60,27 @@ impl Mode {
 
 impl Holding {
     pub fn is_writable(&self) -> bool {
-        matches!(self.mode, Mode::Own | Mode::Group)
+        self.mode.is_writable()
     }
 }
 
+/// A [`PlacementSpec`] in numbers, with every site's holdings worked out.
 #[derive(Debug)]
 pub struct Placement {
     spec: PlacementSpec,
-    /// Each owner's name and writers, by id.
-    owners: Vec<(String, Vec<SiteId>)>,
+    /// By id.
+    owners: Vec<Owner>,
     /// The tables that the file names, in the order of their layouts.
     tables: Vec<String>,
     /// By site.
     holdings: Vec<BTreeMap<(LayoutId, OwnerId), Holding>>,
+}
+
+#[derive(Debug)]
+struct Owner {
+    name: String,
+    /// The site itself, or the group's members.
+    writers: Vec<SiteId>,
 }
 
 const FIRST_NAMED_LAYOUT: u16 = LayoutId::PRIVATE.0 + 1;
@@ -77,18 +90,21 @@ impl Placement {
     /// If the spec names a site that it does not list. Checking a user's file is the planner's job.
     pub fn new(spec: PlacementSpec) -> Self {
         let ranks: BTreeMap<&String, SiteId> =
-            spec.sites.iter().zip(0..).map(|(s, rank)| (&s.0, SiteId(rank))).collect();
+            spec.sites.iter().zip(0..).map(|((name, _), rank)| (name, SiteId(rank))).collect();
         let ranked = |names: Option<&BTreeSet<String>>| -> Vec<SiteId> {
             let sites: BTreeSet<_> = names.into_iter().flatten().map(|name| ranks[name]).collect();
             sites.into_iter().collect()
         };
-        let mut owners: Vec<_> = ranks.iter().map(|(&name, &site)| (name.clone(), vec![site])).collect();
-        owners.extend(spec.groups.iter().map(|(name, members)| (name.clone(), ranked(Some(members)))));
-        owners.sort();
+        let mut owners: Vec<_> =
+            ranks.iter().map(|(&name, &site)| Owner { name: name.clone(), writers: vec![site] }).collect();
+        owners.extend(
+            spec.groups.iter().map(|(name, members)| Owner { name: name.clone(), writers: ranked(Some(members)) }),
+        );
+        owners.sort_by(|one, other| one.name.cmp(&other.name));
         let tables: BTreeSet<_> = spec.copies.keys().chain(spec.report_copies.keys()).cloned().collect();
 
         let mut holdings = vec![BTreeMap::new(); spec.sites.len()];
-        for ((name, writers), owner) in owners.iter().zip((0..).map(OwnerId)) {
+        for (Owner { name, writers }, owner) in owners.iter().zip((0..).map(OwnerId)) {
             let mode = if spec.groups.contains_key(name) { Mode::Group } else { Mode::Own };
             let mut place = |layout, copies: &[SiteId], reports: &[SiteId]| {
                 for (site, holding) in hold(mode, writers, copies, reports) {
@@ -153,11 +169,11 @@ impl Placement {
     }
 
     pub fn owner_name(&self, owner: OwnerId) -> &str {
-        &self.owners[usize::from(owner.0)].0
+        &self.owners[usize::from(owner.0)].name
     }
 
     pub fn owner_named(&self, name: &str) -> Option<OwnerId> {
-        self.owners.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok().map(|index| OwnerId(index as u16))
+        self.owners.binary_search_by(|owner| owner.name.as_str().cmp(name)).ok().map(|index| OwnerId(index as u16))
     }
 
     /// A site, as the owner of its own rows.
@@ -166,7 +182,7 @@ impl Placement {
     }
 
     pub fn writers(&self, owner: OwnerId) -> &[SiteId] {
-        &self.owners[usize::from(owner.0)].1
+        &self.owners[usize::from(owner.0)].writers
     }
 
     /// The layout of the table with this name.
