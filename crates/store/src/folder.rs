@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tidemark-identity     whose data this is
-//! tidemark-unfinished   present while the folder is being made or emptied: all else is then rubbish
+//! tidemark-unfinished   present while the folder is being made: all else is then rubbish
 //! tidemark-corrupt      says what damage a running node found
 //! raft-log/             segment files
 //! store-7/              RocksDB; the highest number is the node's store
@@ -23,6 +23,7 @@ use tidemark_core::{DiskError, Log};
 use crate::budget::Budget;
 use crate::error::{At, corrupt};
 use crate::files::{self, FolderLock, Scratch};
+use crate::injected::Fault;
 use crate::{Checkpoint, DiskLog, DiskStore, Identity, IncomingSnapshot, OpenError, StagedSnapshot};
 
 const IDENTITY: &str = "tidemark-identity";
@@ -40,11 +41,16 @@ const SETTING_ASIDE: &str = "damaged.tmp";
 pub struct DataFolder {
     path: PathBuf,
     budget: Budget,
-    /// With its generation.
-    store: Mutex<(u64, Arc<DiskStore>)>,
+    current: Mutex<Generation>,
     log: Arc<DiskLog>,
     scratch_count: AtomicU64,
     lock: Arc<FolderLock>,
+}
+
+/// A store, and the number in the name of its folder. Each snapshot that is installed gets the next.
+struct Generation {
+    number: u64,
+    store: Arc<DiskStore>,
 }
 
 impl DataFolder {
@@ -73,8 +79,8 @@ impl DataFolder {
             let gap = format!("has a store that ends at entry {applied}, and a log that starts after {trimmed}");
             return Err(corrupt(path, gap).into());
         }
-        let (store, log) = (Mutex::new((generation, Arc::new(store))), Arc::new(log));
-        Ok(Self { path: path.into(), budget, store, log, scratch_count: AtomicU64::new(0), lock })
+        let current = Mutex::new(Generation { number: generation, store: Arc::new(store) });
+        Ok(Self { path: path.into(), budget, current, log: Arc::new(log), scratch_count: AtomicU64::new(0), lock })
     }
 
     /// Moves the data out of the way in a folder that is not open, unless it is someone else's. It then opens empty.
@@ -103,7 +109,7 @@ impl DataFolder {
 
     /// The current store. It changes at [`DataFolder::install`].
     pub fn store(&self) -> Arc<DiskStore> {
-        self.store.lock().1.clone()
+        self.current.lock().store.clone()
     }
 
     pub fn log(&self) -> Arc<DiskLog> {
@@ -112,8 +118,7 @@ impl DataFolder {
 
     /// The room that is left on the disk.
     pub fn free_bytes(&self) -> Result<u64, DiskError> {
-        #[cfg(debug_assertions)]
-        if crate::injected::is_in_force("full") {
+        if Fault::Full.is_in_force() {
             return Ok(0);
         }
         let disk = rustix::fs::statvfs(&self.path).map_err(Into::into).at(&self.path)?;
@@ -138,17 +143,17 @@ impl DataFolder {
     /// A crash before the log is reset leaves a store that is ahead of the log.
     pub fn install(&self, snapshot: StagedSnapshot) -> Result<Arc<DiskStore>, DiskError> {
         let scratch = snapshot.close();
-        let mut current = self.store.lock();
-        let generation = current.0 + 1;
-        let path = store_path(&self.path, generation);
+        let mut current = self.current.lock();
+        let number = current.number + 1;
+        let path = store_path(&self.path, number);
         fs::rename(&scratch.0, &path).at(&path)?;
         let opened = files::sync(&self.path).and_then(|()| DiskStore::open(&path, &self.budget, self.lock.clone()));
         // After the rename there is no going on with the old store: the next run would not use it.
         let store =
             Arc::new(opened.map_err(|error| DiskError::Failed(format!("while installing a snapshot: {error}")))?);
-        let (_, old) = std::mem::replace(&mut *current, (generation, store.clone()));
+        let old = std::mem::replace(&mut *current, Generation { number, store: store.clone() });
         drop(current);
-        old.retire();
+        old.store.retire();
         Ok(store)
     }
 
@@ -197,7 +202,8 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
 }
 
 fn create(path: &Path, identity: &Identity, budget: &Budget) -> Result<(), DiskError> {
-    empty(path)?;
+    files::write_durably(path, UNFINISHED, b"")?;
+    remove_rubbish(path)?;
     DiskLog::create(&path.join(LOG))?;
     DiskStore::create(&store_path(path, 1), budget)?;
     files::write_durably(path, IDENTITY, identity.to_text().as_bytes())?;
@@ -217,15 +223,15 @@ fn set_aside(path: &Path) -> Result<(), DiskError> {
     }
     files::sync(&aside)?;
     files::sync(path)?;
-    let kept = path.join(DAMAGED[usize::from(path.join(DAMAGED[0]).exists())]);
+    let [first, latest] = DAMAGED.map(|name| path.join(name));
+    let kept = if first.exists() { latest } else { first };
     files::remove(&kept)?;
     fs::rename(&aside, &kept).at(&kept)?;
     files::sync(path)
 }
 
-/// Leaves the folder marked as unfinished.
-fn empty(path: &Path) -> Result<(), DiskError> {
-    files::write_durably(path, UNFINISHED, b"")?;
+/// All that an earlier creation, which was cut short, has left.
+fn remove_rubbish(path: &Path) -> Result<(), DiskError> {
     let names = files::names_in(path)?;
     let mut rubbish = names.iter().filter(|&name| is_ours(name) && name != UNFINISHED);
     rubbish.try_for_each(|name| files::remove(&path.join(name)))?;

@@ -1,5 +1,10 @@
 //! A node's data folder: its rows and records on RocksDB, and its Raft log in segment files.
 //!
+//! Start at [`DataFolder`], which opens the two disks that the core is given. The [`DiskLog`] is what makes a write
+//! durable. The [`DiskStore`] trails it, keeps no log of its own, and after a crash is brought up to date from the
+//! `DiskLog`; so that is trimmed only as far as the store has been flushed. A node that is too far behind is sent
+//! another's [`Checkpoint`].
+//!
 //! Every call may block on the disk. What to do about a [`tidemark_core::DiskError`]:
 //!
 //! - `Full`: nothing was lost. Make the same call again once there is room.
@@ -11,7 +16,6 @@ mod error;
 mod files;
 mod folder;
 mod identity;
-#[cfg(debug_assertions)]
 mod injected;
 mod log;
 mod snapshot;

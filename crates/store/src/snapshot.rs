@@ -21,8 +21,10 @@ use crate::DiskStore;
 use crate::budget::Budget;
 use crate::error::At;
 use crate::files::{self, FolderLock, Scratch};
+use crate::injected::Fault;
 
 const CHUNK_BYTES: u64 = 1 << 20;
+/// Between two [`Piece::Wait`]s, which keep the receiver from giving up.
 const WAIT: Duration = Duration::from_millis(20);
 
 /// A piece of a checkpoint, of at most about 1 MiB. Opaque to whoever carries it.
@@ -106,11 +108,7 @@ impl Checkpoint {
     }
 
     fn may_end(&self) -> bool {
-        #[cfg(debug_assertions)]
-        if crate::injected::is_in_force("snapshot-stalls") {
-            return false;
-        }
-        self.check.is_none()
+        self.check.is_none() && !Fault::SnapshotStalls.is_in_force()
     }
 
     fn next_piece(&mut self) -> std::io::Result<Piece> {

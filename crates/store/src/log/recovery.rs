@@ -31,26 +31,26 @@ pub fn recover(folder: &Path) -> Result<Recovered, DiskError> {
     let numbers: Vec<_> = files::names_in(folder)?.iter().filter_map(|name| Segment::number_in(name)).collect();
     // A crash may bring back a segment that was deleted. If what lay in a gap is needed, the index will lack it.
     let start = numbers.windows(2).rposition(|pair| pair[0] + 1 != pair[1]).map_or(0, |gap| gap + 1);
-    let (mut index, mut last, mut spare) = (Index::default(), None, None);
+    let (mut index, mut last, mut spare) = (Index::default(), None::<Frame>, None);
     for &number in &numbers[start..] {
         if let Some(Segment { path, .. }) = &spare {
             return Err(corrupt(path, "has lost its frames"));
         }
         let segment = Segment::open(folder, number)?;
-        match replay(&segment, &mut index, last.map(|(_, checksum)| checksum))? {
+        match replay(&segment, &mut index, last.as_ref().map(|frame| frame.checksum))? {
             None => spare = Some(segment),
             Some(frame) => {
-                last = Some((frame.end, frame.checksum));
+                last = Some(frame);
                 index.segments.push_back(Arc::new(segment));
             }
         }
     }
-    let (offset, checksum) = last.filter(|_| index.is_complete()).ok_or_else(|| corrupt(folder, "has lost entries"))?;
+    let last = last.filter(|_| index.is_complete()).ok_or_else(|| corrupt(folder, "has lost entries"))?;
     // The last run may have died between a write and its sync.
     index.segments.back().map_or(Ok(()), |segment| files::sync(&segment.path))?;
     files::sync(folder)?;
     numbers[..start].iter().try_for_each(|&number| files::remove(&Segment::path(folder, number)))?;
-    Ok(Recovered { index, offset, checksum, spare })
+    Ok(Recovered { index, offset: last.end, checksum: last.checksum, spare })
 }
 
 /// Returns the segment's last frame.

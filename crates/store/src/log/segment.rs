@@ -16,6 +16,7 @@ use rustix::fs::OFlags;
 use tidemark_core::DiskError;
 
 use crate::error::{At, corrupt};
+use crate::injected::Fault;
 
 pub const BLOCK_BYTES: usize = 4096;
 const MAGIC: &[u8; 8] = b"tidelog1";
@@ -95,10 +96,8 @@ impl Segment {
 
     /// `blocks` must come from [`Blocks::take`].
     pub fn write_durably(&self, offset: u64, blocks: &[u8]) -> Result<(), DiskError> {
-        #[cfg(debug_assertions)]
-        crate::injected::fail_on("full", rustix::io::Errno::NOSPC)
-            .and(crate::injected::fail_on("log-sync-fails", rustix::io::Errno::IO))
-            .at(&self.path)?;
+        Fault::Full.strike(&self.path)?;
+        Fault::LogSyncFails.strike(&self.path)?;
         self.file.write_all_at(blocks, offset).at(&self.path)
     }
 }

@@ -24,8 +24,13 @@ const TRIMMED_KEPT_MAX: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Supply {
-    shared: Arc<(Mutex<Stock>, Condvar)>,
+    shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    stock: Mutex<Stock>,
+    changed: Condvar,
 }
 
 struct Stock {
@@ -42,41 +47,47 @@ impl Supply {
     pub fn start(folder: &Path, bytes: u64, number: u64, spare: Option<Segment>) -> Result<Self, DiskError> {
         let ordered = spare.is_none().then_some(number);
         let stock = Stock { spare, ordered, trimmed: VecDeque::new(), failure: None, is_stopping: false };
-        let shared = Arc::new((Mutex::new(stock), Condvar::new()));
+        let shared = Arc::new(Shared { stock: Mutex::new(stock), changed: Condvar::new() });
         let (theirs, path) = (shared.clone(), PathBuf::from(folder));
-        let work = move || theirs.0.lock().failure = keep_stocked(&path, bytes, &theirs.0, &theirs.1).err();
+        let work = move || {
+            let failure = keep_stocked(&path, bytes, &theirs).err();
+            theirs.stock.lock().failure = failure;
+        };
         let thread = std::thread::Builder::new().name("log-supply".into()).spawn(work).at(folder)?;
         Ok(Self { shared, thread: Some(thread) })
     }
 
     /// The next segment, if it is ready. There is no other until [`Supply::order`].
     pub fn take(&self) -> Result<Option<Segment>, DiskError> {
-        let mut stock = self.shared.0.lock();
-        stock.failure.clone().map_or(Ok(stock.spare.take()), Err)
+        let mut stock = self.shared.stock.lock();
+        match &stock.failure {
+            Some(failure) => Err(failure.clone()),
+            None => Ok(stock.spare.take()),
+        }
     }
 
     /// Has segment `number` made. The one before it must hold a durable frame.
     pub fn order(&self, number: u64) {
-        self.shared.0.lock().ordered = Some(number);
-        self.shared.1.notify_one();
+        self.shared.stock.lock().ordered = Some(number);
+        self.shared.changed.notify_one();
     }
 
     /// The frame that trimmed the segment must be durable.
     pub fn give_back(&self, segment: Arc<Segment>) {
-        self.shared.0.lock().trimmed.push_back(segment);
-        self.shared.1.notify_one();
+        self.shared.stock.lock().trimmed.push_back(segment);
+        self.shared.changed.notify_one();
     }
 }
 
 impl Drop for Supply {
     fn drop(&mut self) {
-        self.shared.0.lock().is_stopping = true;
-        self.shared.1.notify_one();
+        self.shared.stock.lock().is_stopping = true;
+        self.shared.changed.notify_one();
         self.thread.take().map(JoinHandle::join);
     }
 }
 
-fn keep_stocked(folder: &Path, bytes: u64, stock: &Mutex<Stock>, changed: &Condvar) -> Result<(), DiskError> {
+fn keep_stocked(folder: &Path, bytes: u64, Shared { stock, changed }: &Shared) -> Result<(), DiskError> {
     let mut stock = stock.lock();
     while !stock.is_stopping {
         if let Some(number) = stock.ordered {

@@ -17,6 +17,8 @@ use tidemark_core::Retention;
 
 use super::encoding::{self, Epoch, ValueHeader};
 
+const FILTER_NAME: &CStr = c"tidemark.retention";
+
 /// What a store shares with its compactions.
 pub struct Collector {
     /// Its batch is durable. So whatever survives a crash was collected by a retention that the core knows of.
@@ -103,15 +105,17 @@ impl CompactionFilterFactory for Filters {
     }
 
     fn name(&self) -> &CStr {
-        c"tidemark.retention"
+        FILTER_NAME
     }
 }
 
 impl CompactionFilter for Filter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
-        let (true, Ok((header, _))) = (encoding::is_version_key(key), encoding::decode_header(value)) else {
+        if !encoding::is_version_key(key) {
             return CompactionDecision::Keep;
-        };
+        }
+        // What cannot be read is left for a reader to report.
+        let Ok((header, _)) = encoding::decode_header(value) else { return CompactionDecision::Keep };
         let (row, position) = (encoding::row_of(key), encoding::position_of(key));
         if self.row != row {
             row.clone_into(&mut self.row);
@@ -130,10 +134,11 @@ impl CompactionFilter for Filter {
     }
 
     fn name(&self) -> &CStr {
-        c"tidemark.retention"
+        FILTER_NAME
     }
 }
 
 fn note_bytes(version_key: &[u8]) -> usize {
-    version_key.len() + 32
+    const OVERHEAD_BYTES: usize = 32;
+    version_key.len() + OVERHEAD_BYTES
 }

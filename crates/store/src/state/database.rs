@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, DBRawIterator, FlushOptions, ReadOptions, WriteBatch};
+use tidemark_base::Fragment;
 use tidemark_core::{Batch, DiskError, LogIndex, RecordWrite, Retention};
 
 use super::collection::Collector;
@@ -16,6 +17,7 @@ use super::recent::Recent;
 use super::waits::Waits;
 use crate::budget::Budget;
 use crate::error::{corrupt, from_rocks};
+use crate::injected::Fault;
 
 /// Each holds all its filters in memory.
 const CHECKED_FILES_OPEN_MAX: i32 = 20;
@@ -82,6 +84,10 @@ impl Database {
         Ok(database)
     }
 
+    pub fn rows(&self) -> &ColumnFamily {
+        self.rocks.cf_handle(ROWS).expect("it was opened")
+    }
+
     pub fn records(&self) -> &ColumnFamily {
         self.rocks.cf_handle(RECORDS).expect("it was opened")
     }
@@ -94,8 +100,7 @@ impl Database {
     }
 
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        #[cfg(debug_assertions)]
-        crate::error::At::at(crate::injected::fail_on("full", rustix::io::Errno::NOSPC), self.rocks.path())?;
+        Fault::Full.strike(self.rocks.path())?;
         let mut written = self.written.lock();
         let mut progress = Progress { applied: batch.applied, ..written.progress };
         let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch));
@@ -131,8 +136,7 @@ impl Database {
     }
 
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
-        #[cfg(debug_assertions)]
-        crate::error::At::at(crate::injected::fail_on("store-sync-fails", rustix::io::Errno::IO), self.rocks.path())?;
+        Fault::StoreSyncFails.strike(self.rocks.path())?;
         let _flushing = self.flushing.lock();
         // While the disk is full, each flush that is asked for queues a job that fails and sleeps for a second, and
         // RocksDB resumes only once that queue is empty. An empty write meets the same error and queues nothing.
@@ -141,8 +145,7 @@ impl Database {
             let mut written = self.written.lock();
             (written.progress.applied, written.retention.take())
         };
-        let families = [self.rocks.cf_handle(ROWS).expect("it was opened"), self.records()];
-        self.rocks.flush_cfs_opt(&families, &FlushOptions::default()).map_err(from_rocks)?;
+        self.rocks.flush_cfs_opt(&[self.rows(), self.records()], &FlushOptions::default()).map_err(from_rocks)?;
         if let Some(retention) = retention {
             self.collector.set_retention(retention);
         }
@@ -154,7 +157,7 @@ impl Database {
     pub fn widen_next_file(&self) -> Result<(), DiskError> {
         let mut changes = WriteBatch::default();
         changes.delete([0]);
-        changes.delete([u8::MAX; 9]);
+        changes.delete([u8::MAX; Fragment::BYTES + 1]);
         self.rocks.write_without_wal(changes).map_err(from_rocks)
     }
 }

@@ -19,6 +19,7 @@ use tidemark_core::{DiskError, LogIndex, Version};
 pub type Key = SmallVec<[u8; 96]>;
 
 pub const PROGRESS_KEY: &[u8] = &[0];
+const RECORD_PREFIX: &[u8] = &[1];
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// How many batches have dropped spans so far.
@@ -115,9 +116,14 @@ pub fn decode_version(version_key: &[u8], value: &[u8]) -> Result<Version, DiskE
 }
 
 pub fn record_key(key: &[u8]) -> Key {
-    let mut stored = Key::from_slice(&[1]);
+    let mut stored = Key::from_slice(RECORD_PREFIX);
     stored.extend_from_slice(key);
     stored
+}
+
+/// Undoes [`record_key`].
+pub fn key_of_record(stored: &[u8]) -> &[u8] {
+    &stored[RECORD_PREFIX.len()..]
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ pub fn check(folder: &Path) -> Result<(), DiskError> {
     let Ok(name) = fs::read_to_string(folder.join("CURRENT")) else { return Ok(()) };
     let path = folder.join(name.trim_end());
     for mut block in fs::read(&path).unwrap_or_default().chunks(BLOCK_BYTES) {
+        // A record is its checksum (4), its length (2), its type (1) and its data.
         while let [_, _, _, _, low, high, record_type, ref rest @ ..] = *block {
             if record_type > RECORD_TYPE_MAX {
                 return Err(corrupt(&path, "has a record of an unknown type"));

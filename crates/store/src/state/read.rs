@@ -90,7 +90,7 @@ impl Store for DiskStore {
         }
         while let Some((key, value)) = current(&iterator)? {
             match direction {
-                _ if visit(&key[1..], Bytes::copy_from_slice(value)).is_break() => break,
+                _ if visit(encoding::key_of_record(key), Bytes::copy_from_slice(value)).is_break() => break,
                 Direction::Forward => iterator.next(),
                 Direction::Backward => iterator.prev(),
             }

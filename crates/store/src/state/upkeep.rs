@@ -26,9 +26,11 @@ pub struct Upkeep(Option<(Sender<()>, JoinHandle<()>)>);
 
 /// Decides when to flush.
 #[derive(Default)]
-pub struct Rounds {
+struct Rounds {
+    /// How many versions had been written when flushes were last found to be owed.
     version_count: u64,
     flushes_owed: i32,
+    /// The rounds since the last flush.
     unflushed: u32,
 }
 
@@ -50,7 +52,7 @@ impl Drop for Upkeep {
 }
 
 impl Rounds {
-    pub fn run_one(&mut self, database: &Database) -> Result<(), DiskError> {
+    fn run_one(&mut self, database: &Database) -> Result<(), DiskError> {
         let written = database.written.lock();
         let (version_count, has_retention) = (written.version_count, written.retention.is_some());
         drop(written);
@@ -73,13 +75,14 @@ impl Rounds {
 fn run(database: &Database, stopped: &Receiver<()>) {
     let mut rounds = Rounds::default();
     // Nodes that start together must not flush together, or they would all stall their logs at once.
-    let phase = RandomState::new().hash_one(0);
-    let _ = stopped.recv_timeout(SWEEP_INTERVAL / 1024 * (phase % 1024) as u32);
-    for count in (phase / 1024 % SWEEPS_A_ROUND..)
-        .take_while(|_| stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout))
-    {
+    let random = RandomState::new();
+    let delay = SWEEP_INTERVAL.mul_f64(random.hash_one("delay") as f64 / u64::MAX as f64);
+    let _ = stopped.recv_timeout(delay);
+    let mut count = random.hash_one("place in the round") % SWEEPS_A_ROUND;
+    while stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        count += 1;
         let swept = database.sweep();
-        let flushed = if count % SWEEPS_A_ROUND == 0 { rounds.run_one(database) } else { Ok(()) };
+        let flushed = if count.is_multiple_of(SWEEPS_A_ROUND) { rounds.run_one(database) } else { Ok(()) };
         // If it matters, the node's own next read or write meets the same error.
         if let Err(error) = swept.and(flushed) {
             tracing::warn!(%error, "could not collect old versions");

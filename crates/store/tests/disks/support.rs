@@ -1,3 +1,5 @@
+//! Small folders, and a numbered history that can be checked from its length alone.
+
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
