@@ -96,7 +96,7 @@ impl Driver {
                 self.handle(Input::Applied(index));
             }
             Event::SnapshotStaged(staged) => self.staged = Some(staged),
-            Event::Connected { peer, stream } => self.around.network.connected(peer, stream),
+            Event::Connected { peer, wire } => self.around.network.connected(peer, wire),
             Event::DialFailed(peer) => self.around.network.dial_failed(clock::now(), peer),
             Event::SetFaults { faults, in_force } => {
                 self.around.network.set_faults(faults);

@@ -106,7 +106,8 @@ impl Summary {
             weight -= cancelled;
         }
         if weight > 0 {
-            self.0.push(Counter { key: key.clone(), count: weight, credit: weight });
+            // The key may be a slice of a whole log entry, which it must not keep alive.
+            self.0.push(Counter { key: Bytes::copy_from_slice(key), count: weight, credit: weight });
         }
     }
 

@@ -31,7 +31,7 @@ pub enum Event {
     /// The peer has proved who it is.
     Connected {
         peer: NodeId,
-        stream: Wire,
+        wire: Wire,
     },
     DialFailed(NodeId),
     SetFaults {

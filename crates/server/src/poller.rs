@@ -12,8 +12,12 @@ use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
 
-const WAKER: u64 = u64::MAX;
+const WAKER: Token = Token(u64::MAX);
 const EVENTS_MAX: usize = 256;
+
+/// Names a socket to the poller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Token(pub u64);
 
 /// A socket is reported for as long as it is ready, and until it is closed.
 pub struct Poller {
@@ -28,30 +32,30 @@ impl Poller {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let counter = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         // Edge-triggered, so that it need never be read.
-        epoll::add(&epoll, &counter, EventData::new_u64(WAKER), EventFlags::IN | EventFlags::ET)?;
+        epoll::add(&epoll, &counter, EventData::new_u64(WAKER.0), EventFlags::IN | EventFlags::ET)?;
         let poller = Self { epoll };
         // An old kernel should be found out now.
         poller.wait(Duration::ZERO, &mut Vec::new())?;
         Ok((poller, Waker(counter)))
     }
 
-    pub fn add(&self, socket: impl AsFd, token: u64) -> io::Result<()> {
-        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token), EventFlags::IN)?)
+    pub fn add(&self, socket: impl AsFd, token: Token) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token.0), EventFlags::IN)?)
     }
 
     /// Whether room to write in `socket` also ends a wait.
-    pub fn watch_for_room(&self, socket: impl AsFd, token: u64, watch: bool) -> io::Result<()> {
+    pub fn watch_for_room(&self, socket: impl AsFd, token: Token, watch: bool) -> io::Result<()> {
         let flags = if watch { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-        Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(token), flags)?)
+        Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(token.0), flags)?)
     }
 
     /// Sleeps, and then appends the tokens of the sockets that are ready.
-    pub fn wait(&self, timeout: Duration, ready: &mut Vec<u64>) -> io::Result<()> {
+    pub fn wait(&self, timeout: Duration, ready: &mut Vec<Token>) -> io::Result<()> {
         let timeout = Timespec::try_from(timeout).ok();
         let mut events = [MaybeUninit::uninit(); EVENTS_MAX];
         match epoll::wait(&self.epoll, &mut events, timeout.as_ref()) {
             Ok((events, _)) => {
-                ready.extend(events.iter().map(|event| { event.data }.u64()).filter(|&token| token != WAKER));
+                ready.extend(events.iter().map(|event| Token({ event.data }.u64())).filter(|&token| token != WAKER));
             }
             Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),

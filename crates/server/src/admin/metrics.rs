@@ -10,7 +10,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tidemark_base::{Mode, NodeId, Plan};
+use tidemark_base::{NodeId, Plan};
 use tidemark_core::{Role, StreamStatus};
 use tidemark_front::{LATENCY_BOUNDS_MS, Traffic, Transactions};
 
@@ -38,16 +38,22 @@ impl Reading {
     fn transactions(&self, out: &mut Metrics) -> Result {
         let Traffic { reads, writes, refusals, blame } = &self.traffic;
         let kinds = [("read", reads), ("write", writes)];
-        let outcomes = kinds.into_iter().flat_map(|(kind, it)| {
-            [("committed", it.committed()), ("failed", it.failed), ("refused", it.refused), ("unknown", it.unknown)]
-                .map(|(outcome, count)| ([("kind", kind), ("outcome", outcome)], count as f64))
+        let outcomes = kinds.into_iter().flat_map(|(kind, counts)| {
+            [
+                ("committed", counts.committed()),
+                ("failed", counts.failed),
+                ("refused", counts.refused),
+                ("unknown", counts.unknown),
+            ]
+            .map(|(outcome, count)| ([("kind", kind), ("outcome", outcome)], count as f64))
         });
         out.counters("tidemark_transactions", "Transactions of this node's clients.", outcomes)?;
         out.latencies("tidemark_transaction_seconds", "Time to answer the request that committed.", kinds)?;
         let refusals = refusals.iter().map(|(code, count)| ([("sqlstate", &code[..])], *count as f64));
         out.counters("tidemark_refusals", "Transactions refused, with no effect.", refusals)?;
-        let blame = blame.iter().filter(|it| it.count > 0);
-        let blame = blame.map(|it| ([("sqlstate", &it.sqlstate[..]), ("blamed", &it.site[..])], it.count as f64));
+        let blame = blame.iter().filter(|entry| entry.count > 0);
+        let blame =
+            blame.map(|entry| ([("sqlstate", &entry.sqlstate[..]), ("blamed", &entry.site[..])], entry.count as f64));
         out.counters("tidemark_refusals_blamed", "Refusals that name a site.", blame)?;
         let NodeStatus { core, client_connections, .. } = &self.status;
         out.gauge("tidemark_client_connections", "Open client connections.", *client_connections as f64)?;
@@ -73,7 +79,7 @@ impl Reading {
         out.gauge("tidemark_clock_lag_seconds", "How far the site's clock trails.", seconds(core.clock_lag_ms))?;
         let lags = core.copies.iter().map(|copy| {
             let table = copy.table.as_deref().unwrap_or("*");
-            ([("table", table), ("owner", &copy.owner[..]), ("mode", mode_name(copy.mode))], seconds(copy.lag_ms))
+            ([("table", table), ("owner", &copy.owner[..]), ("mode", copy.mode.as_str())], seconds(copy.lag_ms))
         });
         out.gauges("tidemark_copy_lag_seconds", "How old a read of this copy would be.", lags)?;
         let left_behind = core.left_behind.iter().map(|site| ([("upstream", &site[..])], 1.0));
@@ -92,11 +98,27 @@ impl Reading {
         let each = |value: fn(&StreamStatus) -> Option<f64>| {
             core.streams.iter().filter_map(move |stream| Some(([("holder", &stream.holder[..])], value(stream)?)))
         };
-        out.gauges("tidemark_stream_reachable", "Whether the holder answers.", each(|it| Some(it.reachable.into())))?;
-        out.gauges("tidemark_stream_bypassing", "Whether it skips its relays.", each(|it| Some(it.bypassing.into())))?;
-        out.gauges("tidemark_stream_reseeding", "Whether a reseed is on.", each(|it| Some(it.reseeding.into())))?;
-        out.gauges("tidemark_stream_unconfirmed", "Records not confirmed.", each(|it| Some(it.unconfirmed as f64)))?;
-        let round_trips = each(|it| Some(it.round_trip_ms? / 1e3));
+        out.gauges(
+            "tidemark_stream_reachable",
+            "Whether the holder answers.",
+            each(|stream| Some(stream.reachable.into())),
+        )?;
+        out.gauges(
+            "tidemark_stream_bypassing",
+            "Whether it skips its relays.",
+            each(|stream| Some(stream.bypassing.into())),
+        )?;
+        out.gauges(
+            "tidemark_stream_reseeding",
+            "Whether a reseed is on.",
+            each(|stream| Some(stream.reseeding.into())),
+        )?;
+        out.gauges(
+            "tidemark_stream_unconfirmed",
+            "Records not confirmed.",
+            each(|stream| Some(stream.unconfirmed as f64)),
+        )?;
+        let round_trips = each(|stream| Some(stream.round_trip_ms? / 1e3));
         out.gauges("tidemark_stream_round_trip_seconds", "The measured round trip to the holder.", round_trips)
     }
 
@@ -110,10 +132,14 @@ impl Reading {
             }
             sums
         };
-        out.counters("tidemark_sent_bytes", "Sent to a site's nodes.", by_site(|it| it.bytes_sent))?;
-        out.counters("tidemark_received_bytes", "Received from a site's nodes.", by_site(|it| it.bytes_received))?;
-        out.counters("tidemark_dropped_messages", "Not sent, for lack of a way.", by_site(|it| it.messages_dropped))?;
-        out.gauges("tidemark_queued_bytes", "Waiting to be sent to a site's nodes.", by_site(|it| it.bytes_queued))
+        out.counters("tidemark_sent_bytes", "Sent to a site's nodes.", by_site(|peer| peer.bytes_sent))?;
+        out.counters("tidemark_received_bytes", "Received from a site's nodes.", by_site(|peer| peer.bytes_received))?;
+        out.counters(
+            "tidemark_dropped_messages",
+            "Not sent, for lack of a way.",
+            by_site(|peer| peer.messages_dropped),
+        )?;
+        out.gauges("tidemark_queued_bytes", "Waiting to be sent to a site's nodes.", by_site(|peer| peer.bytes_queued))
     }
 
     fn machine(&self, out: &mut Metrics) -> Result {
@@ -174,27 +200,22 @@ impl Metrics<'_> {
 
     fn latencies(&mut self, name: &str, help: &str, kinds: [(&str, &Transactions); 2]) -> Result {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-        kinds.into_iter().try_for_each(|(kind, it)| {
+        kinds.into_iter().try_for_each(|(kind, counts)| {
             let bounds = LATENCY_BOUNDS_MS.iter().map(|ms| ms / 1e3).chain([f64::INFINITY]);
-            let buckets: Vec<_> = bounds.zip(it.latencies.iter().copied()).collect();
-            let sum = it.latency_micros_sum as f64 / 1e6;
-            family.encode_family(&[("kind", kind)])?.encode_histogram::<NoLabelSet>(sum, it.committed(), &buckets, None)
+            let buckets: Vec<_> = bounds.zip(counts.latencies.iter().copied()).collect();
+            let sum = counts.latency_micros_sum as f64 / 1e6;
+            family.encode_family(&[("kind", kind)])?.encode_histogram::<NoLabelSet>(
+                sum,
+                counts.committed(),
+                &buckets,
+                None,
+            )
         })
     }
 }
 
 fn seconds(milliseconds: u64) -> f64 {
     milliseconds as f64 / 1e3
-}
-
-fn mode_name(mode: Mode) -> &'static str {
-    match mode {
-        Mode::Own => "own",
-        Mode::Group => "group",
-        Mode::Lazy => "lazy",
-        Mode::Eager => "eager",
-        Mode::Report => "report",
-    }
 }
 
 fn resident_bytes() -> Option<f64> {

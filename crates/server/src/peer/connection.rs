@@ -7,14 +7,14 @@ use tidemark_base::NodeId;
 
 use super::frame;
 use super::wire::{READ_BYTES, Wire};
-use crate::poller::Poller;
+use crate::poller::{Poller, Token};
 
 /// A buffer that one huge message has stretched beyond this is given back.
 const IDLE_BUFFER_BYTES_MAX: usize = 2 << 20;
 
 pub struct Connection {
     pub peer: NodeId,
-    token: u64,
+    token: Token,
     wire: Wire,
     /// Starts at the start of a frame.
     input: Vec<u8>,
@@ -26,7 +26,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(peer: NodeId, token: u64, wire: Wire, poller: &Poller) -> io::Result<Self> {
+    pub fn new(peer: NodeId, token: Token, wire: Wire, poller: &Poller) -> io::Result<Self> {
         wire.socket.set_nonblocking(true)?;
         poller.add(&wire.socket, token)?;
         Ok(Self { peer, token, wire, input: Vec::new(), output: Vec::new(), written: 0, is_watched: false })

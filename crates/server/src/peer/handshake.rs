@@ -22,6 +22,8 @@ use crate::tls::{self, Credentials};
 const MAGIC: &[u8; 8] = b"tidemark";
 /// Raise this with any change to the greeting, the frames or the messages in them.
 const VERSION: u16 = 2;
+/// The magic and the version, which every version's greeting starts with.
+const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
 const GREETING_BYTES: usize = 81;
 const PROOF_BYTES: usize = 32;
 const TLS_FAILED: &str = "TLS failed; both nodes need --tls, with certificates from the same `tidemark deploy`";
@@ -133,10 +135,10 @@ impl Handshake {
 
         // Another version's greeting may have another size.
         let mut theirs = [0; GREETING_BYTES];
-        let (start, rest) = theirs.split_at_mut(MAGIC.len() + 2);
+        let (start, rest) = theirs.split_at_mut(OPENING_BYTES);
         stream.read_exact(start).await?;
         ensure!(start.starts_with(MAGIC), "it is not a Tidemark node's peer port");
-        let version = u16::from_be_bytes([start[8], start[9]]);
+        let version = (&start[MAGIC.len()..]).get_u16();
         ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this node {VERSION}");
         stream.read_exact(rest).await?;
         Ok((ours, theirs))
@@ -144,7 +146,7 @@ impl Handshake {
 
     /// Who the other end says it is, and what it wants.
     fn check(&self, greeting: &Greeting) -> anyhow::Result<(NodeId, Purpose)> {
-        let mut fields = &greeting[MAGIC.len() + 2..];
+        let mut fields = &greeting[OPENING_BYTES..];
         let peer = NodeId { site: SiteId(fields.get_u16()), member: fields.get_u8() };
         let purpose = match fields.get_u32() {
             0 => Purpose::Messages,

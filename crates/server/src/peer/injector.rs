@@ -18,7 +18,13 @@ pub struct Injector {
     mailbox: Arc<Mailbox>,
     /// `None` if faults are not to be injected.
     file: Option<PathBuf>,
-    current: Mutex<(Faults, Arc<LinkFaults>)>,
+    current: Mutex<InForce>,
+}
+
+/// The same faults twice: as they were asked for, and as they bear on this node.
+struct InForce {
+    faults: Faults,
+    links: Arc<LinkFaults>,
 }
 
 impl Injector {
@@ -31,15 +37,15 @@ impl Injector {
             }
             None => (Faults { no_link_delays: true, ..Faults::default() }, LinkFaults::default()),
         };
-        Ok(Self { config, mailbox, file, current: Mutex::new((faults, Arc::new(links))) })
+        Ok(Self { config, mailbox, file, current: Mutex::new(InForce { faults, links: Arc::new(links) }) })
     }
 
     pub fn faults(&self) -> Faults {
-        self.current.lock().0.clone()
+        self.current.lock().faults.clone()
     }
 
     pub fn links(&self) -> Arc<LinkFaults> {
-        self.current.lock().1.clone()
+        self.current.lock().links.clone()
     }
 
     /// Returns once these faults, or newer ones, are in force and in the file.
@@ -73,11 +79,11 @@ impl Injector {
         {
             // Posted under the lock, so that the core thread ends up with the same faults as everyone else.
             let mut current = self.current.lock();
-            if faults.revision >= current.0.revision {
+            if faults.revision >= current.faults.revision {
                 info!(faults.revision, cuts = faults.cuts.len(), slow_ms = ?faults.slow_ms, "injecting faults");
-                *current = (faults.clone(), links);
+                *current = InForce { faults: faults.clone(), links };
             }
-            self.mailbox.post(Event::SetFaults { faults: current.1.clone(), in_force });
+            self.mailbox.post(Event::SetFaults { faults: current.links.clone(), in_force });
         }
         Ok(done.await?)
     }

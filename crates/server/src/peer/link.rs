@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tidemark_base::Moment;
 
+use crate::poller::Token;
+
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
@@ -14,9 +16,9 @@ const RELEASE_GRID: u64 = 200;
 #[derive(Default)]
 pub struct Link {
     /// The newest connection, whichever end dialed it. Frames go out on this one.
-    pub sending: Option<u64>,
+    pub sending: Option<Token>,
     /// The one before. If both ends dialed at once, the peer may be sending on it.
-    pub previous: Option<u64>,
+    pub previous: Option<Token>,
     is_dialing: bool,
     redial_at: Moment,
     backoff: Duration,
@@ -71,7 +73,7 @@ impl Link {
     }
 
     /// Returns a connection that is now too old to keep.
-    pub fn connected(&mut self, token: u64) -> Option<u64> {
+    pub fn connected(&mut self, token: Token) -> Option<Token> {
         (self.is_dialing, self.backoff) = (false, Duration::ZERO);
         let superseded = self.sending.replace(token)?;
         self.previous.replace(superseded)

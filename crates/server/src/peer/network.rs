@@ -22,7 +22,7 @@ use super::connection::Connection;
 use super::link::Link;
 use super::{LinkFaults, Wire, frame};
 use crate::config::Config;
-use crate::poller::Poller;
+use crate::poller::{Poller, Token};
 use crate::secrets::random_bytes;
 use crate::{PeerStatus, clock};
 
@@ -45,12 +45,12 @@ pub struct Network {
     faults: Arc<LinkFaults>,
     jitter: ChaCha8Rng,
     links: FxHashMap<NodeId, Link>,
-    /// By token. Each is the `sending` or the `previous` of its peer's link.
-    connections: FxHashMap<u64, Connection>,
+    /// Each is the `sending` or the `previous` of its peer's link.
+    connections: FxHashMap<Token, Connection>,
     next_token: u64,
     /// In all queues, at the last flush.
     queued_bytes: usize,
-    ready: Vec<u64>,
+    ready: Vec<Token>,
     /// Peers yet to be reported as [`Arrival::Closed`].
     closed: Vec<NodeId>,
 }
@@ -148,10 +148,10 @@ impl Network {
     }
 
     /// The newest connection is the one to send on: a peer that has lost power does not close its old one.
-    pub fn connected(&mut self, peer: NodeId, stream: Wire) {
-        let token = self.next_token;
+    pub fn connected(&mut self, peer: NodeId, wire: Wire) {
+        let token = Token(self.next_token);
         self.next_token += 1;
-        match Connection::new(peer, token, stream, &self.poller) {
+        match Connection::new(peer, token, wire, &self.poller) {
             Ok(connection) => {
                 debug!(peer = self.config.name_of(peer), "connected");
                 self.connections.insert(token, connection);
@@ -199,7 +199,7 @@ impl Network {
         peers
     }
 
-    fn close(&mut self, now: Moment, token: u64, error: &io::Error) {
+    fn close(&mut self, now: Moment, token: Token, error: &io::Error) {
         let peer = self.connections.remove(&token).expect("a connection is closed once").peer;
         let link = self.links.entry(peer).or_default();
         if link.sending != Some(token) {

@@ -21,7 +21,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transfer<'a> {
-    pub stream: Wire,
+    pub wire: Wire,
     pub peer: NodeId,
     pub disk: &'a Disk,
     pub injector: &'a Injector,
@@ -29,20 +29,20 @@ pub struct Transfer<'a> {
 
 impl Transfer<'_> {
     pub fn send(mut self) -> anyhow::Result<()> {
-        self.stream.socket.set_nonblocking(false)?;
-        self.stream.socket.set_write_timeout(Some(DISK_TIMEOUT))?;
+        self.wire.socket.set_nonblocking(false)?;
+        self.wire.socket.set_write_timeout(Some(DISK_TIMEOUT))?;
         ensure!(self.disk.latent_damage.get().is_none(), "this node's data is damaged");
         self.wait_out_cuts()?;
-        let mut checkpoint = self.own(self.disk.folder().checkpoint())?;
+        let mut checkpoint = self.noting_damage(self.disk.folder().checkpoint())?;
         info!(bytes = checkpoint.bytes(), "sending a snapshot");
         let mut buffer = Vec::new();
         loop {
-            let chunk = self.own(checkpoint.next_chunk())?;
+            let chunk = self.noting_damage(checkpoint.next_chunk())?;
             buffer.clear();
             frame::append(&chunk, &mut buffer);
             self.wait_out_cuts()?;
-            self.stream.write_all(&buffer)?;
-            self.stream.flush()?;
+            self.wire.write_all(&buffer)?;
+            self.wire.flush()?;
             if chunk.is_none() {
                 return Ok(());
             }
@@ -50,7 +50,7 @@ impl Transfer<'_> {
     }
 
     pub fn receive(mut self) -> anyhow::Result<StagedSnapshot> {
-        self.stream.socket.set_nonblocking(false)?;
+        self.wire.socket.set_nonblocking(false)?;
         let mut incoming = self.disk.folder().receive()?;
         let mut timeout = DISK_TIMEOUT;
         while let Some(chunk) = self.next_chunk(timeout)? {
@@ -61,8 +61,8 @@ impl Transfer<'_> {
     }
 
     fn next_chunk(&mut self, timeout: Duration) -> anyhow::Result<Option<Chunk>> {
-        self.stream.socket.set_read_timeout(Some(timeout))?;
-        let chunk = frame::read(&mut self.stream).context("the source stopped sending")?;
+        self.wire.socket.set_read_timeout(Some(timeout))?;
+        let chunk = frame::read(&mut self.wire).context("the source stopped sending")?;
         self.wait_out_cuts()?;
         Ok(chunk)
     }
@@ -81,7 +81,7 @@ impl Transfer<'_> {
     }
 
     /// The driver acts on damage to this node's own data.
-    fn own<T>(&self, result: Result<T, DiskError>) -> Result<T, DiskError> {
+    fn noting_damage<T>(&self, result: Result<T, DiskError>) -> Result<T, DiskError> {
         if let Err(error @ DiskError::Corrupt(_)) = &result {
             warn!(%error, "this node's data is damaged; it will start again empty once its site can spare it");
             let _ = self.disk.latent_damage.set(error.clone());

@@ -76,7 +76,7 @@ impl Switchboard {
         let own = self.clone();
         self.runtime.spawn(async move {
             let connected = own.connect(peer, Purpose::Messages).await;
-            if let Err(error) = connected.and_then(|stream| own.hand_to_core(peer, stream)) {
+            if let Err(error) = connected.and_then(|wire| own.hand_to_core(peer, wire)) {
                 let address = &own.config.addresses[&peer].peer;
                 own.complain(&error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))));
                 own.mailbox.post(Event::DialFailed(peer));
@@ -92,8 +92,8 @@ impl Switchboard {
             info!(from, "fetching a snapshot");
             let fetch = async {
                 ensure!(!own.disk.is_waiting_for_room(), "the disk is full");
-                let stream = own.connect(peer, Purpose::Snapshot).await?;
-                own.transfer(peer, stream, |transfer| transfer.receive()).await
+                let wire = own.connect(peer, Purpose::Snapshot).await?;
+                own.transfer(peer, wire, |transfer| transfer.receive()).await
             };
             match fetch.await {
                 Ok(staged) => {
@@ -112,10 +112,10 @@ impl Switchboard {
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
-        lobby::serve(listener, HANDSHAKES_MAX, |stream, address| {
+        lobby::serve(listener, HANDSHAKES_MAX, |socket, address| {
             let own = self.clone();
             async move {
-                let call = own.identify(stream).await;
+                let call = own.identify(socket).await;
                 // Out of the lobby, since a snapshot takes long and must not be dropped to make room.
                 tokio::spawn(async move {
                     if let Err(error) = async { own.answer(call?).await }.await {
@@ -130,42 +130,42 @@ impl Switchboard {
     async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
         let address = &self.config.addresses[&peer].peer;
         let connect = async {
-            let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
-            prepare(&stream)?;
-            self.handshake.call(stream, peer, purpose).await
+            let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
+            prepare(&socket)?;
+            self.handshake.call(socket, peer, purpose).await
         };
         timeout(self.patience(peer), connect).await.context("it does not answer")?
     }
 
-    async fn identify(&self, stream: TcpStream) -> anyhow::Result<Call> {
-        prepare(&stream)?;
-        timeout(ACCEPT_TIMEOUT, self.handshake.answer(stream)).await.context("it does not say who it is")?
+    async fn identify(&self, socket: TcpStream) -> anyhow::Result<Call> {
+        prepare(&socket)?;
+        timeout(ACCEPT_TIMEOUT, self.handshake.answer(socket)).await.context("it does not say who it is")?
     }
 
-    async fn answer(self: &Arc<Self>, Call { peer, purpose, wire: stream }: Call) -> anyhow::Result<()> {
+    async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {
         match purpose {
-            Purpose::Messages => self.hand_to_core(peer, stream),
+            Purpose::Messages => self.hand_to_core(peer, wire),
             Purpose::Snapshot => {
                 let _permit = self.snapshots_sent.try_acquire().context("other snapshots are being sent")?;
-                self.transfer(peer, stream, |transfer| transfer.send()).await
+                self.transfer(peer, wire, |transfer| transfer.send()).await
             }
         }
     }
 
-    fn hand_to_core(&self, peer: NodeId, stream: Wire) -> anyhow::Result<()> {
-        SockRef::from(&stream.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
-        self.mailbox.post(Event::Connected { peer, stream });
+    fn hand_to_core(&self, peer: NodeId, wire: Wire) -> anyhow::Result<()> {
+        SockRef::from(&wire.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
+        self.mailbox.post(Event::Connected { peer, wire });
         Ok(())
     }
 
     async fn transfer<T: Send + 'static>(
         self: &Arc<Self>,
         peer: NodeId,
-        stream: Wire,
+        wire: Wire,
         side: fn(Transfer) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let own = self.clone();
-        let work = move || side(Transfer { stream, peer, disk: &own.disk, injector: &own.injector });
+        let work = move || side(Transfer { wire, peer, disk: &own.disk, injector: &own.injector });
         tokio::task::spawn_blocking(work).await?
     }
 
@@ -184,10 +184,10 @@ impl Switchboard {
     }
 }
 
-fn prepare(stream: &TcpStream) -> std::io::Result<()> {
-    stream.set_nodelay(true)?;
+fn prepare(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
     // For connections on which this end has nothing to send.
     let second = Duration::from_secs(1);
-    SockRef::from(stream)
+    SockRef::from(socket)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second).with_retries(2))
 }
