@@ -1,11 +1,12 @@
 //! How a member that has restarted or fallen behind comes back: it joins as [`super::recovery`] allows, and takes a
 //! snapshot if the leader's log no longer reaches it.
 
+use raft::{INVALID_ID, StateRole};
+use tidemark_base::{Moment, NodeId};
+
 use super::wire::{Letter, RaftMessage};
 use super::{Consensus, Incarnation, raft_id};
 use crate::{EntryId, LogIndex, Output, Term};
-use raft::{INVALID_ID, StateRole};
-use tidemark_base::{Moment, NodeId};
 
 impl Consensus {
     /// Tells `member`, which may be this node, that `entry` was proposed after it started and is committed.

@@ -1,13 +1,15 @@
 //! When to stand for election, when to hold off, and when to let another lead. Raft alone decides who wins.
 
+use std::time::Duration;
+
+use raft::INVALID_ID;
+use rand::RngExt;
+use tidemark_base::Moment;
+
 use super::members::Condition;
 use super::wire::Letter;
 use super::{Consensus, raft_id};
 use crate::network_time::NetworkTime;
-use raft::INVALID_ID;
-use rand::RngExt;
-use std::time::Duration;
-use tidemark_base::Moment;
 
 /// Several times what committing a row takes, for a busy machine's sake.
 const STRAIN_PER_ROW: Duration = Duration::from_micros(5);

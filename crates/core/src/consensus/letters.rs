@@ -1,12 +1,13 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
+use raft::eraftpb::MessageType;
+use tidemark_base::Moment;
+
 use super::members::{Condition, Hello};
 use super::wire::{Letter, RaftMessage};
 use super::{Addressed, Consensus, Incarnation, News, raft_id};
 use crate::network_time::NetworkTime;
 use crate::{EntryId, LogIndex, Term};
-use raft::eraftpb::MessageType;
-use tidemark_base::Moment;
 
 impl Consensus {
     /// `is_congested` sheds new entries, so that a slow store holds back the log instead of filling memory.

@@ -1,7 +1,8 @@
 //! What the members within reach could do. These answers decide whether to wait or to refuse, never what is committed.
 
-use super::Consensus;
 use tidemark_base::Moment;
+
+use super::Consensus;
 
 impl Consensus {
     /// The leader, if messages are getting through to it and back. For the leader itself, that is to a majority.

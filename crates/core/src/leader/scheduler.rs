@@ -29,7 +29,6 @@ use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-
 use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Notice, Sites};
 use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};

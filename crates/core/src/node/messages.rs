@@ -1,11 +1,12 @@
 //! Passes each message to the part of the node that it is for. Errands between a node's own gateway and its own leader
 //! go the same way, without the network.
 
+use tidemark_base::{Moment, NodeId};
+
 use super::Node;
 use crate::DiskError;
 use crate::consensus::{Incarnation, News};
 use crate::message::{Body, Errand};
-use tidemark_base::{Moment, NodeId};
 
 impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {

@@ -3,13 +3,13 @@
 //! Winning an election is not enough. A leader reads the store, so it takes office only once that holds all that earlier
 //! leaders committed.
 
-use super::Node;
-use super::backlog_bytes;
+use tidemark_base::Moment;
+
+use super::{Node, backlog_bytes};
 use crate::codec::encode;
 use crate::leader::{Leader, Surroundings};
 use crate::message::Errand;
 use crate::{DiskError, Term};
-use tidemark_base::Moment;
 
 impl Node {
     pub(super) fn take_office(&mut self, now: Moment) {
