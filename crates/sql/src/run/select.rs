@@ -180,9 +180,11 @@ impl<'run> Machine<'run> {
             Ok(left > 0)
         };
         match source {
-            Source::Select(inner) => self.select_while(inner, &mut offer)?,
+            Source::Select(inner) => {
+                self.while_wanted(&mut offer, |machine, sink| machine.select(inner, ALL, sink).map(drop))?
+            }
             Source::Combination(combination) => {
-                self.combination(combination, &mut |machine, row| offer(machine, row).map(drop))?;
+                self.while_wanted(&mut offer, |machine, sink| machine.combination(combination, sink))?
             }
             Source::Values(rows) => {
                 for exprs in rows {
@@ -209,14 +211,14 @@ impl<'run> Machine<'run> {
     }
 
     /// Runs a query until `offer` has had enough, when nobody can tell ahead how many rows that takes.
-    fn select_while(&mut self, select: &Select, offer: Offer<'_, 'run>) -> Ran {
+    fn while_wanted(&mut self, offer: Offer<'_, 'run>, query: impl FnOnce(&mut Self, Sink<'_, 'run>) -> Ran) -> Ran {
         let mut wants_more = true;
-        let outcome = self.select(select, ALL, &mut |machine, row| {
+        let outcome = query(self, &mut |machine, row| {
             wants_more = offer(machine, row)?;
             // Only an error ends a query from its sink. This one goes no further than the next line.
             if wants_more { Ok(()) } else { Err(Stop::OutOfTime.into()) }
         });
-        if wants_more { outcome.map(drop) } else { Ok(()) }
+        if wants_more { outcome } else { Ok(()) }
     }
 }
 
