@@ -212,9 +212,14 @@ fn loop_head(cursor: &mut Cursor) -> Checked<Option<LoopHead>> {
 
 /// An SQL statement, which may have an `INTO` clause anywhere.
 fn run(cursor: &mut Cursor) -> Checked<Step> {
-    let mut tokens = if cursor.at("insert into") { vec![cursor.take(), cursor.take()] } else { vec![] };
-    if !cursor.at("merge") {
-        tokens.extend(cursor.tokens_until(|token| is_word(token, "into")));
+    let is_into = |token: &Token| is_word(token, "into");
+    let mut tokens = cursor.tokens_until(is_into);
+    // Right after the verb, the word is the statement's own.
+    if cursor.at("into")
+        && tokens.last().is_some_and(|verb| ["insert", "merge"].iter().any(|word| is_word(&verb.token, word)))
+    {
+        tokens.push(cursor.take());
+        tokens.extend(cursor.tokens_until(is_into));
     }
     let mut into = None;
     if cursor.eat("into") {
