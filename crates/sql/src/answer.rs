@@ -82,6 +82,13 @@ pub enum Severity {
     Warning,
 }
 
+impl Column {
+    /// Roughly the memory that it takes.
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>() + self.name.len()
+    }
+}
+
 impl Severity {
     pub fn as_str(self) -> &'static str {
         match self {

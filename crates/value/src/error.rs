@@ -87,6 +87,12 @@ impl SqlError {
         self
     }
 
+    /// Roughly the memory that it takes. `RAISE`, or a quoted input, can make that large.
+    pub fn footprint(&self) -> usize {
+        let longer = [&self.detail, &self.hint, &self.context].into_iter().flatten();
+        size_of::<ErrorFields>() + self.message.len() + longer.map(String::len).sum::<usize>()
+    }
+
     #[cold]
     pub fn invalid_input(of: Type, input: &str) -> Self {
         Self::new(sqlstate::INVALID_TEXT_REPRESENTATION, format!("invalid input syntax for type {of}: \"{input}\""))

@@ -106,7 +106,7 @@ impl Value {
             + match self {
                 Self::Text(text) => text.len(),
                 Self::Bytea(bytes) => bytes.len(),
-                Self::Numeric(number) => number.heap_bytes(),
+                Self::Numeric(number) => number.extra_bytes(),
                 Self::Array(elements) => elements.iter().map(Self::footprint).sum(),
                 _ => 0,
             }

@@ -174,6 +174,12 @@ impl Report {
 }
 
 impl Answer {
+    /// Roughly the memory that it takes, and so the most that it adds to a report.
+    pub fn footprint(&self) -> usize {
+        let columns = self.columns.iter().flatten().map(Column::footprint).sum::<usize>();
+        columns + footprint(&self.rows) + self.notices.iter().map(|notice| notice.fields.footprint()).sum::<usize>()
+    }
+
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
         let digest = ring::digest::digest(&ring::digest::SHA256, &encode(self));

@@ -5,7 +5,7 @@ use tidemark_sql::{Engine, Error, Rights, Tag};
 use tidemark_value::{Context, SqlError, sqlstate};
 
 use super::guard::Guard;
-use super::{Answer, Call, End, Input, Program, Report, footprint, rights};
+use super::{Answer, Call, End, Input, Program, Report, rights};
 use crate::panics::catch_panic;
 use crate::{copy, errors};
 
@@ -48,20 +48,27 @@ impl Run<'_> {
                 (Ok(Answer { untried: trials, .. }), _) if !trials.is_empty() => End::Untried { call: index, trials },
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
                 (_, Some(_)) => End::Changed { call: index, reads: guard.into_reads() },
+                (Err(error), None) if answer_bytes + error.footprint() > self.answer_bytes_max => {
+                    End::Failed(self.too_large())
+                }
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
-                    answer_bytes += footprint(&answer.rows);
+                    answer_bytes += answer.footprint();
                     if answer_bytes <= self.answer_bytes_max {
                         let for_update = std::mem::take(&mut guard.for_update);
                         answers.push(Answer { reads: guard.into_reads(), for_update, ..answer });
                         continue;
                     }
-                    End::Failed(errors::too_large("the answers of this transaction", self.answer_bytes_max))
+                    End::Failed(self.too_large())
                 }
             };
             return Ok(Report { answers, end });
         }
         Ok(Report { answers, end: End::Done })
+    }
+
+    fn too_large(self) -> SqlError {
+        errors::too_large("the answers of this transaction", self.answer_bytes_max)
     }
 
     fn call(

@@ -228,7 +228,7 @@ impl Kind {
     /// A short text can have a long description, as `SELECT *` does.
     fn description_bytes(&self) -> usize {
         let Self::Engine(_, description) = self else { return 0 };
-        description.columns.iter().flatten().map(|column| size_of::<Column>() + column.name.len()).sum()
+        description.columns.iter().flatten().map(Column::footprint).sum()
     }
 }
 

@@ -12,7 +12,7 @@ use super::setback::Setback;
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
-use crate::program::{Answer, End, Report, culprit, footprint};
+use crate::program::{Answer, End, Report, culprit};
 
 /// An older view comes with a warning, unless the client has set a limit of its own.
 const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
@@ -194,7 +194,7 @@ fn read(work: &Work, look: &Look) -> Try<Option<Ran>> {
 }
 
 fn bytes_of(answers: &[Answer]) -> usize {
-    answers.iter().map(|answer| footprint(&answer.rows)).sum()
+    answers.iter().map(Answer::footprint).sum()
 }
 
 impl Standing {

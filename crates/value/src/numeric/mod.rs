@@ -104,8 +104,10 @@ impl Numeric {
         }
     }
 
-    pub(crate) fn heap_bytes(&self) -> usize {
-        if let Form::Big(coefficient, _) = &self.0 { coefficient.bits() as usize / 8 } else { 0 }
+    /// About how many digits it is written with, beyond those that fit inline. It is sent as text, so `1e-2000` is large.
+    pub(crate) fn extra_bytes(&self) -> usize {
+        let wide = if let Form::Big(coefficient, _) = &self.0 { coefficient.bits() as usize / 3 } else { 0 };
+        wide.max(self.scale() as usize)
     }
 
     /// Both coefficients at the larger scale, if that is cheap.
