@@ -49,12 +49,18 @@ impl Share {
         Ok(())
     }
 
+    /// Holds `bytes` from now on, if that is no more than before or there is room.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.shrink(self.bytes.saturating_sub(bytes));
+        self.grow(bytes - self.bytes)
+    }
+
     /// Whether [`Self::grow`] would succeed.
     pub fn check_room(&mut self, bytes: usize) -> Result<()> {
         self.grow(bytes).map(|()| self.shrink(bytes))
     }
 
-    pub fn shrink(&mut self, bytes: usize) {
+    fn shrink(&mut self, bytes: usize) {
         self.set(self.bytes.saturating_sub(bytes));
     }
 

@@ -4,6 +4,7 @@ mod support;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use support::wire::Wire;
 use support::{Cluster, NOTES, THREE_SITES, eventually};
 
 /// Returns how many rows it saved, each with an id below zero.
@@ -81,4 +82,17 @@ fn notices_errors_and_long_numbers_count_as_answers() {
         assert!(answer.is_err_and(|error| error.starts_with("54000")), "{large}");
     }
     cluster.await_rows("A", "SELECT count(*) FROM notes", "0");
+}
+
+#[test]
+fn the_writes_of_open_transactions_count_against_the_node_s_memory() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    let insert = "BEGIN; INSERT INTO notes SELECT 'A', i, repeat('x', 1000000) FROM generate_series(1, 60) i";
+    let mut open = Vec::new();
+    let is_refused = (0..40).any(|_| {
+        open.push(Wire::connect(&cluster.dsn("A")));
+        open.last_mut().unwrap().query(insert).replies() == "BEGIN; !53200; failed"
+    });
+    assert!(is_refused && open.len() > 1);
+    cluster.save_note("A", 1);
 }

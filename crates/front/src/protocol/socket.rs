@@ -95,8 +95,7 @@ impl Socket {
         if self.input.is_empty() && self.read_bytes > IDLE_BUFFER_BYTES {
             (self.input, self.read_bytes) = (BytesMut::new(), IDLE_BUFFER_BYTES);
         }
-        self.input_share.shrink(self.input_share.bytes().saturating_sub(self.input.len()));
-        self.input_share.grow(self.input.len() - self.input_share.bytes())?;
+        self.input_share.resize(self.input.len())?;
         self.input.reserve(self.read_bytes);
         let count = self.stream.read_buf(&mut (&mut self.input).limit(self.read_bytes)).await.unwrap_or(0);
         if count == self.read_bytes {

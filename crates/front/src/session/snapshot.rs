@@ -2,7 +2,7 @@
 
 use tidemark_base::Stop;
 use tidemark_core::{Refusal, Snapshot, Step};
-use tidemark_value::Result;
+use tidemark_value::{Result, sqlstate};
 
 use super::compute::{Look, Patience, Try};
 use super::settle::Ran;
@@ -36,6 +36,7 @@ impl Session {
                     Some(at) => Snapshot::exactly_at(at, work.request.began),
                     None => Snapshot::new(work.request, !read_only),
                 },
+                share: self.front.memory.share(),
                 must_replay: true,
                 is_long: false,
                 needs_leader: false,
@@ -47,9 +48,13 @@ impl Session {
         open.snapshot.hold_until(patience.began + patience.timeout.unwrap_or(self.front.limits.wait_max) * 3 / 4);
         let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX || open.is_long;
         let is_exact = work.at.is_some();
-        self.compute(work, is_long, patience, |work, look| work.advance(look)).await.map_err(|error| {
-            if is_exact && error.code.as_str() == "55T02" { error.with_hint(EXACT_HINT) } else { error }
-        })
+        let advanced = self.compute(work, is_long, patience, |work, look| work.advance(look)).await;
+        let (mut work, ran) = advanced.map_err(|error| {
+            if is_exact && error.code == sqlstate::COPY_TOO_STALE { error.with_hint(EXACT_HINT) } else { error }
+        })?;
+        let open = work.open.as_mut().expect("it was made above");
+        open.share.resize(open.snapshot.footprint())?;
+        Ok((work, ran))
     }
 }
 

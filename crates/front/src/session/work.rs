@@ -10,6 +10,7 @@ use tidemark_value::{Result, Timestamp};
 use super::Session;
 use super::pending::{Pending, Style};
 use super::place::Place;
+use crate::memory::Share;
 use crate::program::{Call, Input, Program, Reads, Statement};
 
 /// What noting a call costs, beyond the messages that made it.
@@ -42,6 +43,8 @@ pub struct Work {
 /// What a transaction needs once the client has asked for an answer before its end.
 pub struct Open {
     pub snapshot: Snapshot,
+    /// For the snapshot's writes.
+    pub share: Share,
     /// The snapshot has been emptied, so the answered calls must run again.
     pub must_replay: bool,
     /// Some run was too long for the session's own thread, so a replay would be too.
