@@ -16,6 +16,20 @@ use crate::simulation::Simulation;
 /// Far more than any timeout of the core's, or of the workload's.
 pub const OUTCOME_TIME_MAX: Duration = Duration::from_secs(20);
 
+/// What a client asks for beside its program.
+#[derive(Default)]
+pub struct Terms {
+    pub freshness: Freshness,
+    pub timeout: Option<Duration>,
+    pub queueing: Option<Queueing>,
+}
+
+impl Terms {
+    pub fn within(timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..Self::default() }
+    }
+}
+
 impl Simulation {
     /// Sends a transaction, and returns its id. If the node is not running, its outcome is unknown at once.
     pub fn submit(&mut self, node: NodeId, ops: Vec<Op>) -> Result<u64, Violation> {
@@ -29,7 +43,7 @@ impl Simulation {
         ops: Vec<Op>,
         queueing: Option<Queueing>,
     ) -> Result<u64, Violation> {
-        self.submit_with(node, ops, Freshness::default(), None, queueing)
+        self.submit_with(node, ops, Terms { queueing, ..Terms::default() })
     }
 
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
@@ -55,14 +69,8 @@ impl Simulation {
         })
     }
 
-    pub(crate) fn submit_with(
-        &mut self,
-        node: NodeId,
-        ops: Vec<Op>,
-        freshness: Freshness,
-        timeout: Option<Duration>,
-        queueing: Option<Queueing>,
-    ) -> Result<u64, Violation> {
+    pub(crate) fn submit_with(&mut self, node: NodeId, ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
+        let Terms { freshness, timeout, queueing } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);

@@ -68,8 +68,8 @@ impl Simulation {
                 let backlog = self.machine_mut(node).process.as_mut().and_then(|process| process.backlog.take());
                 backlog.into_iter().flatten().for_each(|task| self.assign(node, Duration::ZERO, task));
             }
-            Fault::Cut(from, to) => self.each_link(&from, &to, |cuts| cuts + 1),
-            Fault::Mend(from, to) => self.each_link(&from, &to, |cuts| cuts.saturating_sub(1)),
+            Fault::Cut(from, to) => self.network.cut(&from, &to, self.now),
+            Fault::Mend(from, to) => self.network.mend(&from, &to),
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
             Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
             Fault::DiskFull(node, is_full) => {
@@ -175,13 +175,6 @@ impl Simulation {
         };
         self.wall_error_max = self.wall_error_max.max(error);
         self.machine_mut(node).wall_zero = if self.dice.chance(0.5) { EPOCH + error } else { EPOCH - error };
-    }
-
-    fn each_link(&mut self, from: &[NodeId], to: &[NodeId], change: impl Fn(u32) -> u32) {
-        for link in from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))) {
-            let (cuts, since) = self.network.cuts.remove(&link).unwrap_or((0, self.now));
-            self.network.cuts.extend((change(cuts) > 0).then_some((link, (change(cuts), since))));
-        }
     }
 
     fn describe(&self, fault: &Fault) -> String {

@@ -8,6 +8,16 @@
 //! cargo run -p tidemark-simulator --example simulate -- --seed 17 --trace debug
 //! ```
 //!
+//! All state is in one [`Simulation`], and each file adds the methods of one role:
+//!
+//! | role | files |
+//! | --- | --- |
+//! | what a seed is | `mix`, `topology`, `dice` |
+//! | the world that a node meets | `simulation` (the event loop), `machine`, `disk`, `network`, `clock` |
+//! | clients | `workload` draws `program`s; `clients`, `readers` and `parties` send them |
+//! | trouble, and its end | `nemesis` draws `fault`s; `recovery` heals them |
+//! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
+//!
 //! Tests script rare cases on the same [`Simulation`], and the same checkers judge them.
 
 mod check;

@@ -49,7 +49,6 @@ pub struct Process {
     pub view: Option<Arc<View>>,
     /// One that a slow thread may still be reading from.
     pub older_view: Option<Arc<View>>,
-
     /// Requests with no outcome yet.
     pub open: BTreeSet<u64>,
     /// What the store has last been told to keep.
@@ -96,7 +95,6 @@ impl Process {
             is_leaving: false,
             view: None,
             older_view: None,
-
             open: BTreeSet::new(),
             retention: Retention::default(),
             wake: None,
@@ -351,7 +349,6 @@ impl Simulation {
         self.machine_mut(node).stores_copied.push(now);
         let process = self.process(node);
         process.applied = applied;
-
         process.retention = Retention::default();
         self.input(node, Input::SnapshotInstalled(self.machine(node).disk.store.clone()))
     }

@@ -24,13 +24,19 @@ pub struct Weather {
 #[derive(Default)]
 pub struct Network {
     pub weather: Weather,
-    /// For each link that is cut, from and to: by how many faults, and since when.
-    pub cuts: BTreeMap<(NodeId, NodeId), (u32, Duration)>,
+    /// By sender and receiver.
+    cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// What is added to all that a site sends to others.
     pub slow_sites: BTreeMap<SiteId, Duration>,
     tap: Option<Tap>,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
+}
+
+struct Cut {
+    /// Faults overlap, and the link stays cut until the last has ended.
+    fault_count: u32,
+    since: Duration,
 }
 
 /// Is shown each message with its sender and receiver, and may change it.
@@ -47,7 +53,27 @@ impl Network {
     }
 
     pub fn cut_since(&self, from: NodeId, to: NodeId) -> Option<Duration> {
-        self.cuts.get(&(from, to)).map(|&(_, since)| since)
+        self.cuts.get(&(from, to)).map(|cut| cut.since)
+    }
+
+    pub fn cut(&mut self, from: &[NodeId], to: &[NodeId], now: Duration) {
+        for link in links(from, to) {
+            self.cuts.entry(link).or_insert(Cut { fault_count: 0, since: now }).fault_count += 1;
+        }
+    }
+
+    pub fn mend(&mut self, from: &[NodeId], to: &[NodeId]) {
+        for link in links(from, to) {
+            if let Some(cut) = self.cuts.remove(&link).filter(|cut| cut.fault_count > 1) {
+                self.cuts.insert(link, Cut { fault_count: cut.fault_count - 1, ..cut });
+            }
+        }
+    }
+
+    pub fn heal(&mut self) {
+        self.weather = Weather::default();
+        self.cuts.clear();
+        self.slow_sites.clear();
     }
 }
 
@@ -104,4 +130,9 @@ impl Simulation {
         *last = at.max(*last);
         *last
     }
+}
+
+/// Every pair of a sender and a receiver.
+pub fn links(from: &[NodeId], to: &[NodeId]) -> impl Iterator<Item = (NodeId, NodeId)> {
+    from.iter().flat_map(move |&from| to.iter().map(move |&to| (from, to)))
 }

@@ -2,19 +2,18 @@
 //! more rows in no particular order, or are never heard from again.
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, NodeId};
+use tidemark_base::{Fragment, Mode, NodeId};
 use tidemark_core::{Party, Queueing};
 
 use crate::check::Violation;
 use crate::coverage::Path;
 use crate::program::{Op, Place};
 use crate::simulation::{Event, Simulation};
-use crate::workload::is_writable;
 
 impl Simulation {
     /// Queues for `keys` and one row more.
     pub(crate) fn join(&mut self, node: NodeId, party: Party, mut keys: Vec<Bytes>) -> Result<(), Violation> {
-        if let Place::Fixed(fragment) = self.draw_place(node.site, is_writable) {
+        if let Place::Fixed(fragment) = self.draw_place(node.site, Mode::is_writable) {
             keys.push(fragment.key(&[self.draw_key()]));
         }
         self.submit_queueing(node, Vec::new(), Some(Queueing::Join(party, keys))).map(drop)

@@ -6,13 +6,13 @@ use tidemark_base::{Mode, NodeId, Position, SiteId};
 use tidemark_core::{Freshness, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
+use crate::clients::Terms;
 use crate::fault::{Fault, Return};
 use crate::history::Submission;
 use crate::machine::POLL_DELAY_MAX;
-use crate::network::Weather;
 use crate::program::{Observation, Op, Place, receipt_key};
 use crate::simulation::Simulation;
-use crate::workload::{create_or_drop, is_writable, named_beside};
+use crate::workload::{create_or_drop, named_beside};
 
 /// For each step of getting well. A site that was left behind is taken back slowly, so this is generous.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,9 +23,7 @@ impl Simulation {
     pub fn heal(&mut self) -> Result<(), Violation> {
         tracing::info!("the heal");
         self.is_healed = true;
-        self.network.weather = Weather::default();
-        self.network.cuts.clear();
-        self.network.slow_sites.clear();
+        self.network.heal();
         for node in self.nodes() {
             self.machine_mut(node).disk_delay = Duration::ZERO;
             self.machine_mut(node).lost_members.clear();
@@ -90,7 +88,7 @@ impl Simulation {
         for site in self.placement().sites() {
             let held = self.workload.holdings[site.index()].iter().filter(|(_, mode)| *mode != Mode::Report);
             let reads: Vec<_> = held.clone().map(|&(fragment, _)| Op::scan_all(Place::Fixed(fragment))).collect();
-            let writable = held.filter(|(_, mode)| is_writable(*mode));
+            let writable = held.filter(|(_, mode)| mode.is_writable());
             probes.extend(writable.map(|&(fragment, _)| (site, vec![Op::put(Place::Fixed(fragment), 0)])));
             probes.push((site, reads));
         }
@@ -102,13 +100,7 @@ impl Simulation {
             let mut sent = Vec::new();
             for (site, ops) in std::mem::take(&mut probes) {
                 let node = simulation.dice.pick(&simulation.placement().nodes(site).collect::<Vec<_>>());
-                let id = simulation.submit_with(
-                    node,
-                    ops.clone(),
-                    Freshness::default(),
-                    Some(Duration::from_secs(10)),
-                    None,
-                )?;
+                let id = simulation.submit_with(node, ops.clone(), Terms::within(Duration::from_secs(10)))?;
                 // Those that were refused while they met each other get another go, one at a time.
                 if is_alone {
                     simulation.await_outcome(id)?;
@@ -134,7 +126,7 @@ impl Simulation {
             let node = self.dice.pick(&self.nodes());
             let mut ops = self.draw_ops(node.site, true);
             ops.retain(|op| !matches!(op, Op::Compute(_)));
-            sent.push(self.submit_with(node, ops, Freshness::default(), Some(Duration::from_secs(15)), None)?);
+            sent.push(self.submit_with(node, ops, Terms::within(Duration::from_secs(15)))?);
             let gap = self.dice.millis(0..=10);
             self.run_for(gap)?;
         }

@@ -172,7 +172,10 @@ impl Simulation {
     /// Of the nodes that think they lead `site`, the one with the latest term.
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
         let statuses = self.placement().nodes(site).filter_map(|node| Some((node, self.status(node)?)));
-        statuses.filter(|(_, status)| status.role == Role::Leader).max_by_key(|(_, status)| status.term).map(|l| l.0)
+        statuses
+            .filter(|(_, status)| status.role == Role::Leader)
+            .max_by_key(|(_, status)| status.term)
+            .map(|(node, _)| node)
     }
 
     pub(crate) fn name(&self, node: NodeId) -> String {
@@ -225,7 +228,9 @@ impl Simulation {
         for node in self.nodes() {
             self.perform(node, Task::ReadWallClock)?;
             let (now, machine) = (self.now, self.machine_mut(node));
-            if machine.disk_delay > Duration::ZERO || machine.process.as_ref().is_some_and(|it| it.backlog.is_some()) {
+            if machine.disk_delay > Duration::ZERO
+                || machine.process.as_ref().is_some_and(|process| process.backlog.is_some())
+            {
                 machine.was_slow_until = now + WATCH_INTERVAL;
             }
             let Some(status) = self.status(node) else { continue };

@@ -6,6 +6,7 @@ use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Positi
 use tidemark_core::{Freshness, Input, Party, Ticket};
 
 use crate::check::Violation;
+use crate::clients::Terms;
 use crate::dice::Dice;
 use crate::machine::Task;
 use crate::program::{Op, Place};
@@ -116,10 +117,6 @@ pub fn create_or_drop(layout: LayoutId) -> Op {
     Op::CreateOrDrop { name: layout.0 as u8, layout }
 }
 
-pub fn is_writable(mode: Mode) -> bool {
-    matches!(mode, Mode::Own | Mode::Group)
-}
-
 impl Simulation {
     pub(crate) fn draw_work(&mut self) -> Result<(), Violation> {
         if self.mix.habits.gap_max.is_zero() {
@@ -144,7 +141,7 @@ impl Simulation {
             return self.begin_read(node, ops, freshness);
         }
         let timeout = self.dice.chance(self.mix.habits.impatient).then(|| self.dice.millis(1..=3000));
-        let ticket = self.submit_with(node, ops, freshness, timeout, None)?;
+        let ticket = self.submit_with(node, ops, Terms { freshness, timeout, queueing: None })?;
         if self.dice.chance(self.mix.habits.impatient) {
             let longest = self.dice.pick(&[2, 300]);
             let patience = self.dice.millis(0..=longest);
@@ -182,7 +179,7 @@ impl Simulation {
             ops.push(self.draw_write(site));
         }
         if self.dice.chance(habits.bulk) {
-            let place = self.draw_place(site, is_writable);
+            let place = self.draw_place(site, Mode::is_writable);
             let (first, deletes) = (self.draw_key(), self.dice.chance(0.4));
             ops.extend(
                 (first..first + 20).map(|key| if deletes { Op::Delete(place, key) } else { Op::put(place, key) }),
@@ -224,7 +221,7 @@ impl Simulation {
     }
 
     fn draw_write(&mut self, site: SiteId) -> Op {
-        let place = self.draw_place(site, is_writable);
+        let place = self.draw_place(site, Mode::is_writable);
         if self.dice.chance(self.mix.habits.deletes) {
             Op::Delete(place, self.draw_key())
         } else if self.dice.chance(self.mix.habits.comparing) {

@@ -7,6 +7,7 @@ use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
 use crate::history::Submission;
+use crate::network::links;
 use crate::program::{Op, Transcript, decode};
 use crate::simulation::Simulation;
 
@@ -22,8 +23,8 @@ impl Simulation {
         let (node, began) = (submission.node, submission.began);
         let was_cut = |some: &[NodeId], others: &[NodeId]| {
             let is_old = |from, to| self.network.cut_since(from, to).is_some_and(|at| at + CUT_NOTICED_WITHIN <= began);
-            let links = || some.iter().flat_map(|&one| others.iter().map(move |&other| (one, other)));
-            links().all(|(one, other)| is_old(one, other)) || links().all(|(one, other)| is_old(other, one))
+            links(some, others).all(|(from, to)| is_old(from, to))
+                || links(others, some).all(|(from, to)| is_old(from, to))
         };
         let members: Vec<_> = self.placement().nodes(node.site).collect();
         let others: Vec<_> = members.iter().copied().filter(|&member| member != node).collect();
