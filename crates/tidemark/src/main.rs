@@ -1,4 +1,8 @@
-//! The `tidemark` program. [`commands`] has a file for each command; [`local`] runs a whole cluster on one machine.
+//! The `tidemark` program. [`commands`] has a file for each command.
+//!
+//! Only `node` is the database. The other commands work from outside, through a folder ([`local::Folder`]) that names
+//! the nodes and holds the credentials: they start and signal processes ([`local`]), ask the admin ports ([`survey`],
+//! [`page`]), or speak SQL as any client would.
 
 mod commands;
 mod local;
@@ -8,6 +12,7 @@ mod page;
 mod source;
 mod sql;
 mod survey;
+mod watched;
 
 use std::process::ExitCode;
 

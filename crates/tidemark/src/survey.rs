@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::{Value, json};
 use tidemark_core::Role;
 use tidemark_plan::{Cluster, NodeAddresses};
 use tidemark_server::{AdminClient, NodeStatus, Secrets, Trust};
@@ -67,6 +69,20 @@ impl Roster {
         Ok(found)
     }
 
+    /// The `sites` of `endpoints.json`. `add_to_node` may say more of each node than where it listens.
+    pub fn endpoints(&self, add_to_node: impl Fn(&Member, &mut Value)) -> Value {
+        let node = |member: &Member| {
+            let NodeAddresses { client, admin, .. } = &member.addresses;
+            let mut node =
+                json!({ "name": member.name, "host": client.host, "port": client.port, "admin": admin.to_string() });
+            add_to_node(member, &mut node);
+            node
+        };
+        let site =
+            |name: &str| json!({ "dsn": self.dsn(name), "nodes": Vec::from_iter(self.members_of(name).map(node)) });
+        self.cluster.sites.iter().map(|one| (&one.name, site(&one.name))).collect()
+    }
+
     pub fn dsn(&self, site: &str) -> String {
         let hosts: Vec<_> = self.members_of(site).map(|member| member.addresses.client.to_string()).collect();
         let Secrets { client_user, client_password, .. } = &self.secrets;
@@ -98,6 +114,6 @@ fn escape_path(path: &std::path::Path) -> String {
 }
 
 fn escape(text: &str) -> String {
-    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte);
-    text.bytes().map(|byte| if plain(byte) { char::from(byte).into() } else { format!("%{byte:02X}") }).collect()
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+    utf8_percent_encode(text, ESCAPED).to_string()
 }

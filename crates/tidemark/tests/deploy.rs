@@ -15,6 +15,15 @@ use tidemark_server::{AdminClient, Secrets};
 
 struct Node(Child);
 
+impl Node {
+    /// Runs the script that `deploy` wrote.
+    fn start(cluster: &Cluster, name: &str, flags: &[&str]) -> Self {
+        let mut command = Command::new(cluster.path(&format!("out/nodes/{name}/start")));
+        command.env("TIDEMARK", env!("CARGO_BIN_EXE_tidemark")).current_dir(cluster.path(""));
+        Self(command.args(flags).env("RUST_LOG", "error").spawn().unwrap())
+    }
+}
+
 impl Drop for Node {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
@@ -30,11 +39,7 @@ fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
     let cluster = Cluster::new(&file, "");
     let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64 --inject-faults";
     cluster.run(deploy);
-    let start = |name: &str| {
-        let mut command = Command::new(cluster.path(&format!("out/nodes/{name}/start")));
-        command.env("TIDEMARK", env!("CARGO_BIN_EXE_tidemark")).current_dir(cluster.path(""));
-        Node(command.args(["--log-kept-mib", "1"]).env("RUST_LOG", "error").spawn().unwrap())
-    };
+    let start = |name| Node::start(&cluster, name, &["--log-kept-mib", "1"]);
     let mut nodes = Vec::from(["B-1", "A-1", "A-2", "A-3"].map(start));
     std::fs::rename(cluster.path("out/operator"), cluster.path("data")).unwrap();
     let endpoints = Endpoints::read(&cluster.path("data/endpoints.json")).unwrap();
@@ -89,11 +94,7 @@ fn a_machine_is_replaced_at_a_new_address_under_load_with_no_restart_of_the_othe
     let deploy = "deploy cluster.toml --out out --data-dir disk --memory 64";
     cluster.run(deploy);
     std::os::unix::fs::symlink("out/operator", cluster.path("data")).unwrap();
-    let start = |name: &str| {
-        let mut command = Command::new(cluster.path(&format!("out/nodes/{name}/start")));
-        command.env("TIDEMARK", env!("CARGO_BIN_EXE_tidemark")).current_dir(cluster.path(""));
-        Some(Node(command.env("RUST_LOG", "error").spawn().unwrap()))
-    };
+    let start = |name| Some(Node::start(&cluster, name, &[]));
     let names = ["A-1", "A-2", "A-3", "B-1", "B-2", "B-3"];
     let mut nodes = names.map(start);
     let target = |site| Endpoints::read(&cluster.path("data/endpoints.json")).unwrap().direct(site).unwrap();

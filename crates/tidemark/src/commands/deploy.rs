@@ -130,15 +130,7 @@ fn write_operator(path: &Path, authority: &Authority, roster: Roster) -> anyhow:
     authority.publish(&folder.tls())?;
 
     let roster = Roster { authority_file: Some(Path::new("tls").join(AUTHORITY_FILE)), ..roster };
-    let node = |member: &Member| {
-        let (client, admin) = (&member.addresses.client, member.addresses.admin.to_string());
-        json!({ "name": member.name, "host": client.host, "port": client.port, "admin": admin })
-    };
-    let sites = roster.cluster.sites.iter().map(|site| {
-        let nodes: Vec<_> = roster.members_of(&site.name).map(node).collect();
-        (site.name.clone(), json!({ "dsn": roster.dsn(&site.name), "nodes": nodes }))
-    });
-    let endpoints = json!({ "sites": serde_json::Map::from_iter(sites) });
+    let endpoints = json!({ "sites": roster.endpoints(|_, _| ()) });
     folder.replace(&lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
 }
 

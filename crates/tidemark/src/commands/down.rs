@@ -1,6 +1,6 @@
 //! `tidemark down`
 
-use crate::local::{Folder, FolderArgument, stop_all};
+use crate::local::{FolderArgument, stop_all};
 use crate::output::say;
 
 #[derive(clap::Args)]
@@ -10,7 +10,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let folder = Folder::at(&arguments.folder.dir)?;
+    let folder = arguments.folder.open()?;
     folder.check_local()?;
     match stop_all(&folder, folder.lock().ok().as_ref())? {
         0 if !folder.path.exists() => anyhow::bail!("there is no folder {folder}; give the --dir that `up` was given"),

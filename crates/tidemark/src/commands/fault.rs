@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
+use tidemark_server::Faults;
 
 use crate::local::{
     Child, Condition, Folder, FolderArgument, Process, Processes, change_faults, check_free, wait_until_gone,
@@ -71,7 +72,7 @@ struct Target {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let folder = &Folder::at(&arguments.folder.dir)?;
+    let folder = &arguments.folder.open()?;
     let roster = &folder.roster()?;
     if let Fault::Kill(_) | Fault::Start(_) | Fault::Pause(_) | Fault::Resume(_) | Fault::Wipe(_) = arguments.fault {
         folder.check_local()?;
@@ -93,9 +94,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Fault::Slow { site, ms } => {
             ensure!(roster.named(&site)?[0].site == site, "`{site}` is a node; only a whole site can be slowed");
-            let change = |faults: &mut tidemark_server::Faults| match ms {
-                0 => _ = faults.slow_ms.remove(&site),
-                _ => _ = faults.slow_ms.insert(site.clone(), ms),
+            let change = |faults: &mut Faults| {
+                faults.slow_ms.insert(site.clone(), ms);
+                faults.slow_ms.retain(|_, ms| *ms > 0);
             };
             change_faults(folder, roster, change).await?;
             say!("{site} sends with {ms} ms of extra delay.");

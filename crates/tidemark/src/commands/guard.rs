@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::local::{Condition, Folder, FolderArgument, Process, stop_all};
+use crate::local::{Condition, FolderArgument, Process, stop_all};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,7 +20,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let folder = Folder::at(&arguments.folder.dir)?;
+    let folder = arguments.folder.open()?;
     while arguments.owner.condition() != Condition::Stopped {
         std::thread::sleep(Duration::from_millis(100));
     }

@@ -1,17 +1,15 @@
 //! `tidemark page`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use tidemark_server::Secrets;
 use tokio::net::TcpListener;
 
-use crate::local::{Folder, FolderArgument};
+use crate::local::Folder;
 use crate::output::{note, say};
 use crate::page::{Access, open_in_browser, serve};
-use crate::source::Source;
-use crate::survey::Roster;
+use crate::watched::{Watched, WatchedArguments};
 
 const KEY_VARIABLE: &str = "TIDEMARK_PAGE_KEY";
 
@@ -20,15 +18,7 @@ const KEY_VARIABLE: &str = "TIDEMARK_PAGE_KEY";
                         choose the key; otherwise it is random.")]
 pub struct Arguments {
     #[command(flatten)]
-    folder: FolderArgument,
-
-    /// Watch the nodes that this cluster file lists, in place of those in DIR. For real machines without TLS
-    #[arg(long, value_name = "FILE", requires = "secrets")]
-    cluster: Option<PathBuf>,
-
-    /// The secrets file that goes with --cluster
-    #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
-    secrets: Option<PathBuf>,
+    watched: WatchedArguments,
 
     /// Where to listen. Port 0 is any free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
@@ -52,15 +42,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (roster, folder) = match arguments.cluster.zip(arguments.secrets) {
-        Some((cluster, secrets)) => {
-            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?, None)?, None)
-        }
-        None => {
-            let folder = Folder::at(&arguments.folder.dir)?;
-            (folder.roster()?, Some(folder))
-        }
-    };
+    let Watched { roster, folder } = arguments.watched.read()?;
     ensure!(
         arguments.listen.ip().is_loopback() || arguments.allow_unencrypted_network,
         "the page is not encrypted; reach it on loopback through `ssh -L` or a TLS proxy, or give \
@@ -73,7 +55,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     // A browser sends the part after `#` to nobody.
     let address = format!("http://{}/#key={key}", listener.local_addr()?);
     say!("{address}");
-    if let Some(Err(error)) = folder.as_ref().filter(|_| arguments.open).map(|it| open_in_browser(it, &address)) {
+    if let Some(Err(error)) = folder.as_ref().filter(|_| arguments.open).map(|folder| open_in_browser(folder, &address))
+    {
         note!("warning: cannot open a browser: {error:#}");
     }
     let is_deployed = folder.as_ref().map(Folder::state).transpose()?.is_some_and(|state| state.is_deployed);

@@ -1,36 +1,27 @@
 //! `tidemark status`
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tidemark_base::Mode;
 use tidemark_core::{FenceStatus, Role, Status, StreamStatus, TideStatus};
-use tidemark_server::{Faults, NodeStatus, Secrets};
+use tidemark_server::{Faults, NodeStatus};
 
-use crate::local::{Condition, Folder, FolderArgument, Processes};
+use crate::local::{Condition, Processes};
 use crate::output::say;
-use crate::source::Source;
 use crate::survey::{Member, Roster, ask_each, leader};
+use crate::watched::{Watched, WatchedArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    folder: FolderArgument,
+    watched: WatchedArguments,
 
     /// Print all that each node reports, as JSON
     #[arg(long)]
     json: bool,
-
-    /// Ask the nodes that this cluster file lists, in place of those in DIR. For real machines without TLS
-    #[arg(long, value_name = "FILE", requires = "secrets")]
-    cluster: Option<PathBuf>,
-
-    /// The secrets file that goes with --cluster
-    #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
-    secrets: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -52,19 +43,15 @@ struct Node {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (roster, processes, faults) = match arguments.cluster.zip(arguments.secrets) {
-        Some((cluster, secrets)) => {
-            (Roster::new(Source::read(&cluster)?.cluster()?, Secrets::load(&secrets)?, None)?, None, Faults::default())
-        }
-        None => {
-            let folder = Folder::at(&arguments.folder.dir)?;
-            let roster = folder.roster()?;
-            let state = folder.state()?;
-            let is_up = state.is_deployed || state.run.is_some();
-            ensure!(is_up, "the cluster in {folder} is down; run `{}`", folder.command("up"));
-            (roster, (!state.is_deployed).then(|| Processes::find(&folder)), Faults::load(&folder.faults_file())?)
-        }
-    };
+    let Watched { roster, folder } = arguments.watched.read()?;
+    let (mut processes, mut faults) = (None, Faults::default());
+    if let Some(folder) = &folder {
+        let state = folder.state()?;
+        let is_up = state.is_deployed || state.run.is_some();
+        ensure!(is_up, "the cluster in {folder} is down; run `{}`", folder.command("up"));
+        processes = (!state.is_deployed).then(|| Processes::find(folder));
+        faults = Faults::load(&folder.faults_file())?;
+    }
     let sites = survey(&roster, processes.as_ref()).await;
     if arguments.json {
         say!("{:#}", json!({ "sites": sites, "faults": faults }));
@@ -159,18 +146,14 @@ fn describe_node(node: &Node) -> String {
         (!core.serving, ", NOT SERVING"),
         (disk.full, ", DISK FULL"),
     ];
-    format!(
-        "{} {role}{}",
-        node.name,
-        remarks.iter().filter(|remark| remark.0).map(|remark| remark.1).collect::<String>()
-    )
+    format!("{} {role}{}", node.name, those_that_apply(&remarks))
 }
 
 /// For each owner, the lag of its table that is furthest behind.
 fn describe_copies(status: &Status) -> impl Iterator<Item = String> {
     let mut lags = BTreeMap::new();
     for copy in status.copies.iter().filter(|copy| copy.mode != Mode::Own) {
-        let lag_ms = lags.entry((&copy.owner, format!("{:?}", copy.mode).to_lowercase())).or_insert(0);
+        let lag_ms = lags.entry((&copy.owner, copy.mode.as_str())).or_insert(0);
         *lag_ms = copy.lag_ms.max(*lag_ms);
     }
     lags.into_iter().map(|((owner, mode), lag_ms)| format!("{owner} {mode} {lag_ms} ms"))
@@ -187,8 +170,11 @@ fn describe_stream(stream: &StreamStatus) -> String {
     text.extend((stream.unconfirmed > 0).then(|| format!(", {} unconfirmed", stream.unconfirmed)));
     let remarks =
         [(stream.bypassing, ", BYPASSING"), (!stream.reachable, ", UNREACHABLE"), (stream.reseeding, ", RESEEDING")];
-    text.extend(remarks.iter().filter(|remark| remark.0).map(|remark| remark.1));
-    text
+    text + &those_that_apply(&remarks)
+}
+
+fn those_that_apply(remarks: &[(bool, &str)]) -> String {
+    remarks.iter().filter_map(|&(applies, words)| applies.then_some(words)).collect()
 }
 
 fn show_summary(sites: &BTreeMap<String, Site>, faults: &Faults) {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tidemark_harness::{Endpoints, Topology};
 use tidemark_server::{AUTHORITY_FILE, Secrets, private_files};
 
 use crate::local::Process;
@@ -44,6 +45,12 @@ pub struct State {
     pub schema: Option<u32>,
     /// Whether this is the operator's folder that `deploy` wrote, and the nodes are on machines of their own.
     pub is_deployed: bool,
+}
+
+impl FolderArgument {
+    pub fn open(&self) -> anyhow::Result<Folder> {
+        Folder::at(&self.dir)
+    }
 }
 
 impl Folder {
@@ -120,6 +127,14 @@ impl Folder {
             Secrets::load(&self.secrets_file())?,
             self.authority_file(),
         )
+    }
+
+    pub fn endpoints(&self) -> anyhow::Result<Endpoints> {
+        Endpoints::read(&self.endpoints_file())
+    }
+
+    pub fn topology(&self) -> anyhow::Result<Topology> {
+        Topology::parse(&Source::read(&self.cluster_file())?.text)
     }
 
     /// Waits for the lock.

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use tidemark_plan::Cluster;
 use tidemark_server::{Authority, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -70,7 +71,7 @@ impl Launch {
         let mut running;
         let lock = folder.lock()?;
         ensure!(
-            Processes::find(&folder).0.is_empty(),
+            Processes::find(&folder).is_empty(),
             "the cluster in {folder} is already running; see it with `{}`, or stop it with `{}`",
             folder.command("status"),
             folder.command("down"),
@@ -81,14 +82,7 @@ impl Launch {
             None => Wanted::new(&Source::freight_cluster())?,
         };
         let (cluster, reservation) = wanted.resolve(&folder, self.keeps_ports)?;
-        let has_tls = self.tls || folder.authority_file().is_some();
-        let authority = has_tls.then(|| Authority::load_or_generate(&folder.tls())).transpose()?;
-        let roster = Roster::new(cluster, Secrets::load_or_generate(&folder.secrets_file())?, folder.authority_file())?;
-        if let Some(authority) = authority {
-            for member in &roster.members {
-                authority.issue(&folder.tls().join(&member.name), &member.name, &member.hosts())?;
-            }
-        }
+        let roster = self.issue_credentials(&folder, cluster)?;
         roster.members.iter().try_for_each(check_free)?;
 
         let memory_mib = self.memory_mib.or(folder.state()?.memory_mib);
@@ -98,6 +92,19 @@ impl Launch {
         running = Running { folder, roster, run, nodes: Vec::new(), guard: None, is_blank, is_let_go: false };
         running.spawn(&lock, owner, memory_mib)?;
         Ok((running, reservation))
+    }
+
+    /// Keeps the secrets and the authority that the folder has. The nodes' certificates are new at each start.
+    fn issue_credentials(&self, folder: &Folder, cluster: Cluster) -> anyhow::Result<Roster> {
+        let has_tls = self.tls || folder.authority_file().is_some();
+        let authority = has_tls.then(|| Authority::load_or_generate(&folder.tls())).transpose()?;
+        let roster = Roster::new(cluster, Secrets::load_or_generate(&folder.secrets_file())?, folder.authority_file())?;
+        if let Some(authority) = authority {
+            for member in &roster.members {
+                authority.issue(&folder.tls().join(&member.name), &member.name, &member.hosts())?;
+            }
+        }
+        Ok(roster)
     }
 }
 
@@ -114,14 +121,16 @@ impl Running {
         let mut exits = signal(SignalKind::child())?;
         while self.folder.state()?.run == Some(self.run) {
             let _ = tokio::time::timeout(Duration::from_millis(200), exits.recv()).await;
-            let mut stopped = Vec::new();
+            let count_before = self.nodes.len();
             self.nodes.retain_mut(|node| {
-                node.exit_status().map(|status| stopped.push((node.failure(status), status))).is_none()
+                let Some(status) = node.exit_status() else { return true };
+                // One that a signal ended has no code, and did not fail.
+                if status.code().is_some_and(|code| code != 0) {
+                    note!("warning: {}", node.failure(status));
+                }
+                false
             });
-            for (failure, _) in stopped.iter().filter(|(_, status)| status.code().is_some_and(|code| code != 0)) {
-                note!("warning: {failure}");
-            }
-            if !stopped.is_empty() {
+            if self.nodes.len() < count_before {
                 write_endpoints(&self.folder, &self.folder.lock()?, &self.roster)?;
             }
         }
@@ -196,14 +205,9 @@ pub async fn until_interrupted<T>(work: impl Future<Output = anyhow::Result<T>>)
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted; the nodes have been stopped")]
 pub struct Interrupted;
-
-impl std::fmt::Display for Interrupted {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("interrupted; the nodes have been stopped")
-    }
-}
 
 /// A third of what the machine or its container has, so that clients and the page cache have room too.
 fn default_memory_mib(node_count: usize) -> u64 {

@@ -20,11 +20,15 @@ use crate::survey::{Member, Roster};
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The nodes that run on a folder's data, by name.
-pub struct Processes(pub BTreeMap<String, Process>);
+pub struct Processes(BTreeMap<String, Process>);
 
 impl Processes {
     pub fn find(folder: &Folder) -> Self {
         Self(Process::find(|arguments| node_name(folder, arguments)).into_iter().collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn of(&self, member: &Member) -> Option<Process> {
@@ -109,15 +113,16 @@ impl Child {
 
 /// Stops every node, any other guard and the demo's page, even if the folder has been deleted. Returns how many nodes ran.
 pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
-    let nodes: Vec<_> = Process::find(|words| node_name(folder, words)).into_iter().map(|found| found.1).collect();
+    let nodes: Vec<_> =
+        Process::find(|arguments| node_name(folder, arguments)).into_iter().map(|(_, node)| node).collect();
     for node in &nodes {
         node.signal(Signal::TERM)?;
         node.signal(Signal::CONT)?;
     }
     wait_until_gone(&nodes, STOP_PATIENCE);
-    let guards = Process::find(|arguments| (is_guard(folder, arguments) || is_page(folder, arguments)).then_some(()));
-    let guards = guards.into_iter().map(|found| found.1).filter(|guard| guard.pid != std::process::id());
-    let all: Vec<_> = nodes.iter().copied().chain(guards).collect();
+    let others = Process::find(|arguments| (is_guard(folder, arguments) || is_page(folder, arguments)).then_some(()));
+    let others = others.into_iter().map(|((), other)| other).filter(|other| other.pid != std::process::id());
+    let all: Vec<_> = nodes.iter().copied().chain(others).collect();
     all.iter().try_for_each(|process| process.signal(Signal::KILL))?;
     ensure!(wait_until_gone(&all, 6 * STOP_PATIENCE), "some nodes outlive SIGKILL; see whether a disk hangs");
     if let Some(lock) = lock.filter(|_| folder.has_cluster()) {
@@ -131,20 +136,11 @@ pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
 
 pub fn write_endpoints(folder: &Folder, lock: &Lock, roster: &Roster) -> anyhow::Result<()> {
     let processes = Processes::find(folder);
-    let node = |member: &Member| {
-        json!({
-            "name": member.name,
-            "host": member.addresses.client.host,
-            "port": member.addresses.client.port,
-            "admin": member.addresses.admin.to_string(),
-            "pid": processes.of(member).map(|process| process.pid),
-            "data_dir": folder.nodes().join(&member.name).to_string_lossy(),
-            "log": folder.log_file(&member.name).to_string_lossy(),
-        })
-    };
-    let site =
-        |name: &str| json!({ "dsn": roster.dsn(name), "nodes": roster.members_of(name).map(node).collect::<Vec<_>>() });
-    let sites: BTreeMap<_, _> = roster.cluster.sites.iter().map(|one| (&one.name, site(&one.name))).collect();
+    let sites = roster.endpoints(|member, node| {
+        node["pid"] = json!(processes.of(member).map(|process| process.pid));
+        node["data_dir"] = json!(folder.nodes().join(&member.name).to_string_lossy());
+        node["log"] = json!(folder.log_file(&member.name).to_string_lossy());
+    });
     let endpoints = json!({ "sites": sites, "cluster_file": folder.cluster_file().to_string_lossy() });
     folder.replace(lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
 }

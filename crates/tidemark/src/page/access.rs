@@ -53,7 +53,9 @@ pub async fn check_origin(
     let Some(host) = text(&request, header::HOST).filter(|host| access.is_own_host(host)) else {
         return Err((StatusCode::MISDIRECTED_REQUEST, "unknown host name; give it to `tidemark page --host`\n"));
     };
-    if text(&request, header::ORIGIN).is_some_and(|origin| origin.split_once("://").map(|it| it.1) != Some(host)) {
+    if text(&request, header::ORIGIN)
+        .is_some_and(|origin| origin.split_once("://").map(|(_, authority)| authority) != Some(host))
+    {
         return Err((StatusCode::FORBIDDEN, "requests from other web sites are refused\n"));
     }
     let mut response = next.run(request).await;

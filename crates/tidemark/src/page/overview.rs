@@ -141,7 +141,8 @@ impl Watch {
             };
             Node { name: member.name.clone(), state, is_disk_full: status.is_ok_and(|status| status.disk.full) }
         };
-        let best = leader.or_else(|| statuses().filter(|it| it.core.serving).max_by_key(|it| it.core.applied));
+        let best =
+            leader.or_else(|| statuses().filter(|status| status.core.serving).max_by_key(|status| status.core.applied));
         Site {
             name: name.into(),
             nodes: answers().map(node).collect(),

@@ -37,11 +37,15 @@ impl Rates {
         };
         add_buckets(&mut self.reads, &before.reads, &after.reads);
         add_buckets(&mut self.writes, &before.writes, &after.writes);
-        for (before, after) in before.refusals.iter().zip(&after.refusals).filter(|it| it.1.1 > it.0.1) {
-            *self.refusals.entry(after.0.clone()).or_default() += rate(before.1, after.1);
+        for ((_, before), (sqlstate, after)) in before.refusals.iter().zip(&after.refusals) {
+            if after > before {
+                *self.refusals.entry(sqlstate.clone()).or_default() += rate(*before, *after);
+            }
         }
-        for (before, after) in before.blame.iter().zip(&after.blame).filter(|it| it.1.count > it.0.count) {
-            *self.blame.entry(after.site.clone()).or_default() += rate(before.count, after.count);
+        for (before, after) in before.blame.iter().zip(&after.blame) {
+            if after.count > before.count {
+                *self.blame.entry(after.site.clone()).or_default() += rate(before.count, after.count);
+            }
         }
     }
 

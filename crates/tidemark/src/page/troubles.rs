@@ -77,7 +77,7 @@ impl Evidence<'_> {
     fn refused_elsewhere(&self, lost: &Site) -> Vec<Effect> {
         let name = &lost.name;
         let those = |test: &dyn Fn(&Site) -> bool| {
-            list(self.sites.iter().filter(|it| test(it) && !self.is_cut_off(it)).map(|it| &it.name[..]))
+            list(self.sites.iter().filter(|site| test(site) && !self.is_cut_off(site)).map(|site| &site.name[..]))
         };
         let readers = those(&|site| site.has_stalled_copy_of(lost)).map(|sites| {
             let why = "It may have committed changes that they have not seen.";
@@ -92,7 +92,8 @@ impl Evidence<'_> {
 
     fn refused_inside(&self, site: &Site) -> Vec<Effect> {
         let name = &site.name;
-        let those = |test: &dyn Fn(&Site) -> bool| list(self.sites.iter().filter(|it| test(it)).map(|it| &it.name[..]));
+        let those =
+            |test: &dyn Fn(&Site) -> bool| list(self.sites.iter().filter(|site| test(site)).map(|site| &site.name[..]));
         let reads = those(&|other| site.has_stalled_copy_of(other)).map(|sites| {
             refused("55T02", format!("At {name}: writes that read rows of {sites}"), "Its copies have stopped.")
         });

@@ -117,6 +117,5 @@ fn sum_line(folder: &Path, name: &str) -> anyhow::Result<String> {
         anyhow::Ok(hash.finish())
     };
     let hash = read().with_context(|| format!("cannot read {name}"))?;
-    let digits: String = hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
-    Ok(format!("{digits}  {name}\n"))
+    Ok(format!("{}  {name}\n", hex::encode(hash)))
 }

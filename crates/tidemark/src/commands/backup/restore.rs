@@ -15,9 +15,8 @@ use tokio::runtime::Runtime;
 use super::manifest::{Definition, Manifest};
 use super::{SCHEMA_QUERY, ask};
 use crate::commands::load::{Format, Job, Progress, send_file};
-use crate::local::{Folder, FolderArgument};
+use crate::local::FolderArgument;
 use crate::output::{note, say};
-use crate::source::Source;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,9 +52,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         say!("{shown} is whole: {}.", manifest.summary());
         return Ok(());
     }
-    let folder = Folder::at(&arguments.folder.dir)?;
-    let endpoints = Endpoints::read(&folder.endpoints_file())?;
-    let topology = Topology::parse(&Source::read(&folder.cluster_file())?.text)?;
+    let folder = arguments.folder.open()?;
+    let endpoints = folder.endpoints()?;
+    let topology = folder.topology()?;
     for owner in &manifest.owners {
         let exists = topology.sites.contains(owner) || topology.groups.iter().any(|(group, _)| group == owner);
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tidemark_harness::{Connection, Endpoints, Failure, Target, Topology};
+use tidemark_harness::{Connection, Failure, Target};
 use tokio::task::JoinSet;
 
 use super::manifest::Manifest;
@@ -18,11 +18,13 @@ use super::{SCHEMA_QUERY, ask};
 use crate::local::{Folder, FolderArgument};
 use crate::out_folder;
 use crate::output::{note, say};
-use crate::source::Source;
 
 const ATTEMPTS: usize = 6;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PAGE_ROWS_MAX: usize = 4096;
+/// What a page that is too large is refused with.
+const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+const OUT_OF_MEMORY: &str = "53200";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,7 +44,7 @@ struct Site {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (folder, out, began) = (Folder::at(&arguments.folder.dir)?, &arguments.backup, Instant::now());
+    let (folder, out, began) = (arguments.folder.open()?, &arguments.backup, Instant::now());
     let sites = sites(&folder)?;
     ensure!(out_folder::is_missing_or_empty(out), "{} is not empty; give a new folder", out.display());
     out_folder::make_private(out)?;
@@ -56,7 +58,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         fs::read_dir(out)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         match error.downcast_ref().map(Failure::code).filter(|_| attempt < ATTEMPTS) {
             None => return Err(error.context("no backup was made; see `tidemark status`")),
-            Some("54000" | "53200") => page_rows_max = page_rows_max.div_ceil(16),
+            Some(PROGRAM_LIMIT_EXCEEDED | OUT_OF_MEMORY) => page_rows_max = page_rows_max.div_ceil(16),
             Some(_) => {}
         }
         note!("{error:#}\nStarting again.");
@@ -69,8 +71,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn sites(folder: &Folder) -> anyhow::Result<Vec<Site>> {
-    let endpoints = Endpoints::read(&folder.endpoints_file())?;
-    let topology = Topology::parse(&Source::read(&folder.cluster_file())?.text)?;
+    let endpoints = folder.endpoints()?;
+    let topology = folder.topology()?;
     let site = |name: &String| {
         let groups = topology.groups.iter().filter(|(_, members)| members[0] == *name).map(|(group, _)| group);
         let owners = std::iter::once(name).chain(groups).cloned().collect();

@@ -22,9 +22,8 @@ use tokio::task::JoinSet;
 pub use self::progress::Progress;
 pub use self::records::Format;
 use self::records::Records;
-use crate::local::{Folder, FolderArgument};
+use crate::local::FolderArgument;
 use crate::output::say;
-use crate::source::Source;
 
 /// Well inside a transaction's limit, and short enough not to hold up a site's other work for long.
 const BATCH_ROWS: u64 = 10_000;
@@ -94,9 +93,9 @@ struct Load {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let folder = Folder::at(&arguments.folder.dir)?;
-    let endpoints = Endpoints::read(&folder.endpoints_file())?;
-    let topology = Topology::parse(&Source::read(&folder.cluster_file())?.text)?;
+    let folder = arguments.folder.open()?;
+    let endpoints = folder.endpoints()?;
+    let topology = folder.topology()?;
     let (path, began) = (&arguments.file, Instant::now());
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
