@@ -9,8 +9,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_harness::{Answer, Connection, Endpoints, Failure, Row, Target, Writer};
 use tokio::task::JoinSet;
 
-use crate::freight::{self, Freight, invariants};
-use crate::tally::Ledger;
+use crate::freight::invariants::{self, Account};
+use crate::freight::{self, Freight};
 
 /// One makes and sends a batch while the other's commits.
 const LOADERS_PER_SITE: usize = 2;
@@ -84,19 +84,14 @@ impl Admin {
     }
 
     /// Checks each site until its invariants hold or `patience` ends, since copies may trail. Returns what is wrong.
-    /// Each site comes with the bookings that it began with, and what its terminals were told since.
-    pub async fn settle(
-        &self,
-        freight: &Arc<Freight>,
-        sites: Vec<(String, i64, Ledger)>,
-        patience: Duration,
-    ) -> Vec<String> {
+    pub async fn settle(&self, freight: &Arc<Freight>, accounts: Vec<Account>, patience: Duration) -> Vec<String> {
         let (deadline, mut checks) = (Instant::now() + patience, JoinSet::new());
-        for (site, bookings_before, ledger) in sites {
+        for account in accounts {
             let (mut admin, freight) = (self.clone(), freight.clone());
             checks.spawn(async move {
                 loop {
-                    let checked = invariants::check(&mut admin, &freight, &site, bookings_before, ledger).await;
+                    let checked = invariants::check(&mut admin, &freight, &account).await;
+                    let site = &account.site;
                     let wrong = checked.unwrap_or_else(|error| vec![format!("{site}: cannot be checked: {error:#}")]);
                     if wrong.is_empty() || Instant::now() > deadline {
                         return wrong;

@@ -11,7 +11,7 @@ use crate::options::TimedFault;
 /// Returns the faults as they happened: when each was in force, with the nodes by name.
 pub async fn inject(control: &Control, faults: &[TimedFault], start: Instant, warmup: u64) -> Result<Vec<TimedFault>> {
     let mut faults = faults.to_vec();
-    faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+    faults.sort_by(|one, other| one.at.total_cmp(&other.at));
     let mut last_leader = None;
     for fault in &mut faults {
         tokio::time::sleep_until(start + Duration::from_secs_f64((warmup as f64 + fault.at).max(0.0))).await;

@@ -15,7 +15,7 @@ use crate::Options;
 use crate::cpu::Usage;
 use crate::freight::Freight;
 use crate::freight::transactions::{Generator, Traffic};
-use crate::report::Moment;
+use crate::report::TimelinePoint;
 use crate::tally::{Second, SiteTally};
 use crate::worker::messages::{Order, Part, Reply, Schedule, Setup, receive, send};
 
@@ -34,9 +34,14 @@ pub struct Fleet {
 #[derive(Default)]
 pub struct Measured {
     pub sites: BTreeMap<String, SiteTally>,
-    pub timeline: Vec<Moment>,
+    pub timeline: Vec<TimelinePoint>,
     pub server_cpu_seconds: f64,
     pub driver_cpu_seconds: f64,
+}
+
+struct CpuSample {
+    servers: Usage,
+    workers: Usage,
 }
 
 struct Worker {
@@ -51,7 +56,7 @@ impl Fleet {
         let mut sites = Vec::new();
         for site in &options.sites {
             let (share, target) = (freight.topology.shares[site], endpoints.nodes(site)?);
-            if share > 0.0 && !Generator::new(freight, site, &traffic).statements.is_empty() {
+            if share > 0.0 && Generator::new(freight, site, &traffic).is_some() {
                 let count = target.addresses.len().max((options.terminals as f64 * share).round() as usize);
                 sites.push(Part { site: site.clone(), target, terminals: (0..count).collect(), share });
             }
@@ -82,7 +87,7 @@ impl Fleet {
     pub async fn run(&mut self, schedule: &Schedule, endpoints_file: &Path) -> Result<Measured> {
         self.order(&Order::Run(schedule.clone())).await?;
         let pids: BTreeSet<_> = self.workers.iter().filter_map(|worker| worker.process.id()).collect();
-        let sample = || (Usage::of_servers(endpoints_file), Usage::of(&pids));
+        let sample = || CpuSample { servers: Usage::of_servers(endpoints_file), workers: Usage::of(&pids) };
         let (mut measured, mut before) = (Measured::default(), sample());
         for number in 1..=schedule.load_seconds() {
             let mut second = Second::default();
@@ -91,13 +96,13 @@ impl Fleet {
                 second.add(&part);
             }
             let (now, end) = (sample(), number as i64 - schedule.warmup as i64);
-            let moment = Moment::new(end, &second, now.0.seconds_since(&before.0));
+            let point = TimelinePoint::new(end, &second, now.servers.seconds_since(&before.servers));
             if (1..=schedule.seconds as i64).contains(&end) {
-                measured.server_cpu_seconds += moment.server_cores;
-                measured.driver_cpu_seconds += now.1.seconds_since(&before.1);
+                measured.server_cpu_seconds += point.server_cores;
+                measured.driver_cpu_seconds += now.workers.seconds_since(&before.workers);
             }
-            eprintln!("{moment}");
-            measured.timeline.push(moment);
+            eprintln!("{point}");
+            measured.timeline.push(point);
             before = now;
         }
         for reply in self.replies().await? {

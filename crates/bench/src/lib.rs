@@ -3,6 +3,9 @@
 //! It speaks only the PostgreSQL protocol, so it drives PostgreSQL too. The figures cannot flatter the server:
 //! arrivals take no notice of answers, a transaction is timed from when it was due, and one that is refused or
 //! never finishes counts as an endless wait.
+//!
+//! This process is the coordinator. It loads and checks through `admin`, and has a `fleet` of `worker` processes hold
+//! the terminals. Each keeps a `tally`, and the sum becomes the `report`. Only `freight` knows the schema.
 
 mod admin;
 mod cpu;
@@ -27,6 +30,7 @@ use tokio::time::Instant;
 use crate::admin::Admin;
 use crate::fleet::Fleet;
 use crate::freight::Freight;
+use crate::freight::invariants::Account;
 pub use crate::options::Options;
 use crate::report::Report;
 use crate::tally::Ledger;
@@ -121,9 +125,10 @@ impl<'a> Bench<'a> {
         let check = async |ledgers: &BTreeMap<String, Ledger>| {
             eprintln!("checking the invariants");
             let ledger = |site| ledgers.get(site).copied().unwrap_or_default();
-            let sites = options.sites.iter().zip(&bookings_before);
-            let sites = sites.map(|(site, before)| (site.clone(), *before, ledger(site))).collect();
-            admin.settle(&self.freight, sites, Duration::from_secs(options.settle)).await
+            let account =
+                |(site, &bookings_before)| Account { site: String::clone(site), bookings_before, ledger: ledger(site) };
+            let accounts = options.sites.iter().zip(&bookings_before).map(account).collect();
+            admin.settle(&self.freight, accounts, Duration::from_secs(options.settle)).await
         };
 
         let mut results = Results { options, load, runs: Vec::new(), violations: Vec::new() };

@@ -33,7 +33,7 @@ pub struct Report {
     pub driver_cpu_us_per_transaction: Option<f64>,
     pub refusal_examples: BTreeMap<String, String>,
     pub faults: Vec<TimedFault>,
-    pub timeline: Vec<Moment>,
+    pub timeline: Vec<TimelinePoint>,
 }
 
 #[derive(Serialize)]
@@ -70,7 +70,7 @@ pub struct Port {
 
 /// What ended in one second.
 #[derive(Serialize)]
-pub struct Moment {
+pub struct TimelinePoint {
     /// When it ended, counted from the start of the window.
     pub second: i64,
     pub completed: u64,
@@ -96,7 +96,9 @@ impl Report {
             rate: schedule.rate,
             overall: Summary::new(&overall, schedule.seconds),
             kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
-            worst_port: booking.max_by(|a, b| a.1.bookings.compare(&b.1.bookings)).map(|(site, _)| site.clone()),
+            worst_port: booking
+                .max_by(|(_, one), (_, other)| one.bookings.compare(&other.bookings))
+                .map(|(site, _)| site.clone()),
             ports,
             copy_age: Quantiles::of_samples(&all.copy_ages),
             start_lag: Quantiles::new(&all.start_lags, all.start_lags.count()),
@@ -164,7 +166,7 @@ impl Port {
     }
 }
 
-impl Moment {
+impl TimelinePoint {
     pub fn new(end: i64, second: &Second, server_cores: f64) -> Self {
         let booking = |quantile| second.bookings.quantile_ms(quantile, second.bookings.count());
         Self {
@@ -226,7 +228,7 @@ impl fmt::Display for Quantiles {
     }
 }
 
-impl fmt::Display for Moment {
+impl fmt::Display for TimelinePoint {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { second, completed, refused, waiting, server_cores, .. } = self;
         let [p50, p99] =

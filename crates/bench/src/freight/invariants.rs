@@ -12,22 +12,24 @@ use super::{Freight, POOL_KINDS, VOYAGES};
 use crate::admin::Admin;
 use crate::tally::Ledger;
 
-/// The violations among what `site` loaded: its own rows, their copies, and the groups that it is the first of.
-/// `ledger` is what its terminals were told since it had `bookings_before`.
-pub async fn check(
-    admin: &mut Admin,
-    freight: &Freight,
-    site: &str,
-    bookings_before: i64,
-    ledger: Ledger,
-) -> Result<Vec<String>> {
+/// What a site's bookings must add up to.
+pub struct Account {
+    pub site: String,
+    pub bookings_before: i64,
+    /// What its terminals were told since.
+    pub ledger: Ledger,
+}
+
+/// The violations among what a site loaded: its own rows, their copies, and the groups that it is the first of.
+pub async fn check(admin: &mut Admin, freight: &Freight, account: &Account) -> Result<Vec<String>> {
+    let Account { site, bookings_before, ledger } = account;
     let mut wrong = own_rows(admin, freight, site).await?;
     let change = count_bookings(admin, site).await? - bookings_before;
     if !ledger.possible_change().contains(&change) {
         wrong.push(format!("{site}: bookings changed by {change}, but its terminals were told {ledger:?}"));
     }
     wrong.extend(copies(admin, freight, site).await?);
-    for (group, members) in freight.topology.groups.iter().filter(|(_, members)| members[0] == site) {
+    for (group, members) in freight.topology.groups.iter().filter(|(_, members)| members[0] == *site) {
         wrong.extend(pool(admin, group, members).await?);
     }
     Ok(wrong)

@@ -1,6 +1,7 @@
 //! The five transactions: their text as `pgbench -M prepared` sends it, and their random arguments.
 
 use clap::ValueEnum;
+use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +31,11 @@ pub struct Traffic {
 
 /// Makes up one site's transactions.
 pub struct Generator {
-    /// The kinds that the site runs, with their text. Empty if the mix leaves it none.
+    /// The kinds that the site runs, with their text.
     pub statements: Vec<(Kind, String)>,
-    mix: Weighted,
-    voyages: Weighted,
-    pool_kinds: Weighted,
+    mix: WeightedIndex<f64>,
+    voyages: WeightedIndex<f64>,
+    pool_kinds: WeightedIndex<f64>,
     partners: i64,
     groups: i64,
     top_capacity: i64,
@@ -50,38 +51,55 @@ impl Kind {
     pub const ALL: [Self; 5] = [Self::Quote, Self::Book, Self::Cancel, Self::Replan, Self::Lease];
 
     pub fn name(self) -> &'static str {
-        ["quote", "book", "cancel", "replan", "lease"][self as usize]
+        match self {
+            Self::Quote => "quote",
+            Self::Book => "book",
+            Self::Cancel => "cancel",
+            Self::Replan => "replan",
+            Self::Lease => "lease",
+        }
+    }
+
+    fn standard_percent(self) -> f64 {
+        match self {
+            Self::Quote => 45.0,
+            Self::Book => 28.0,
+            Self::Cancel => 20.0,
+            Self::Replan => 4.0,
+            Self::Lease => 3.0,
+        }
     }
 }
 
 impl Traffic {
     fn weight(&self, kind: Kind) -> f64 {
         if self.mix.is_empty() {
-            return [45.0, 28.0, 20.0, 4.0, 3.0][kind as usize];
+            return kind.standard_percent();
         }
         self.mix.iter().filter(|(named, _)| *named == kind).map(|(_, weight)| weight).sum()
     }
 }
 
 impl Generator {
-    pub fn new(freight: &Freight, site: &str, traffic: &Traffic) -> Self {
+    /// `None` if the mix leaves the site nothing to run.
+    pub fn new(freight: &Freight, site: &str, traffic: &Traffic) -> Option<Self> {
         let (partners, groups) = (freight.partners(site), freight.topology.groups_of(site));
         let runs = |kind: &Kind| traffic.weight(*kind) > 0.0 && (*kind != Kind::Lease || !groups.is_empty());
         let kinds = || Kind::ALL.into_iter().filter(runs);
-        Self {
+        Some(Self {
             statements: kinds().map(|kind| (kind, text(kind, site, &partners, &groups))).collect(),
-            mix: Weighted::new(kinds().map(|kind| traffic.weight(kind))),
-            voyages: Weighted::zipf(VOYAGES, traffic.skew.unwrap_or(VOYAGE_SKEW)),
-            pool_kinds: Weighted::zipf(POOL_KINDS, traffic.skew.unwrap_or(POOL_SKEW)),
+            mix: WeightedIndex::new(kinds().map(|kind| traffic.weight(kind))).ok()?,
+            voyages: zipf(VOYAGES, traffic.skew.unwrap_or(VOYAGE_SKEW)),
+            pool_kinds: zipf(POOL_KINDS, traffic.skew.unwrap_or(POOL_SKEW)),
             partners: partners.len() as i64,
             groups: groups.len() as i64,
             top_capacity: freight.top_capacity,
-        }
+        })
     }
 
     pub fn draw(&self, random: &mut impl Rng) -> Transaction {
-        let statement = self.mix.draw(random);
-        let voyage = self.voyages.draw(random) as i64 + 1;
+        let statement = random.sample(&self.mix);
+        let voyage = random.sample(&self.voyages) as i64 + 1;
         let slot = random.random_range(1..=self.top_capacity / voyage + 1);
         let first = random.random_range(1..=self.partners);
         let second = first % self.partners + 1;
@@ -92,7 +110,7 @@ impl Generator {
             Kind::Cancel => vec![voyage, slot],
             Kind::Replan => vec![voyage, first, random.random_range(1..=100)],
             Kind::Lease => {
-                let kind = self.pool_kinds.draw(random) as i64 + 1;
+                let kind = random.sample(&self.pool_kinds) as i64 + 1;
                 vec![random.random_range(1..=self.groups), kind, random.random_range(0..=1) * 2 - 1]
             }
         };
@@ -112,29 +130,9 @@ fn text(kind: Kind, site: &str, partners: &[String], groups: &[String]) -> Strin
     }
 }
 
-/// Draws indexes in proportion to their weights.
-struct Weighted {
-    running_totals: Vec<f64>,
-}
-
-impl Weighted {
-    fn new(weights: impl Iterator<Item = f64>) -> Self {
-        let add = |total: &mut f64, weight| {
-            *total += weight;
-            Some(*total)
-        };
-        Self { running_totals: weights.scan(0.0, add).collect() }
-    }
-
-    fn zipf(count: i64, exponent: f64) -> Self {
-        Self::new((1..=count).map(|rank| (rank as f64).powf(-exponent)))
-    }
-
-    fn draw(&self, random: &mut impl Rng) -> usize {
-        let (total, others) = self.running_totals.split_last().expect("there is something to draw");
-        let point = random.random::<f64>() * total;
-        others.partition_point(|&running| running <= point)
-    }
+/// Draws a rank, less one.
+fn zipf(count: i64, exponent: f64) -> WeightedIndex<f64> {
+    WeightedIndex::new((1..=count).map(|rank| (rank as f64).powf(-exponent))).expect("the first weight is 1")
 }
 
 #[cfg(test)]
@@ -144,7 +142,7 @@ mod tests {
     use super::*;
 
     fn share(traffic: &Traffic, matches: impl Fn(Kind, &[i64]) -> bool) -> f64 {
-        let generator = Generator::new(&crate::freight::standard(6_000_000), "CNSHA", traffic);
+        let generator = Generator::new(&crate::freight::standard(6_000_000), "CNSHA", traffic).unwrap();
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let drawn = (0..100_000).map(|_| generator.draw(&mut random));
         drawn.filter(|drawn| matches(generator.statements[drawn.statement].0, &drawn.parameters)).count() as f64 / 1e5
@@ -161,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_port_names_its_partners_in_file_order_and_leases_only_in_a_group() {
-        let generator = Generator::new(&crate::freight::standard(1), "ZADUR", &Traffic::default());
+        let generator = Generator::new(&crate::freight::standard(1), "ZADUR", &Traffic::default()).unwrap();
         let (_, last) = generator.statements.last().unwrap();
         assert_eq!(last, "SELECT replan('ZADUR', $1, ('{NLRTM,ESVLC,BRSSZ}'::text[])[$2], $3 > 1);");
     }

@@ -74,7 +74,8 @@ impl Site {
             protocol: setup.protocol,
             answer_timeout: setup.answer_timeout,
             terminals: part.terminals.clone(),
-            generator: Generator::new(&setup.freight, &part.site, &setup.traffic),
+            generator: Generator::new(&setup.freight, &part.site, &setup.traffic)
+                .expect("only a site with work gets terminals"),
             reports_age: Cell::new(true),
             state: RefCell::new(State {
                 idle: Vec::new(),
