@@ -101,7 +101,7 @@ impl Canvas<'_> {
         let mut moments: BTreeMap<Time, ([u32; OUTCOMES.len()], Option<f64>)> = BTreeMap::new();
         for attempt in record.attempts.iter().filter(|attempt| record.layout.nodes[attempt.node].site == site) {
             let (counts, lag_ms) = moments.entry(attempt.end / width * width).or_default();
-            counts[outcome_index(attempt)] += 1;
+            counts[bar_of(attempt) as usize] += 1;
             if let Some(view) = attempt.view().filter(|_| !attempt.request.can_write()) {
                 *lag_ms = Some(view.lag_ms.max(lag_ms.unwrap_or(0.0)));
             }
@@ -161,13 +161,24 @@ impl Canvas<'_> {
     }
 }
 
-/// An index into [`OUTCOMES`]. Refusals that the client brought on itself are drawn as conflicts.
-fn outcome_index(attempt: &Attempt) -> usize {
+/// In the order of [`OUTCOMES`].
+enum Bar {
+    Write,
+    Read,
+    /// A refusal that the client brought on itself.
+    Conflict,
+    Refused,
+    Unknown,
+}
+
+fn bar_of(attempt: &Attempt) -> Bar {
+    const OWN_DOING: [&str; 5] = ["40001", "rollback", "42501", "55T03", "55T05"];
     match &attempt.outcome {
-        Outcome::Committed(_) => usize::from(!attempt.wrote()),
-        Outcome::Refused { code, .. } if ["40001", "rollback", "42501", "55T03", "55T05"].contains(&code.as_str()) => 2,
-        Outcome::Refused { .. } => 3,
-        Outcome::Unknown { .. } => 4,
+        Outcome::Committed(_) if attempt.wrote() => Bar::Write,
+        Outcome::Committed(_) => Bar::Read,
+        Outcome::Refused { code, .. } if OWN_DOING.contains(&code.as_str()) => Bar::Conflict,
+        Outcome::Refused { .. } => Bar::Refused,
+        Outcome::Unknown { .. } => Bar::Unknown,
     }
 }
 

@@ -19,6 +19,7 @@ mod tests;
 mod versions;
 mod views;
 
+pub use self::history::ALREADY_COMMITTED;
 use self::history::History;
 pub use self::refusals::PASSING_CODES;
 use crate::record::{Record, Time};

@@ -23,21 +23,33 @@ pub fn check(history: &History, bases: &Bases, verdict: &mut Verdict) -> Replaye
     let placed = history.transactions.values().filter_map(|transaction| {
         // One without an answer has a position only because the feed shows its write.
         let reads_only = transaction.answered.is_some_and(|attempt| !attempt.wrote());
-        Some((transaction.position?, reads_only, transaction))
+        Some(Placed { position: transaction.position?, reads_only, transaction })
     });
     let mut placed: Vec<_> = placed.collect();
-    placed.sort_by_key(|(position, reads_only, _)| (*position, *reads_only));
-    let writers: Vec<_> = placed.iter().filter(|(_, reads_only, _)| !reads_only).collect();
+    placed.sort_by_key(|placed| (placed.position, placed.reads_only));
+    let writers: Vec<_> = placed.iter().filter(|placed| !placed.reads_only).collect();
     for pair in writers.windows(2) {
-        let (one, other) = (pair[0].2.decisive(), pair[1].2.decisive());
-        verdict.require(Promise::Positions, pair[0].0 != pair[1].0, other.end, || {
-            format!("Two writers share {}: {} and {}.", pair[0].0, history.describe(one), history.describe(other))
+        let (one, other) = (pair[0].transaction.decisive(), pair[1].transaction.decisive());
+        verdict.require(Promise::Positions, pair[0].position != pair[1].position, other.end, || {
+            format!(
+                "Two writers share {}: {} and {}.",
+                pair[0].position,
+                history.describe(one),
+                history.describe(other)
+            )
         });
     }
-    for (position, _, transaction) in placed {
+    for Placed { position, transaction, .. } in placed {
         replay.run(transaction, position, verdict);
     }
     replay.done
+}
+
+/// A transaction in the serial order. One that only reads comes after the writer whose position it shares.
+struct Placed<'a> {
+    position: &'a str,
+    reads_only: bool,
+    transaction: &'a Transaction<'a>,
 }
 
 struct Replay<'a> {

@@ -275,7 +275,12 @@ fn a_site_that_stops_without_cause_or_never_recovers() {
 fn catches(promise: Promise, words: &str, plant: impl FnOnce(&mut Record)) {
     let mut record = sound();
     plant(&mut record);
-    let anomalies = judge(&record).anomalies;
+    expect_anomaly(&record, promise, words);
+}
+
+#[track_caller]
+pub fn expect_anomaly(record: &Record, promise: Promise, words: &str) {
+    let anomalies = judge(record).anomalies;
     let caught = anomalies.iter().any(|anomaly| anomaly.promise == promise && anomaly.explanation.contains(words));
     assert!(caught, "expected {promise:?} with {words:?}, but got {anomalies:#?}");
 }
@@ -289,7 +294,7 @@ fn committed(id: Id, node: NodeIndex, answers: Vec<(Step, Vec<Row>)>) -> Attempt
     Attempt { request, repeat: false, node, connection: node as u64, start, end, outcome }
 }
 
-fn refused(code: &str) -> Outcome {
+pub fn refused(code: &str) -> Outcome {
     Outcome::Refused { code: code.into(), message: String::new() }
 }
 

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::requests::Requests;
 use super::session::{Failed, Session};
 use super::{Run, sql};
+use crate::judge::{ALREADY_COMMITTED, PASSING_CODES};
 use crate::record::{Change, Commit, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Request, SchemaChange, Style};
 
 const FEED_PAGE: usize = 500;
@@ -95,7 +96,7 @@ impl Client {
             let mut other = Session::new(&self.run, *nodes.choose(&mut self.requests.random).expect("its own node"));
             if other.connect().await.is_ok() {
                 let outcome = other.attempt(request, !matches!(first, Outcome::Refused { .. })).await?;
-                if matches!(outcome.code(), None | Some("55T05")) || !unknown || self.run.is_stopping() {
+                if matches!(outcome.code(), None | Some(ALREADY_COMMITTED)) || !unknown || self.run.is_stopping() {
                     break;
                 }
             }
@@ -143,7 +144,7 @@ pub async fn read_feed(
     let statement = sql::changes(&run.layout.fragments[fragment], after_seq, FEED_PAGE);
     let answer = match session.query(&statement).await {
         Ok(answer) => answer,
-        Err(Outcome::Refused { code, message }) if !crate::judge::PASSING_CODES.contains(&code.as_str()) => {
+        Err(Outcome::Refused { code, message }) if !PASSING_CODES.contains(&code.as_str()) => {
             bail!("{} refused {statement} with {code}: {message}", session.name());
         }
         Err(failed) => return Ok(Err(failed)),

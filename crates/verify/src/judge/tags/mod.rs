@@ -21,7 +21,7 @@ type Effect = (FragmentIndex, i64, Option<Tagged>);
 
 /// What stands at one position.
 #[derive(Default)]
-struct Moment<'a> {
+struct Turn<'a> {
     effects: Vec<Effect>,
     attempts: Vec<&'a TagAttempt>,
 }
@@ -43,10 +43,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     if !record.complete {
         return;
     }
-    let mut moments: BTreeMap<&str, Moment> = BTreeMap::new();
+    let mut turns: BTreeMap<&str, Turn> = BTreeMap::new();
     for (&fragment, changes) in &feeds {
         for TagChange { position, key, row } in *changes {
-            moments.entry(position).or_default().effects.push((fragment, *key, *row));
+            turns.entry(position).or_default().effects.push((fragment, *key, *row));
         }
     }
     let mut replay = Replay {
@@ -58,7 +58,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     for attempt in &record.tag_attempts {
         match &attempt.outcome {
             Outcome::Committed(commit) if let Some(view) = &commit.view => {
-                moments.entry(&view.position).or_default().attempts.push(attempt)
+                turns.entry(&view.position).or_default().attempts.push(attempt)
             }
             Outcome::Refused { .. } => {}
             _ => replay
@@ -66,7 +66,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 .extend(matches!(attempt.action, TagAction::AddColumn).then_some(Some(attempt.id as i64))),
         }
     }
-    moments.into_iter().for_each(|(position, moment)| replay.pass(position, &moment, verdict));
+    turns.into_iter().for_each(|(position, turn)| replay.pass(position, &turn, verdict));
 }
 
 fn check_refusals<'a>(history: &History, changes: impl Iterator<Item = &'a TagChange>, verdict: &mut Verdict) {
@@ -88,28 +88,28 @@ fn check_refusals<'a>(history: &History, changes: impl Iterator<Item = &'a TagCh
 
 impl Replay<'_> {
     /// Whoever changed something at a position saw what stood before it. Whoever did not saw the change too.
-    fn pass(&mut self, position: &str, moment: &Moment, verdict: &mut Verdict) {
+    fn pass(&mut self, position: &str, turn: &Turn, verdict: &mut Verdict) {
         let changed = |attempt: &&TagAttempt| match attempt.action {
             TagAction::Put { .. } | TagAction::Claim { .. } | TagAction::Release { .. } => !attempt.rows.is_empty(),
             action => matches!(action, TagAction::AddColumn),
         };
-        let (writers, readers): (Vec<_>, Vec<_>) = moment.attempts.iter().copied().partition(changed);
+        let (writers, readers): (Vec<_>, Vec<_>) = turn.attempts.iter().copied().partition(changed);
         for writer in writers {
             let effect = self.judge(writer, position, verdict);
-            verdict.require(Promise::Indexes, moment.effects == effect.as_slice(), writer.end, || {
+            verdict.require(Promise::Indexes, turn.effects == effect.as_slice(), writer.end, || {
                 format!(
                     "{} should have changed {effect:?} at {position}, but the feed has {:?}.",
                     describe(self.history, writer),
-                    moment.effects
+                    turn.effects
                 )
             });
             self.added.extend(matches!(writer.action, TagAction::AddColumn).then_some(Some(writer.id as i64)));
         }
-        for &(fragment, key, row) in &moment.effects {
+        for &(fragment, key, row) in &turn.effects {
             let rows = &mut self.fragments[fragment];
             rows.remove(&key);
             let Some(row) = row else { continue };
-            let (rival, time) = (holder(rows, row.tag), moment.attempts.first().map_or(0, |attempt| attempt.end));
+            let (rival, time) = (holder(rows, row.tag), turn.attempts.first().map_or(0, |attempt| attempt.end));
             verdict.require(Promise::Unique, rival.is_none(), time, || {
                 let owner = &self.history.layout.tags[fragment].owner;
                 format!(

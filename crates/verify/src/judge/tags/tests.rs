@@ -1,5 +1,6 @@
 //! Plants each kind of anomaly in a small sound record of tags.
 
+use crate::judge::tests::{expect_anomaly, refused};
 use crate::judge::{Promise, judge};
 use crate::record::{Commit, Fragment, Id, Layout, Node, Outcome, Record, View};
 use crate::tags::{TagAction, TagAttempt, TagChange, TagFeed, Tagged};
@@ -80,9 +81,7 @@ fn a_column_that_is_early_missing_null_or_was_refused() {
 fn catches(promise: Promise, words: &str, plant: impl FnOnce(&mut Record)) {
     let mut record = sound();
     plant(&mut record);
-    let anomalies = judge(&record).anomalies;
-    let caught = anomalies.iter().any(|anomaly| anomaly.promise == promise && anomaly.explanation.contains(words));
-    assert!(caught, "expected {promise:?} with {words:?}, but got {anomalies:#?}");
+    expect_anomaly(&record, promise, words);
 }
 
 fn committed(id: Id, fragment: usize, action: TagAction, rows: &[&[i64]]) -> TagAttempt {
@@ -97,10 +96,6 @@ fn committed(id: Id, fragment: usize, action: TagAction, rows: &[&[i64]]) -> Tag
         outcome: Outcome::Committed(Commit { view, ..Commit::default() }),
         rows,
     }
-}
-
-fn refused(code: &str) -> Outcome {
-    Outcome::Refused { code: code.into(), message: String::new() }
 }
 
 fn change(writer: i64, key: i64, tag: Option<i64>) -> TagChange {
