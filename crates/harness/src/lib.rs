@@ -1,4 +1,4 @@
-//! What `bench` and `verify` share: a cluster as an outsider sees it.
+//! What `bench`, `verify`, `load` and `backup` share: a cluster as an outsider sees it.
 //!
 //! This crate must never depend on the store's own crates. It knows the PostgreSQL protocol, the cluster file,
 //! `endpoints.json` and the command line, so that a mistake inside the store cannot hide in its own checker.

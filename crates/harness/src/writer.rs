@@ -52,6 +52,7 @@ impl Writer {
     }
 }
 
+/// Whether the same request may succeed if it is sent again.
 fn may_pass(failure: &Failure) -> bool {
     const PASSING: [&str; 9] = ["40001", "40P01", "53200", "53T01", "55T01", "55T02", "57014", "57P01", "57P03"];
     failure.outcome_unknown() || PASSING.contains(&failure.code())

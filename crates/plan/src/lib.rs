@@ -2,6 +2,10 @@
 //!
 //! Every node plans for itself when it starts, so the same file must give the same plan on every machine: the
 //! searches use integers, their own generator and a budget of steps, never of time.
+//!
+//! `parse` makes a [`Cluster`], and `graph` its copy graph. `fewest` orders the sites for the fewest backedges, and
+//! `anneal` improves that order by its `score`. `routes` then lays the tree. The rest is for people: an
+//! [`Explanation`] of who waits for whom, as a `report` or a `picture`.
 
 mod address;
 mod anneal;

@@ -1,7 +1,6 @@
 //! Reads a cluster file. Every error says what to do, and where.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,16 +11,11 @@ use crate::graph::Graph;
 use crate::{Address, Cluster, Copies, NodeAddresses, Nodes, Site};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}")]
 pub struct FileError {
     /// Counted from 1.
     pub line: usize,
     pub message: String,
-}
-
-impl fmt::Display for FileError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "line {}: {}", self.line, self.message)
-    }
 }
 
 impl Cluster {

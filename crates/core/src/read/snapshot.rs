@@ -141,12 +141,12 @@ impl Snapshot {
     }
 
     /// Roughly the memory that its writes take.
-pub fn footprint(&self) -> usize {
-    const ROW_OVERHEAD_BYTES: usize = 96;
-    self.writes.bytes() + self.writes.len() * ROW_OVERHEAD_BYTES
-}
+    pub fn footprint(&self) -> usize {
+        const ROW_OVERHEAD_BYTES: usize = 96;
+        self.writes.bytes() + self.writes.len() * ROW_OVERHEAD_BYTES
+    }
 
-/// Where the statements so far stand, if they are to commit as a read-only transaction.
+    /// Where the statements so far stand, if they are to commit as a read-only transaction.
     pub fn answer(&self, view: &View) -> Answer<()> {
         view.answer(self.request, self.anchor.position.unwrap_or(view.position()), self.anchor.limit, ())
     }
