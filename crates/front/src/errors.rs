@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
 use tidemark_core::Refusal;
-use tidemark_value::{SqlError, SqlState, sqlstate};
+use tidemark_value::{SqlError, sqlstate};
 
 /// `here` is this node's site.
 pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: impl Fn(Fragment) -> String) -> SqlError {
@@ -33,7 +33,7 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
         }
         Refusal::Overloaded => SqlError::new(sqlstate::OVERLOADED, format!("site {} is overloaded", name(&here)))
             .with_hint("The transaction did not run. Retry later."),
-        Refusal::DiskFull => SqlError::new(code("53100"), format!("a disk at site {} is full", name(&here)))
+        Refusal::DiskFull => SqlError::new(sqlstate::DISK_FULL, format!("a disk at site {} is full", name(&here)))
             .with_hint("Nothing was written. Writes resume when space is freed."),
         Refusal::TimedOut => timed_out(),
         Refusal::Stopped(stop) => stopped(stop, placement, name(&here), table),
@@ -124,10 +124,6 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
             .with_hint("Split the work into smaller transactions."),
         Stop::OutOfTime => timed_out(),
         Stop::Incomplete => SqlError::new(sqlstate::COPY_TOO_STALE, format!("a copy at site {here} is too far behind")),
-        Stop::Disk(error) => SqlError::new(code("58030"), format!("could not read the disk: {error}")),
+        Stop::Disk(error) => SqlError::new(sqlstate::IO_ERROR, format!("could not read the disk: {error}")),
     }
-}
-
-fn code(code: &str) -> SqlState {
-    SqlState::parse(code).expect("the code is well formed")
 }

@@ -20,7 +20,14 @@ pub const LATENCY_BOUNDS_MS: [f64; 28] = [
 ];
 
 /// The errors that say "not now", rather than "not this transaction".
-const REFUSALS: [&str; 6] = ["40001", "53100", "53T01", "55T01", "55T02", "57014"];
+const REFUSALS: [SqlState; 6] = [
+    sqlstate::SERIALIZATION_FAILURE,
+    sqlstate::DISK_FULL,
+    sqlstate::OVERLOADED,
+    sqlstate::SITE_UNREACHABLE,
+    sqlstate::COPY_TOO_STALE,
+    sqlstate::QUERY_CANCELED,
+];
 /// The refusals that name a site.
 const BLAMING: [SqlState; 2] = [sqlstate::SITE_UNREACHABLE, sqlstate::COPY_TOO_STALE];
 

@@ -15,7 +15,7 @@ use tidemark_value::{SqlError, sqlstate};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
-use super::{Frame, Hangup, Socket, reply};
+use super::{Frame, Hangup, Socket, reply, tag};
 use crate::FrontConfig;
 
 /// Nobody who has not logged in may make the node hold more than this.
@@ -127,9 +127,9 @@ impl Gate {
         socket.flush(self.patience).await?;
         let frame = socket.frame(MESSAGE_BYTES_MAX).await?;
         match frame.tag {
-            b'p' => Ok(frame),
-            b'X' => Err(Hangup::Quiet),
-            tag => Err(Hangup::violation(format!("expected SASL response, got message type {tag}"))),
+            tag::SASL_RESPONSE => Ok(frame),
+            tag::TERMINATE => Err(Hangup::Quiet),
+            other => Err(Hangup::violation(format!("expected SASL response, got message type {other}"))),
         }
     }
 }

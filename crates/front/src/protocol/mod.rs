@@ -3,5 +3,6 @@
 pub mod login;
 pub mod reply;
 mod socket;
+pub mod tag;
 
 pub use socket::{Frame, Hangup, Socket};

@@ -1,6 +1,7 @@
 //! Messages to the client. Each is written straight into the output, so that a row costs no allocation.
 
 use bytes::BufMut;
+use pgwire::messages::response::TransactionStatus;
 use tidemark_sql::Column;
 use tidemark_value::{SqlError, Type, Value, wire};
 
@@ -78,8 +79,8 @@ pub fn parameter_status(out: &mut Vec<u8>, name: &str, value: &str) {
     });
 }
 
-pub fn ready_for_query(out: &mut Vec<u8>, status: u8) {
-    message(out, b'Z', |out| out.push(status));
+pub fn ready_for_query(out: &mut Vec<u8>, status: TransactionStatus) {
+    message(out, b'Z', |out| out.push(status as u8));
 }
 
 pub fn command_complete(out: &mut Vec<u8>, tag: impl std::fmt::Display) {

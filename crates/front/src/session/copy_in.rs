@@ -10,7 +10,7 @@ use super::settle::Ending;
 use super::{Failure, Session};
 use crate::errors;
 use crate::program::{CopyData, Input, Statement};
-use crate::protocol::{Hangup, reply};
+use crate::protocol::{Hangup, reply, tag};
 
 impl Session {
     pub(super) async fn copy_in(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {
@@ -45,18 +45,18 @@ impl Session {
                 continue;
             };
             match frame.tag {
-                b'd' => {
+                tag::COPY_DATA => {
                     self.hold(frame.body.len())?;
                     data.extend_from_slice(&frame.body);
                 }
-                b'c' => return Ok(data),
-                b'f' => {
+                tag::COPY_DONE => return Ok(data),
+                tag::COPY_FAIL => {
                     let message = format!("COPY from stdin failed: {}", String::from_utf8_lossy(&frame.body));
                     return Err(SqlError::new(sqlstate::QUERY_CANCELED, message).into());
                 }
                 // Drivers send these behind an Execute without knowing that it is a COPY.
-                b'H' | b'S' => {}
-                tag => return Err(Hangup::violation(format!("unexpected message type {tag} during COPY")).into()),
+                tag::FLUSH | tag::SYNC => {}
+                other => return Err(Hangup::violation(format!("unexpected message type {other} during COPY")).into()),
             }
         }
     }

@@ -28,6 +28,7 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pgwire::messages::response::TransactionStatus;
 use rustc_hash::FxHashMap;
 use tidemark_base::{Plan, Position, SiteId};
 use tidemark_value::{Result, SqlError, sqlstate};
@@ -42,7 +43,7 @@ use crate::listener::Front;
 use crate::memory::Share;
 use crate::program::Identity;
 use crate::protocol::reply::{self, Severity};
-use crate::protocol::{Frame, Hangup, Socket};
+use crate::protocol::{Frame, Hangup, Socket, tag};
 use crate::registry::Registration;
 use crate::settings::Settings;
 use crate::trial::Lease;
@@ -172,10 +173,10 @@ impl Session {
             return self.await_input().await;
         };
         let ends_exchange = match frame.tag {
-            b'X' => return Err(Hangup::Quiet),
-            b'S' => true,
+            tag::TERMINATE => return Err(Hangup::Quiet),
+            tag::SYNC => true,
             _ if self.skipping => return Ok(()),
-            tag => matches!(tag, b'Q' | b'F'),
+            other => matches!(other, tag::QUERY | tag::FUNCTION_CALL),
         };
         match self.handle(frame).await {
             Ok(()) => {}
@@ -193,28 +194,28 @@ impl Session {
 
     async fn handle(&mut self, frame: Frame) -> Result<(), Failure> {
         match frame.tag {
-            b'S' if self.skipping => {}
-            b'S' => self.end_exchange().await?,
-            b'H' => self.flush_wanted = true,
+            tag::SYNC if self.skipping => {}
+            tag::SYNC => self.end_exchange().await?,
+            tag::FLUSH => self.flush_wanted = true,
             // What a client still sends of a COPY that has failed.
-            b'd' | b'c' | b'f' => {}
-            b'F' => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
-            b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' => {
+            tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
+            tag::FUNCTION_CALL => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
+            tag::QUERY | tag::PARSE | tag::BIND | tag::DESCRIBE | tag::EXECUTE | tag::CLOSE => {
                 self.hold(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
                 let written = self.socket.output.len();
                 match frame.tag {
-                    b'Q' => self.query(frame).await?,
-                    b'P' => Box::pin(self.parse(frame)).await?,
-                    b'B' => self.bind(frame)?,
-                    b'D' => self.describe_message(frame)?,
-                    b'E' => self.execute(frame).await?,
+                    tag::QUERY => self.query(frame).await?,
+                    tag::PARSE => Box::pin(self.parse(frame)).await?,
+                    tag::BIND => self.bind(frame)?,
+                    tag::DESCRIBE => self.describe_message(frame)?,
+                    tag::EXECUTE => self.execute(frame).await?,
                     _ => self.close(frame)?,
                 }
                 if !self.pending.is_empty() {
                     self.hold(self.socket.output.len().saturating_sub(written))?;
                 }
             }
-            tag => return Err(Hangup::violation(format!("invalid frontend message type {tag}")).into()),
+            other => return Err(Hangup::violation(format!("invalid frontend message type {other}")).into()),
         }
         Ok(())
     }
@@ -257,9 +258,9 @@ impl Session {
             self.report_settings(Some(&before));
         }
         let status = match self.block {
-            Block::None | Block::Implicit => b'I',
-            Block::Explicit => b'T',
-            Block::Failed => b'E',
+            Block::None | Block::Implicit => TransactionStatus::Idle,
+            Block::Explicit => TransactionStatus::Transaction,
+            Block::Failed => TransactionStatus::Error,
         };
         reply::ready_for_query(&mut self.socket.output, status);
         self.flush().await

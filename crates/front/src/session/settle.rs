@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::Stop;
 use tidemark_core::{Attempt, Refusal};
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use super::compute::{Look, Patience, Try};
 use super::place::Place;
@@ -16,6 +16,17 @@ use crate::program::{Answer, End, Report, culprit};
 
 /// An older view comes with a warning, unless the client has set a limit of its own.
 const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
+
+/// The errors that speak of a whole transaction, unless a function raised them.
+const COMMIT_ERRORS: [SqlState; 7] = [
+    sqlstate::SERIALIZATION_FAILURE,
+    sqlstate::STATEMENT_COMPLETION_UNKNOWN,
+    sqlstate::DISK_FULL,
+    sqlstate::OVERLOADED,
+    sqlstate::SITE_UNREACHABLE,
+    sqlstate::COPY_TOO_STALE,
+    sqlstate::ALREADY_COMMITTED,
+];
 
 /// What follows the noted calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,8 +171,7 @@ impl Session {
 
     /// Whether an error is the COMMIT's own, which ends the block, rather than a statement's, which leaves it failed.
     fn fails_commit(&self, error: &SqlError) -> bool {
-        let of_commit = ["40001", "40003", "53100", "53T01", "55T01", "55T02", "55T05"];
-        self.pending.is_empty() || (error.context.is_none() && of_commit.contains(&error.code.as_str()))
+        self.pending.is_empty() || (error.context.is_none() && COMMIT_ERRORS.contains(&error.code))
     }
 
     fn warn_of_age(&mut self, work: &Work, standing: &Standing) {

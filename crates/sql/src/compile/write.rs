@@ -21,7 +21,7 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec
     let mut compiler = Compiler::new(access);
     for column in &table.columns {
         compiler.default(column).map_err(|error| match error {
-            crate::Error::Sql(error) if error.code == "42703" => {
+            crate::Error::Sql(error) if error.code == sqlstate::UNDEFINED_COLUMN => {
                 unsupported("a column reference in DEFAULT", "Compute the value in the INSERT.").into()
             }
             other => other,

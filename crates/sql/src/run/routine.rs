@@ -272,7 +272,11 @@ impl<'run> Machine<'run> {
             (None, Some(_)) => sqlstate::SUCCESSFUL_COMPLETION,
             (None, None) => sqlstate::RAISE_EXCEPTION,
         };
-        let code = if raise.severity.is_none() && code == "00000" { sqlstate::RAISE_EXCEPTION } else { code };
+        let code = if raise.severity.is_none() && code == sqlstate::SUCCESSFUL_COMPLETION {
+            sqlstate::RAISE_EXCEPTION
+        } else {
+            code
+        };
         let message = message.or(option(&raise.message)?).or(condition).unwrap_or_else(|| code.to_string());
         let mut fields = fail(code, message);
         (fields.detail, fields.hint) = (option(&raise.detail)?, option(&raise.hint)?);
