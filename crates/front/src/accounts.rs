@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use ring::hmac;
-use tidemark_base::{Access, Position};
-use tidemark_core::{Attempt, Budget, Freshness, ReadRequest};
-use tidemark_sql::{Error, Role, Verifier};
+use tidemark_base::Position;
+use tidemark_core::{Attempt, Freshness, ReadRequest};
+use tidemark_sql::{NAME_BYTES_MAX, Role, Verifier};
 use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +20,6 @@ use crate::{Backend, FrontConfig, errors};
 /// After that it makes do with what this node has, since reads must go on in a partition.
 const PRESENT_WAIT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const NAME_BYTES_MAX: usize = 63;
 
 pub struct Accounts {
     founder: String,
@@ -59,21 +58,15 @@ impl Accounts {
 
 async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Position)> {
     let (began, deadline) = (backend.now(), Instant::now() + PRESENT_WAIT);
-    let mut find = |access: &mut dyn Access| match Role::find(name, access) {
-        Ok(role) => Ok(Ok(role)),
-        Err(Error::Sql(error)) => Ok(Err(error)),
-        Err(Error::Stop(stop)) => Err(stop),
-    };
+
     loop {
         let max_lag = (Instant::now() < deadline).then_some(Duration::ZERO);
         let request = ReadRequest { began, freshness: Freshness { max_lag, after: None }, previous: Position::MIN };
-        let view = backend.views().borrow().clone().ok_or_else(errors::catching_up)?;
-        match view.read(backend.now(), request, Budget { units: u64::MAX, interrupted: &|| false }, &mut find) {
-            Attempt::Answered(answer) => return Ok((answer.value?, answer.position)),
-            Attempt::Wait(_) if max_lag.is_some() => drop(view),
+        match backend.read(request, |access| Role::find(name, access)) {
+            Some(Attempt::Answered(answer)) => return Ok((answer.value?, answer.position)),
+            Some(Attempt::Wait(_)) if max_lag.is_some() => sleep(RETRY_INTERVAL).await,
             _ => return Err(errors::catching_up()),
         }
-        sleep(RETRY_INTERVAL).await;
     }
 }
 

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Moment;
-use tidemark_core::{Outcome, Request, Ticket, View};
+use tidemark_base::{Access, Moment, Position};
+use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request, Ticket, View};
+use tidemark_sql::Error;
+use tidemark_value::SqlError;
 use tokio::sync::{oneshot, watch};
+
+use crate::program::Program;
 
 /// A running node. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -19,6 +23,34 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The time on the clock that drives the node.
     fn now(&self) -> Moment;
+}
+
+impl dyn Backend {
+    pub(crate) fn view(&self) -> Option<Arc<View>> {
+        self.views().borrow().clone()
+    }
+
+    /// One try at a small read for the node's own purposes, which has no budget. None until the node has caught up.
+    pub(crate) fn read<T>(
+        &self,
+        request: ReadRequest,
+        read: impl Fn(&mut dyn Access) -> Result<T, Error>,
+    ) -> Option<Attempt<Result<T, SqlError>>> {
+        let unlimited = Budget { units: u64::MAX, interrupted: &|| false };
+        Some(self.view()?.read(self.now(), request, unlimited, &mut |access| Error::apart(read(access))))
+    }
+
+    /// What `list` finds in the catalog: nothing, if it cannot tell just now.
+    pub(crate) fn list<T>(&self, list: fn(&mut dyn Access) -> Result<Vec<T>, Error>) -> Vec<T> {
+        let request = ReadRequest { began: self.now(), freshness: Freshness::default(), previous: Position::MIN };
+        let Some(Attempt::Answered(answer)) = self.read(request, list) else { return Vec::new() };
+        answer.value.inspect_err(|error| tracing::warn!(%error, "cannot read the catalog")).unwrap_or_default()
+    }
+
+    /// Runs a transaction of the node's own.
+    pub(crate) async fn run(&self, program: &Program) -> Outcome {
+        self.submit(program.request()).outcome.await.unwrap_or(Outcome::Unknown)
+    }
 }
 
 /// A request on its way.

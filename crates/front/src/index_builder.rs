@@ -7,14 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Moment, Position};
-use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request};
-use tidemark_sql::{Error, unbuilt_indexes};
+use tidemark_base::Moment;
+use tidemark_core::Outcome;
+use tidemark_sql::unbuilt_indexes;
 use tidemark_value::{Type, Value};
 use tokio::time::sleep;
 
 use crate::Backend;
-use crate::program::{Call, Input, Program, Report, Statement, encode};
+use crate::program::{Call, Input, Program, Report, Statement};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// At a busy site, a step is one page and a pause follows. It writes as much as a hundred bookings do, on every node that
@@ -31,7 +31,7 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
     loop {
         sleep(LOOK_INTERVAL).await;
         load.measure(&*backend);
-        for (index, owner) in glance(&*backend, unbuilt_indexes) {
+        for (index, owner) in backend.list(unbuilt_indexes) {
             let mut rows_built = 0;
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
             while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built, load.pages()).await {
@@ -45,22 +45,6 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
     }
 }
 
-/// What `list` finds on this node's view: nothing, if it cannot tell just now.
-pub fn glance<T>(backend: &dyn Backend, list: fn(&mut dyn Access) -> Result<Vec<T>, Error>) -> Vec<T> {
-    let Some(view) = backend.views().borrow().clone() else { return vec![] };
-    let request = ReadRequest { began: backend.now(), freshness: Freshness::default(), previous: Position::MIN };
-    let budget = Budget { units: u64::MAX, interrupted: &|| false };
-    let attempt = view.read(request.began, request, budget, &mut |access| match list(access) {
-        Ok(found) => Ok(found),
-        Err(Error::Stop(stop)) => Err(stop),
-        Err(Error::Sql(error)) => {
-            tracing::warn!(error = %error.message, "cannot tell which indexes are being built");
-            Ok(vec![])
-        }
-    });
-    if let Attempt::Answered(answer) = attempt { answer.value } else { vec![] }
-}
-
 /// How busy the whole site is with writes.
 #[derive(Default)]
 struct Load {
@@ -71,7 +55,7 @@ struct Load {
 
 impl Load {
     fn measure(&mut self, backend: &dyn Backend) {
-        let (now, count) = (backend.now(), backend.views().borrow().as_ref().map_or(0, |view| view.requests_ended()));
+        let (now, count) = (backend.now(), backend.view().map_or(0, |view| view.requests_ended()));
         let (elapsed, requests) = (now.since(self.last.0), count.saturating_sub(self.last.1));
         if elapsed >= LOOK_INTERVAL {
             (self.is_quiet, self.last) = (QUIET_GAP.mul_f64(requests as f64) < elapsed, (now, count));
@@ -91,10 +75,8 @@ async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64, 
         results: None,
     };
     let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into(), pages.into()]);
-    let calls = vec![Call { statement: Arc::new(statement), input, read_only: false, seen: None, won: None }];
-    let program = Program { calls, commit: true, ..Program::empty() };
-    let request = Request { program: encode(&program), freshness: Freshness::default(), timeout: None, queueing: None };
-    let Outcome::Finished(finished) = backend.submit(request).outcome.await.ok()? else { return None };
+    let program = Program::of(Call::new(Arc::new(statement), input));
+    let Outcome::Finished(finished) = backend.run(&program).await else { return None };
     let report: Report = postcard::from_bytes(&finished.answer).ok()?;
     match report.answers.first()?.rows.first()?[..] {
         [Value::Int(rows), Value::Bool(advanced)] => Some((rows, advanced)),

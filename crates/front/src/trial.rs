@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Moment, Position};
-use tidemark_core::{Outcome, Refusal, Request};
+use tidemark_core::{Outcome, Refusal};
 use tidemark_sql::{Trial, TrialStep};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::Backend;
-use crate::index_builder::glance;
-use crate::program::{Call, Input, Program, Statement, encode};
+
+use crate::program::{Call, Input, Program, Statement};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease that has not been written for this long belongs to a session that is gone.
@@ -38,13 +38,13 @@ impl Lease {
         let (kept, noted) = (trial.clone(), refusals.clone());
         let keeper = tokio::spawn(async move {
             while timeout(RENEW_INTERVAL, &mut dropped).await.is_err() {
-                match take(&kept, TrialStep::Renew, &*backend).await {
+                match backend.run(&program(&kept, TrialStep::Renew)).await {
                     Outcome::Refused(refusal) if noted.lock().len() < REFUSALS_MAX => noted.lock().push(refusal),
                     Outcome::Finished(_) => noted.lock().clear(),
                     Outcome::Refused(_) | Outcome::Unknown => {}
                 }
             }
-            take(&kept, TrialStep::End, &*backend).await;
+            backend.run(&program(&kept, TrialStep::End)).await;
         });
         Self { trial, waits: 0, refusals, held, keeper }
     }
@@ -68,11 +68,11 @@ pub async fn end_abandoned_trials(backend: Arc<dyn Backend>) {
         // At random, so that seldom do two nodes end the same one.
         sleep(RENEW_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         let (before, now) = (std::mem::take(&mut since), backend.now());
-        for (trial, written) in glance(&*backend, Trial::all) {
+        for (trial, written) in backend.list(Trial::all) {
             let seen = before.iter().find(|(position, _)| *position == written).map_or(now, |&(_, seen)| seen);
             since.push((written, seen));
             if now.since(seen) >= LEASE {
-                take(&trial, TrialStep::End, &*backend).await;
+                backend.run(&program(&trial, TrialStep::End)).await;
             }
         }
     }
@@ -80,12 +80,5 @@ pub async fn end_abandoned_trials(backend: Arc<dyn Backend>) {
 
 pub fn program(trial: &Trial, step: TrialStep) -> Program {
     let input = Input::Trial(Box::new((trial.clone(), step)));
-    let call = Call { statement: Statement::plain(""), input, read_only: false, seen: None, won: None };
-    Program { calls: vec![call], commit: true, ..Program::empty() }
-}
-
-async fn take(trial: &Trial, step: TrialStep, backend: &dyn Backend) -> Outcome {
-    let program = encode(&program(trial, step));
-    let request = Request { program, freshness: Default::default(), timeout: None, queueing: None };
-    backend.submit(request).outcome.await.unwrap_or(Outcome::Unknown)
+    Program::of(Call::new(Statement::plain(""), input))
 }

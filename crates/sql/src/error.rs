@@ -14,6 +14,17 @@ pub enum Error {
     Stop(Stop),
 }
 
+impl Error {
+    /// Parts the two: `?` then passes a stop up, and leaves what is to be told to the client.
+    pub fn apart<T>(result: Result<T, Self>) -> Result<Result<T, SqlError>, Stop> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Self::Sql(error)) => Ok(Err(error)),
+            Err(Self::Stop(stop)) => Err(stop),
+        }
+    }
+}
+
 impl From<SqlError> for Error {
     fn from(error: SqlError) -> Self {
         Self::Sql(error)

@@ -36,5 +36,5 @@ pub use error::Error;
 pub use indexing::unbuilt_indexes;
 pub use naming::{describe_key, table_name};
 pub use role::{Rights, Role, Verifier};
-pub use syntax::split;
+pub use syntax::{NAME_BYTES_MAX, split};
 pub use trial::{Finding, Trial, TrialStep};

@@ -5,10 +5,10 @@
 //! that race are put in order like any two writers of one row.
 
 use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
-use tidemark_sql::{Engine, Rights};
+use tidemark_sql::{Engine, Error, Rights};
 
 use super::rights::rights_of;
-use super::{End, Program, Report, Run, encode};
+use super::{End, Program, Read, Report, Run, encode};
 use crate::errors;
 
 /// Answers travel in the site's log.
@@ -33,10 +33,10 @@ impl SqlExecutor {
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
-        let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_reads: false };
+        let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_notes: false };
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         // A role that may not write has no effects to repeat, and may not fill the disk with ids.
-        if !rights_of(program.identity.as_deref(), access)?.is_ok_and(|rights| rights >= Rights::Writer) {
+        if !Error::apart(rights_of(program.identity.as_deref(), access))?.is_ok_and(|rights| rights >= Rights::Writer) {
             return replay(run, program, access);
         }
         // Each role has ids of its own. An id has no zero byte, so with one at its end no key is a prefix of another.
@@ -75,7 +75,10 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
     for (call, won) in program.calls.iter().enumerate().filter_map(|(index, call)| Some((index, call.won.as_ref()?))) {
         let (key, version) = &**won;
         if access.is_past_version(key, *version)? {
-            return Ok(Report { answers: Vec::new(), end: End::Changed { call, reads: vec![(key.clone(), None)] } });
+            return Ok(Report {
+                answers: Vec::new(),
+                end: End::Changed { call, reads: vec![Read { key: key.clone(), written: None }] },
+            });
         }
     }
     run.program(program, 0, access)

@@ -4,59 +4,88 @@
 //! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, Position, Row, SiteId, Span, Stop, TableId,
 };
 use tidemark_sql::Rights;
+use tidemark_value::SqlError;
 
+use super::Call;
+use super::rights::denied;
+use crate::errors;
 use crate::panics::in_storage;
 
 const READS_MAX: usize = 256;
 
-/// Keys of users' rows, each with the position of the version that was seen, if there was one.
-pub type Reads = Vec<(Bytes, Option<Position>)>;
+/// A look at one of users' rows.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub key: Bytes,
+    /// Where the version that was seen was written, if there was one.
+    pub written: Option<Position>,
+}
 
 pub struct Guard<'a> {
     inner: &'a mut dyn Access,
     read_only: bool,
     rights: Rights,
     /// Set once it has stopped a write to the schema for lack of rights.
-    pub has_denied_schema: bool,
-    reads: Option<Reads>,
-    /// The rows that were selected `FOR UPDATE`, if reads are kept.
+    has_denied_schema: bool,
+    notes: Option<Notes>,
+}
+
+/// Which rows one call came upon, as far as there is room.
+#[derive(Debug, Default)]
+pub struct Notes {
+    pub reads: Vec<Read>,
+    /// The rows that it selected `FOR UPDATE`.
     pub for_update: Vec<Bytes>,
 }
 
 /// The row most likely to have made two runs of one call differ, given where the transaction's `snapshot` now stands.
-pub fn culprit<'a>(before: &'a Reads, after: &'a Reads, snapshot: Option<Position>) -> Option<&'a Bytes> {
-    let written_since = || after.iter().find(|read| read.1 > snapshot && !before.contains(read));
+pub fn culprit<'a>(before: &'a [Read], after: &'a [Read], snapshot: Option<Position>) -> Option<&'a Bytes> {
+    let written_since = || after.iter().find(|read| read.written > snapshot && !before.contains(read));
     let no_longer_seen = || before.iter().find(|read| !after.contains(read));
     // A row that the transaction wrote itself looks the same in both runs, whatever lay beneath.
-    let own = || after.iter().find(|read| read.1 == Some(Position::MAX));
-    written_since().or_else(no_longer_seen).or_else(own).or(after.first()).map(|(key, _)| key)
+    let own = || after.iter().find(|read| read.written == Some(Position::MAX));
+    written_since().or_else(no_longer_seen).or_else(own).or(after.first()).map(|read| &read.key)
 }
 
 impl<'a> Guard<'a> {
-    pub fn new(inner: &'a mut dyn Access, read_only: bool, keep_reads: bool) -> Self {
-        let reads = keep_reads.then(Vec::new);
-        Self { inner, read_only, rights: Rights::Reader, has_denied_schema: false, reads, for_update: Vec::new() }
+    /// For one call, by a role with these `rights`.
+    pub fn new(inner: &'a mut dyn Access, call: &Call, rights: Rights) -> Self {
+        Self { read_only: call.read_only, rights, ..Self::reading(inner) }
     }
 
-    /// Without this, it lets nothing be written.
-    pub fn with_rights(self, rights: Rights) -> Self {
-        Self { rights, ..self }
+    /// It lets nothing be written.
+    pub fn reading(inner: &'a mut dyn Access) -> Self {
+        Self { inner, read_only: true, rights: Rights::Reader, has_denied_schema: false, notes: None }
     }
 
-    pub fn into_reads(self) -> Reads {
-        self.reads.unwrap_or_default()
+    pub fn keep_notes(&mut self) {
+        self.notes = Some(Notes::default());
+    }
+
+    pub fn into_notes(self) -> Notes {
+        self.notes.unwrap_or_default()
+    }
+
+    /// What to tell the client of a [`Stop::ReadOnly`], if it was this guard's.
+    pub fn objection(&self) -> Option<SqlError> {
+        match self.rights {
+            _ if self.read_only => Some(errors::read_only("a write")),
+            Rights::Reader => Some(denied(Rights::Writer)),
+            _ => self.has_denied_schema.then(|| denied(Rights::Administrator)),
+        }
     }
 
     fn note(&mut self, key: &[u8], row: Option<&Row>) {
-        if let Some(reads) = &mut self.reads
+        if let Some(Notes { reads, .. }) = &mut self.notes
             && reads.len() < READS_MAX
             && !Fragment::of(key).is_schema()
         {
-            reads.push((Bytes::copy_from_slice(key), row.map(|row| row.position)));
+            reads.push(Read { key: Bytes::copy_from_slice(key), written: row.map(|row| row.position) });
         }
     }
 
@@ -104,8 +133,10 @@ impl Access for Guard<'_> {
     }
 
     fn note_for_update(&mut self, key: &[u8]) {
-        if self.reads.is_some() && self.for_update.len() < READS_MAX {
-            self.for_update.push(Bytes::copy_from_slice(key));
+        if let Some(Notes { for_update, .. }) = &mut self.notes
+            && for_update.len() < READS_MAX
+        {
+            for_update.push(Bytes::copy_from_slice(key));
         }
     }
 

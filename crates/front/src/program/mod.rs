@@ -13,11 +13,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use executor::SqlExecutor;
-pub use guard::{Guard, Reads, culprit};
+pub use guard::{Guard, Notes, Read, culprit};
 pub use rights::Identity;
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
+use tidemark_core::{Freshness, Request};
 use tidemark_sql::{Column, CopyOptions, Notice, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
@@ -88,7 +89,7 @@ pub enum End {
     /// This call did not give the answer that the client saw.
     Changed {
         call: usize,
-        reads: Reads,
+        reads: Vec<Read>,
     },
     /// The request id was used by the transaction at this position. The answers, if any, are its own.
     Repeat(Position),
@@ -105,14 +106,12 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     pub tag: Tag,
     pub notices: Vec<Notice>,
+    // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[serde(skip)]
     pub locks_rows: bool,
     /// Only kept on a snapshot.
     #[serde(skip)]
-    pub reads: Reads,
-    /// Likewise. The rows that it selected `FOR UPDATE`.
-    #[serde(skip)]
-    pub for_update: Vec<Bytes>,
+    pub notes: Notes,
     #[serde(skip)]
     pub won: Option<(Bytes, u64)>,
     #[serde(skip)]
@@ -130,6 +129,16 @@ impl Program {
             repeatable: false,
             commit: false,
         }
+    }
+
+    /// One call that the node itself makes, with the founder's rights.
+    pub fn of(call: Call) -> Self {
+        Self { calls: vec![call], commit: true, ..Self::empty() }
+    }
+
+    /// With no demands of its own.
+    pub fn request(&self) -> Request {
+        Request { program: encode(self), freshness: Freshness::default(), timeout: None, queueing: None }
     }
 }
 
@@ -156,6 +165,10 @@ impl Statement {
 }
 
 impl Call {
+    pub fn new(statement: Arc<Statement>, input: Input) -> Self {
+        Self { statement, input, read_only: false, seen: None, won: None }
+    }
+
     /// Roughly how much there is to read before any row is touched.
     pub fn bytes(&self) -> usize {
         self.statement.text.len()
@@ -191,6 +204,6 @@ pub fn footprint(rows: &[Vec<Value>]) -> usize {
     size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
+fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, Vec::with_capacity(64)).expect("these types always serialize").into()
 }

@@ -4,7 +4,7 @@
 //! DROP ROLE has its place in the serial order: no transaction at a later position has the old rights, on any connection.
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Stop};
+use tidemark_base::Access;
 use tidemark_sql::{Error, Rights, Role};
 use tidemark_value::{SqlError, sqlstate};
 
@@ -18,21 +18,14 @@ pub struct Identity {
 }
 
 /// No identity means the founder, who is in no catalog.
-pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result<Result<Rights, SqlError>, Stop> {
-    let Some(Identity { name, serial }) = identity else { return Ok(Ok(Rights::Administrator)) };
-    let role = match Role::find(name, access) {
-        Ok(role) => role.filter(|role| role.serial == *serial),
-        Err(Error::Sql(error)) => return Ok(Err(error)),
-        Err(Error::Stop(stop)) => return Err(stop),
-    };
+pub fn rights_of(identity: Option<&Identity>, access: &mut dyn Access) -> Result<Rights, Error> {
+    let Some(Identity { name, serial }) = identity else { return Ok(Rights::Administrator) };
     let refuse =
         |why| SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied: role \"{name}\" {why}"));
-    Ok(match role {
-        None => Err(refuse("does not exist any more")),
-        Some(role) => role.rights().ok_or_else(|| {
-            refuse("is in no group").with_hint("An administrator can GRANT tidemark_reader or tidemark_writer to it.")
-        }),
-    })
+    let role = Role::find(name, access)?.filter(|role| role.serial == *serial);
+    let role = role.ok_or_else(|| refuse("does not exist any more"))?;
+    let hint = "An administrator can GRANT tidemark_reader or tidemark_writer to it.";
+    Ok(role.rights().ok_or_else(|| refuse("is in no group").with_hint(hint))?)
 }
 
 /// Refuses by a statement's first word, so that it is refused even if it would change nothing. Safety does not rest on

@@ -4,7 +4,7 @@ use tidemark_base::{Access, Stop};
 use tidemark_sql::{Engine, Error, Rights, Tag};
 use tidemark_value::{Context, SqlError, sqlstate};
 
-use super::guard::Guard;
+use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, rights};
 use crate::panics::catch_panic;
 use crate::{copy, errors};
@@ -17,58 +17,47 @@ pub struct Run<'a> {
     pub engine: &'a Engine,
     pub answer_bytes_max: usize,
     /// Whether new answers should say which rows they came from.
-    pub keep_reads: bool,
+    pub keep_notes: bool,
 }
 
 impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
-        let rights = match rights::rights_of(program.identity.as_deref(), access)? {
+        let rights = match Error::apart(rights::rights_of(program.identity.as_deref(), access))? {
             Ok(rights) => rights,
             Err(error) => return Ok(Report::failed(error)),
         };
-        let mut answers = Vec::new();
-        let mut answer_bytes = 0;
+        let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
-            let mut guard =
-                Guard::new(access, call.read_only, self.keep_reads || call.seen.is_some()).with_rights(rights);
+            let mut guard = Guard::new(access, call, rights);
+            if self.keep_notes || call.seen.is_some() {
+                guard.keep_notes();
+            }
             let result = match catch_panic(|| self.call(call, rights, &mut context, &mut guard)) {
-                Ok(answer) => Ok(answer),
-                Err(Error::Sql(error)) => Err(error),
-                Err(Error::Stop(Stop::ReadOnly)) if call.read_only => Err(errors::read_only("a write")),
-                Err(Error::Stop(Stop::ReadOnly)) if rights == Rights::Reader => Err(rights::denied(Rights::Writer)),
-                Err(Error::Stop(Stop::ReadOnly)) if guard.has_denied_schema => {
-                    Err(rights::denied(Rights::Administrator))
-                }
-                Err(Error::Stop(stop)) => return Err(stop),
+                Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
+                result => Error::apart(result)?,
             };
+            if call.seen.is_none() {
+                answer_bytes += result.as_ref().map_or_else(SqlError::footprint, Answer::footprint);
+            }
             let end = match (result, call.seen) {
                 (Ok(Answer { untried: trials, .. }), _) if !trials.is_empty() => End::Untried { call: index, trials },
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
-                (_, Some(_)) => End::Changed { call: index, reads: guard.into_reads() },
-                (Err(error), None) if answer_bytes + error.footprint() > self.answer_bytes_max => {
-                    End::Failed(self.too_large())
+                (_, Some(_)) => End::Changed { call: index, reads: guard.into_notes().reads },
+                _ if answer_bytes > self.answer_bytes_max => {
+                    End::Failed(errors::too_large("the answers of this transaction", self.answer_bytes_max))
                 }
                 (Err(error), None) => End::Failed(error),
                 (Ok(answer), None) => {
-                    answer_bytes += answer.footprint();
-                    if answer_bytes <= self.answer_bytes_max {
-                        let for_update = std::mem::take(&mut guard.for_update);
-                        answers.push(Answer { reads: guard.into_reads(), for_update, ..answer });
-                        continue;
-                    }
-                    End::Failed(self.too_large())
+                    answers.push(Answer { notes: guard.into_notes(), ..answer });
+                    continue;
                 }
             };
             return Ok(Report { answers, end });
         }
         Ok(Report { answers, end: End::Done })
-    }
-
-    fn too_large(self) -> SqlError {
-        errors::too_large("the answers of this transaction", self.answer_bytes_max)
     }
 
     fn call(
@@ -78,53 +67,52 @@ impl Run<'_> {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer, Error> {
-        let statement = &*call.statement;
-        let (text, types) = (&statement.text, &statement.parameters);
         // PostgreSQL refuses these even if they would change no row.
         if call.read_only
-            && let Some(verb) = statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER"])
+            && let Some(verb) = call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER"])
         {
             return Err(errors::read_only(verb).into());
         }
-        rights::check(statement, rights)?;
+        rights::check(&call.statement, rights)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-        let answer = match &call.input {
-            Input::Parameters(values) => self.engine.execute(text, types, values, context, access)?,
+        let tidemark_sql::Answer { description, rows, tag, notices, won, untried } =
+            self.execute(call, context, access)?;
+        let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
+        if locks_rows && call.read_only {
+            return Err(errors::read_only("SELECT FOR UPDATE").into());
+        }
+        if locks_rows && rights == Rights::Reader {
+            return Err(rights::denied(Rights::Writer).into());
+        }
+        if !call.statement.fits(columns.as_deref()) {
+            let error = SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(error.with_hint("The schema has changed. Prepare the statement again.").into());
+        }
+        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, untried })
+    }
+
+    fn execute(
+        self,
+        call: &Call,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<tidemark_sql::Answer, Error> {
+        let (text, types) = (&call.statement.text, &call.statement.parameters);
+        match &call.input {
+            Input::Parameters(values) => self.engine.execute(text, types, values, context, access),
             Input::Copy(copy) => {
                 let mut bad_row = None;
                 let rows = copy::Reader::new(&copy.table, &copy.options, types, &copy.data);
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
                 let answer = self.engine.execute_many(text, types, rows, context, access)?;
-                bad_row.map_or(Ok(answer), Err)?
+                bad_row.map_or(Ok(answer), |error| Err(error.into()))
             }
             Input::Trial(errand) => {
                 let (trial, step) = &**errand;
                 trial.take(*step, access)?;
                 let (description, rows, notices, untried) = Default::default();
-                tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, untried }
+                Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, untried })
             }
-        };
-        let description = answer.description;
-        if call.read_only && description.locks_rows {
-            return Err(errors::read_only("SELECT FOR UPDATE").into());
         }
-        if rights == Rights::Reader && description.locks_rows {
-            return Err(rights::denied(Rights::Writer).into());
-        }
-        if !statement.fits(description.columns.as_deref()) {
-            let error = SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-            return Err(error.with_hint("The schema has changed. Prepare the statement again.").into());
-        }
-        Ok(Answer {
-            columns: description.columns.clone(),
-            rows: answer.rows,
-            tag: answer.tag,
-            notices: answer.notices,
-            locks_rows: description.locks_rows,
-            reads: Vec::new(),
-            for_update: Vec::new(),
-            won: answer.won,
-            untried: answer.untried,
-        })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_base::{Access, Moment, Stop};
-use tidemark_core::{Attempt, Budget, Refusal, View};
+use tidemark_core::{Answer, Attempt, Budget, ReadRequest, Refusal, View};
 use tidemark_value::{Result, SqlError};
 
 use super::Session;
@@ -47,16 +47,67 @@ pub enum Try<T> {
 /// One try at some work, which keeps what it needs in `S`.
 pub type Task<S, T> = fn(&mut S, &Look) -> Try<T>;
 
+impl Patience {
+    /// What is left of the client's own timeout, if it has set one.
+    pub fn left(self, now: Moment) -> Option<Duration> {
+        self.timeout.map(|timeout| timeout.saturating_sub(now.since(self.began)))
+    }
+
+    /// The same, with `default` in place of no timeout.
+    pub fn left_or(self, default: Duration, now: Moment) -> Duration {
+        self.timeout.unwrap_or(default).saturating_sub(now.since(self.began))
+    }
+
+    /// After a wait that has limits of its own, which only the client's timeout counts.
+    pub fn renew(&mut self, now: Moment) {
+        if self.timeout.is_none() {
+            self.began = now;
+        }
+    }
+}
+
+impl<T> Try<T> {
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Try<U> {
+        match self {
+            Self::Done(value) => Try::Done(convert(value)),
+            Self::Wait(refusal) => Try::Wait(refusal),
+            Self::Refused(refusal) => Try::Refused(refusal),
+        }
+    }
+}
+
 impl Look<'_> {
     /// Parsing does not stop for a budget, so more SQL than this is never parsed on the session's own thread.
     pub const INLINE_BYTES_MAX: usize = 16 << 10;
 
-    pub fn run(&self, keep_reads: bool) -> Run<'_> {
-        Run { engine: &self.front.executor.engine, answer_bytes_max: self.front.limits.answer_bytes_max, keep_reads }
+    pub fn run(&self) -> Run<'_> {
+        Run {
+            engine: &self.front.executor.engine,
+            answer_bytes_max: self.front.limits.answer_bytes_max,
+            keep_notes: false,
+        }
+    }
+
+    /// Runs a read-only transaction on the view.
+    pub fn read<T>(
+        &self,
+        request: ReadRequest,
+        mut read: impl FnMut(&mut dyn Access) -> Result<T, Stop>,
+    ) -> Try<Answer<T>> {
+        match self.view.read(self.now, request, self.budget, &mut read) {
+            Attempt::Answered(answer) => Try::Done(answer),
+            Attempt::Wait(refusal) => Try::Wait(refusal),
+            Attempt::Refused(refusal) => Try::Refused(refusal),
+        }
     }
 }
 
 impl Session {
+    /// For a statement that begins now.
+    pub(super) fn patience(&self) -> Patience {
+        Patience { began: self.now(), timeout: self.settings.statement_timeout }
+    }
+
     /// Tries `task` until it is done or refused, or has waited for as long as it may.
     pub(super) async fn compute<S: Send + 'static, T: Send + 'static>(
         &mut self,
@@ -66,7 +117,7 @@ impl Session {
         task: Task<S, T>,
     ) -> Result<(S, T)> {
         loop {
-            let view = self.front.backend.views().borrow().clone();
+            let view = self.front.backend.view();
             let tried = match &view {
                 None => None,
                 Some(view) if is_long => {
@@ -75,7 +126,7 @@ impl Session {
                     Some(tried)
                 }
                 Some(view) => {
-                    let now = self.front.backend.now();
+                    let now = self.now();
                     Some(task(&mut state, &Look { front: &self.front, view, now, budget: INLINE_BUDGET }))
                 }
             };
@@ -91,7 +142,7 @@ impl Session {
 
     /// A quick look at the catalog, for the wording of a message.
     pub(super) fn glance<T>(&self, look: impl Fn(&mut dyn Access) -> T) -> Option<T> {
-        let view = self.front.backend.views().borrow().clone()?;
+        let view = self.front.backend.view()?;
         let request = self.read_request();
         match view.read(request.began, request, INLINE_BUDGET, &mut |access| Ok(look(access))) {
             Attempt::Answered(answer) => Some(answer.value),
@@ -114,7 +165,7 @@ impl Session {
         task: Task<S, T>,
     ) -> Result<(S, Try<T>)> {
         let front = self.front.clone();
-        let time_left = self.time_left(patience, front.limits.run_time_max);
+        let time_left = patience.left_or(front.limits.run_time_max, self.now());
         let abandoned = Abandoned::default();
         let flag = abandoned.0.clone();
         let work = async move {
@@ -122,7 +173,7 @@ impl Session {
             let work = move || {
                 let _turn = turn;
                 // The turn may have been long in coming.
-                let view = front.backend.views().borrow().clone().unwrap_or(view);
+                let view = front.backend.view().unwrap_or(view);
                 let budget = Budget { units: u64::MAX, interrupted: &|| flag.load(Ordering::Relaxed) };
                 let tried = task(&mut state, &Look { front: &front, view: &view, now: front.backend.now(), budget });
                 (state, tried)
@@ -147,7 +198,7 @@ impl Session {
         refusal: Option<Refusal>,
         patience: Patience,
     ) -> Result<()> {
-        let time_left = self.time_left(patience, self.front.limits.wait_max);
+        let time_left = patience.left_or(self.front.limits.wait_max, self.now());
         if time_left.is_zero() {
             let reason = refusal.map_or_else(errors::catching_up, |refusal| self.explain(&refusal));
             return Err(match patience.timeout {
@@ -163,10 +214,6 @@ impl Session {
             () = self.registration.signals.cancelled() => Err(errors::cancelled()),
             () = self.socket.closed() => Err(errors::cancelled()),
         }
-    }
-
-    fn time_left(&self, patience: Patience, default: Duration) -> Duration {
-        patience.timeout.unwrap_or(default).saturating_sub(self.front.backend.now().since(patience.began))
     }
 }
 

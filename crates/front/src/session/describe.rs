@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Access, Position, Stop};
-use tidemark_core::{Attempt, ReadRequest, Snapshot, Step};
+use tidemark_core::{ReadRequest, Snapshot, Step};
 use tidemark_sql::{Description, Error};
 use tidemark_value::{Result, sqlstate};
 
@@ -30,7 +30,7 @@ type Finding = (Result<Arc<Description>>, Position);
 
 impl Session {
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
-        let patience = Patience { began: self.front.backend.now(), timeout: self.settings.statement_timeout };
+        let patience = self.patience();
         let work = self.work.as_ref().filter(|work| !work.schema_changes.is_empty());
         let schema_changes = work.map(|work| Program {
             identity: self.identity.clone(),
@@ -76,11 +76,7 @@ impl Session {
 fn answer(question: &mut Question, look: &Look) -> Try<Finding> {
     let mut describe = |access: &mut dyn Access| question.describe(look, access);
     if question.schema_changes.is_none() {
-        return match look.view.read(look.now, question.request, look.budget, &mut describe) {
-            Attempt::Answered(answer) => Try::Done((answer.value, answer.position)),
-            Attempt::Wait(refusal) => Try::Wait(refusal),
-            Attempt::Refused(refusal) => Try::Refused(refusal),
-        };
+        return look.read(question.request, describe).map(|answer| (answer.value, answer.position));
     }
     // A snapshot of its own, so that a transaction that is still in one piece stays so.
     let mut scratch = Snapshot::new(question.request, true);
@@ -96,7 +92,7 @@ fn answer(question: &mut Question, look: &Look) -> Try<Finding> {
 
 impl Question {
     fn describe(&self, look: &Look, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
-        let run = look.run(false);
+        let run = look.run();
         if let Some(schema_changes) = &self.schema_changes {
             // Nothing commits here, so a unique index needs no trial.
             let mut from = 0;
@@ -104,13 +100,11 @@ impl Question {
                 from = call + 1;
             }
         }
-        let (access, mut last) = (&mut Guard::new(access, false, false), None);
+        let (access, mut last) = (&mut Guard::reading(access), None);
         for statement in &self.statements {
-            match catch_panic(|| run.engine.describe(&statement.text, &statement.parameters, access)) {
-                Ok(description) if description.can_write => return Ok(Ok(description)),
-                Ok(description) => last = Some(description),
-                Err(Error::Sql(error)) => return Ok(Err(error)),
-                Err(Error::Stop(stop)) => return Err(stop),
+            match Error::apart(catch_panic(|| run.engine.describe(&statement.text, &statement.parameters, access)))? {
+                Ok(description) if !description.can_write => last = Some(description),
+                decisive => return Ok(decisive),
             }
         }
         Ok(Ok(last.expect("a question has a statement")))

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use pgwire::messages::response::TransactionStatus;
 use rustc_hash::FxHashMap;
-use tidemark_base::{Plan, Position, SiteId};
+use tidemark_base::{Moment, Plan, Position, SiteId};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use self::extended::{Portal, Prepared};
@@ -315,6 +315,10 @@ impl Session {
             return Err(errors::too_large("the statements and data of this transaction", bytes_max));
         }
         self.held.grow(bytes)
+    }
+
+    fn now(&self) -> Moment {
+        self.front.backend.now()
     }
 
     fn is_read_only(&self) -> bool {

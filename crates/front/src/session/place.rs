@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Position};
-use tidemark_core::{Outcome, Party, Queueing, Request, Snapshot};
+use tidemark_core::{Outcome, Party, Queueing, Request};
 use tidemark_value::Result;
 
 use super::Session;
 use super::compute::Patience;
 use super::settle::Ran;
 use super::work::Work;
-use crate::program::{End, Program, encode};
+use crate::program::{End, Program};
 use crate::{Backend, errors};
 
 /// On a newer snapshot a statement may select other rows, as when many take "the next job". It queues this many times.
@@ -59,14 +59,10 @@ impl Session {
             let party = *work.place.get_or_insert_with(new).party.get_or_insert_with(|| Party(rand::random()));
             let position = self.join(party, keys.clone(), patience).await?;
             joined = keys;
-            if patience.timeout.is_none() {
-                patience.began = self.front.backend.now();
-            }
+            patience.renew(self.now());
             // The answers may be old by now, but only COMMIT decides whether they hold.
             let Some(position) = position else { break };
-            work.request.previous = position;
-            let open = work.open.as_mut().expect("it has run on a snapshot");
-            (open.snapshot, open.must_replay) = (Snapshot::new(work.request, true), true);
+            work.restart_from(position);
             (work, ran) = self.run_on_snapshot(work, patience).await?;
         }
         if let Some(place) = &mut work.place {
@@ -78,7 +74,7 @@ impl Session {
     /// Those of earlier statements, and those that these answers add. A copy of another's rows has no queue here.
     fn rows_to_queue_for(&self, work: &Work, ran: &Ran) -> Vec<Bytes> {
         let mut keys = work.place.as_ref().map_or_else(Vec::new, |place| place.keys.clone());
-        for key in ran.report.answers.iter().flat_map(|answer| &answer.for_update) {
+        for key in ran.report.answers.iter().flat_map(|answer| &answer.notes.for_update) {
             let holding = self.plan.placement.holding(self.site, Fragment::of(key));
             if keys.len() < ROWS_MAX && holding.is_some_and(|holding| holding.is_writable()) && !keys.contains(key) {
                 keys.push(key.clone());
@@ -89,11 +85,11 @@ impl Session {
 
     /// Waits for the place, and returns the position at which it was given, if it was.
     async fn join(&mut self, party: Party, keys: Vec<Bytes>, patience: Patience) -> Result<Option<Position>> {
-        let request = Request { timeout: self.timeout_left(patience), ..errand(Queueing::Join(party, keys)) };
+        let request = Request { timeout: patience.left(self.now()), ..errand(Queueing::Join(party, keys)) };
         match self.await_outcome(request).await {
             (_, true) => Err(errors::cancelled()),
             (Outcome::Finished(finished), _) => Ok(Some(finished.position)),
-            _ if self.timeout_left(patience).is_some_and(|left| left.is_zero()) => Err(errors::timed_out()),
+            _ if patience.left(self.now()).is_some_and(|left| left.is_zero()) => Err(errors::timed_out()),
             _ => Ok(None),
         }
     }
@@ -101,6 +97,5 @@ impl Session {
 
 /// A request that does nothing but join or leave.
 fn errand(queueing: Queueing) -> Request {
-    let program = encode(&Program::empty());
-    Request { program, freshness: Default::default(), timeout: None, queueing: Some(queueing) }
+    Request { queueing: Some(queueing), ..Program::empty().request() }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::Stop;
-use tidemark_core::{Attempt, Refusal};
+use tidemark_core::Refusal;
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use super::compute::{Look, Patience, Try};
@@ -12,7 +12,7 @@ use super::setback::Setback;
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
-use crate::program::{Answer, End, Report, culprit};
+use crate::program::{Answer, End, Read, Report, culprit};
 
 /// An older view comes with a warning, unless the client has set a limit of its own.
 const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ impl Session {
             self.work = Some(work);
             return Ok(());
         }
-        let patience = Patience { began: self.front.backend.now(), timeout: work.timeout };
+        let patience = Patience { began: self.now(), timeout: work.timeout };
         self.may_write = work.can_write;
         let ran = match self.run_work(work, ending, patience).await {
             Ok(run) if matches!(run.1.report.end, End::Untried { .. }) => {
@@ -93,29 +93,35 @@ impl Session {
         }
         let needs_leader = work.program.request_id.is_some()
             || work.can_write
-            || work.open.as_ref().is_some_and(|open| open.needs_leader)
+            || work.has_needed_leader()
             || self.any_can_write(std::mem::take(&mut work.undescribed), patience).await?;
         if !needs_leader && self.trials.is_empty() {
-            work.request.previous = self.floor;
-            // A function may have been replaced since it was described, so the calls may turn out to write after all.
             let ran;
-            (work, ran) = if work.open.is_some() {
-                let (work, ran) = Box::pin(self.run_on_snapshot(work, patience)).await?;
-                let is_final = !work.open.as_ref().is_some_and(|open| open.needs_leader);
-                (work, is_final.then_some(ran))
-            } else {
-                let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX;
-                self.compute(work, is_long, patience, |work, look| read(work, look)).await?
-            };
+            (work, ran) = self.run_as_reads(work, patience).await?;
             if let Some(ran) = ran {
-                // A read can still be refused for the size of its answer, unlike a commit.
-                self.held.check_room(bytes_of(&ran.report.answers))?;
                 return Ok((work, ran));
             }
         }
         self.may_write = true;
         let leave = work.place.as_mut().and_then(Place::leave);
         let ran = self.submit(&work.program, work.request.freshness, leave, patience).await?;
+        Ok((work, ran))
+    }
+
+    /// Ends a transaction on this node. It gives nothing if the calls turn out to write after all, as when a function has
+    /// been replaced since they were described.
+    async fn run_as_reads(&mut self, mut work: Box<Work>, patience: Patience) -> Result<(Box<Work>, Option<Ran>)> {
+        work.request.previous = self.floor;
+        let (work, ran) = if work.open.is_some() {
+            let (work, ran) = Box::pin(self.run_on_snapshot(work, patience)).await?;
+            let is_final = !work.has_needed_leader();
+            (work, is_final.then_some(ran))
+        } else {
+            let is_long = work.is_long();
+            self.compute(work, is_long, patience, |work, look| read(work, look)).await?
+        };
+        // A read can still be refused for the size of its answer, unlike a commit.
+        self.held.check_room(ran.as_ref().map_or(0, |ran| bytes_of(&ran.report.answers)))?;
         Ok((work, ran))
     }
 
@@ -135,17 +141,7 @@ impl Session {
             End::Done => {}
             End::Failed(error) => return (answers, Some(error)),
             End::Untried { .. } => unreachable!("a run is repeated until its trials are over"),
-            End::Changed { call, reads } => {
-                let before = work.open.as_ref().and_then(|open| open.reads.get(call));
-                let snapshot = work.open.as_ref().and_then(|open| open.snapshot.position());
-                let key = culprit(before.unwrap_or(&Vec::new()), &reads, snapshot).cloned();
-                let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(&key, access)));
-                let has_only_read = !work.can_write && work.open.as_ref().is_some_and(|open| !open.needs_leader);
-                if has_only_read && work.unanswered_bytes <= Look::INLINE_BYTES_MAX {
-                    self.setback = Setback::new(work.program, work.answered, self.front.backend.now()).map(Box::new);
-                }
-                return (Vec::new(), Some(errors::answer_changed(call + 1, row)));
-            }
+            End::Changed { call, reads } => return (Vec::new(), Some(self.answer_changed(*work, call, &reads))),
             End::Repeat(position) => {
                 standing.position = position;
                 self.last = Some(standing);
@@ -158,6 +154,19 @@ impl Session {
             }
         }
         (answers, None)
+    }
+
+    /// The `40001` for a call whose new run, which read `reads`, did not give the answer that the client saw.
+    fn answer_changed(&mut self, work: Work, call: usize, reads: &[Read]) -> SqlError {
+        let open = work.open.as_deref();
+        let before = open.and_then(|open| open.reads.get(call)).map_or(&[][..], Vec::as_slice);
+        let key = culprit(before, reads, open.and_then(|open| open.snapshot.position()));
+        let row = key.and_then(|key| self.glance(|access| tidemark_sql::describe_key(key, access)));
+        let has_only_read = !work.can_write && open.is_some() && !work.has_needed_leader();
+        if has_only_read && !work.is_long() {
+            self.setback = Setback::new(work.program, work.answered, self.now()).map(Box::new);
+        }
+        errors::answer_changed(call + 1, row)
     }
 
     fn count(&mut self, ending: Ending, error: Option<&SqlError>, patience: Patience) {
@@ -194,12 +203,9 @@ impl Session {
 
 /// Runs a whole transaction on the view. Gives nothing if it tries to write.
 fn read(work: &Work, look: &Look) -> Try<Option<Ran>> {
-    let run = look.run(false);
-    match look.view.read(look.now, work.request, look.budget, &mut |access| run.program(&work.program, 0, access)) {
-        Attempt::Answered(answer) => Try::Done(Some(Ran { standing: Standing::of(&answer), report: answer.value })),
-        Attempt::Refused(Refusal::Stopped(Stop::ReadOnly)) => Try::Done(None),
-        Attempt::Wait(refusal) => Try::Wait(refusal),
-        Attempt::Refused(refusal) => Try::Refused(refusal),
+    match look.read(work.request, |access| look.run().program(&work.program, 0, access)) {
+        Try::Refused(Refusal::Stopped(Stop::ReadOnly)) => Try::Done(None),
+        tried => tried.map(|answer| Some(Ran { standing: Standing::of(&answer), report: answer.value })),
     }
 }
 

@@ -6,7 +6,7 @@ use pgwire::messages::simplequery::Query;
 use tidemark_sql::Command;
 use tidemark_value::Result;
 
-use super::compute::{Look, Patience, Try};
+use super::compute::{Look, Try};
 use super::pending::Style;
 use super::{Block, Failure, Session};
 use crate::panics::catch_panic;
@@ -49,7 +49,7 @@ impl Session {
         if query.len() <= Look::INLINE_BYTES_MAX {
             return split(&query).map(|parts| (query, parts));
         }
-        let patience = Patience { began: self.front.backend.now(), timeout: self.settings.statement_timeout };
+        let patience = self.patience();
         let (query, parts) = Box::pin(self.compute(query, true, patience, |query, _| Try::Done(split(query)))).await?;
         Ok((query, parts?))
     }

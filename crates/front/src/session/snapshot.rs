@@ -8,7 +8,7 @@ use super::compute::{Look, Patience, Try};
 use super::settle::Ran;
 use super::work::{Open, Work};
 use super::{Session, Standing};
-use crate::program::{Answer, End, Program};
+use crate::program::{Answer, End, Program, Run};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
@@ -46,7 +46,7 @@ impl Session {
         let open = work.open.as_mut().expect("it has just been made");
         // Moving back may still give the same answers, so some time is left for that.
         open.snapshot.hold_until(patience.began + patience.timeout.unwrap_or(self.front.limits.wait_max) * 3 / 4);
-        let is_long = work.unanswered_bytes > Look::INLINE_BYTES_MAX || open.is_long;
+        let is_long = open.is_long || work.is_long();
         let is_exact = work.at.is_some();
         let advanced = self.compute(work, is_long, patience, |work, look| work.advance(look)).await;
         let (mut work, ran) = advanced.map_err(|error| {
@@ -65,7 +65,7 @@ impl Work {
         for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
             (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
             if open.reads.len() < CALLS_WITH_READS_MAX {
-                open.reads.push(std::mem::take(&mut answer.reads));
+                open.reads.push(std::mem::take(&mut answer.notes.reads));
             }
         }
         self.answered = self.program.calls.len();
@@ -76,7 +76,7 @@ impl Work {
     /// Runs the unanswered calls, after the answered ones if the snapshot has lost them.
     fn advance(&mut self, look: &Look) -> Try<Ran> {
         let open = &mut **self.open.as_mut().expect("the snapshot has been made");
-        let run = look.run(true);
+        let run = Run { keep_notes: true, ..look.run() };
         loop {
             let from = if open.must_replay { 0 } else { self.answered };
             let step = open.snapshot.run(look.view, look.now, look.budget, &mut |access| {

@@ -1,14 +1,12 @@
 //! Sends a program to the leader, and waits for its outcome.
 
-use std::time::Duration;
-
 use tidemark_core::{Freshness, Outcome, Queueing, Refusal, Request};
 use tidemark_value::Result;
 
 use super::compute::Patience;
 use super::settle::Ran;
 use super::{Session, Standing};
-use crate::program::{Program, encode};
+use crate::program::Program;
 use crate::{Submitted, errors};
 
 /// A follower must be able to pass it on in one message.
@@ -23,11 +21,11 @@ impl Session {
         queueing: Option<Queueing>,
         patience: Patience,
     ) -> Result<Ran> {
-        let program = encode(program);
-        if program.len() > PROGRAM_BYTES_MAX {
+        let request = Request { freshness, timeout: patience.left(self.now()), queueing, ..program.request() };
+        if request.program.len() > PROGRAM_BYTES_MAX {
             return Err(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
-        let request = Request { program, freshness, timeout: self.timeout_left(patience), queueing };
+
         let (outcome, cancelled) = self.await_outcome(request).await;
         match outcome {
             Outcome::Finished(finished) => Ok(Ran {
@@ -56,9 +54,5 @@ impl Session {
         }
         self.front.backend.cancel(ticket);
         (outcome.await.unwrap_or(Outcome::Unknown), true)
-    }
-
-    pub(super) fn timeout_left(&self, patience: Patience) -> Option<Duration> {
-        patience.timeout.map(|timeout| timeout.saturating_sub(self.front.backend.now().since(patience.began)))
     }
 }

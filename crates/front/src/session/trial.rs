@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_core::{Attempt, ReadRequest, Snapshot};
+use tidemark_base::{Access, Position};
+use tidemark_core::ReadRequest;
 use tidemark_sql::{Error, Finding, Trial, TrialStep};
 use tidemark_value::{Result, SqlError, sqlstate};
 
@@ -31,13 +32,8 @@ impl Session {
                 ran.report.end = End::Failed(error);
                 break;
             }
-            if patience.timeout.is_none() {
-                patience.began = self.front.backend.now();
-            }
-            work.request.previous = self.floor;
-            if let Some(open) = &mut work.open {
-                (open.snapshot, open.must_replay) = (Snapshot::new(work.request, true), true);
-            }
+            patience.renew(self.now());
+            work.restart_from(self.floor);
             (work, ran) = self.run_work(work, ending, patience).await?;
         }
         Ok((work, ran))
@@ -99,7 +95,7 @@ impl Session {
         if let Some(refusal) = self.trials.iter().find_map(Lease::trouble) {
             return Err(self.explain(&refusal));
         }
-        if self.timeout_left(patience).is_some_and(|left| left.is_zero()) {
+        if patience.left(self.now()).is_some_and(|left| left.is_zero()) {
             return Err(errors::timed_out().with_detail("It was waiting for every site to build the index."));
         }
         tokio::select! {
@@ -111,15 +107,7 @@ impl Session {
     }
 }
 
-fn look((trial, request): &mut (Trial, ReadRequest), look: &Look) -> Try<(Finding, tidemark_base::Position)> {
-    let attempt = look.view.read(look.now, *request, look.budget, &mut |access| match trial.finding(access) {
-        Ok(finding) => Ok(finding),
-        Err(Error::Sql(error)) => Ok(Finding::Failed(error)),
-        Err(Error::Stop(stop)) => Err(stop),
-    });
-    match attempt {
-        Attempt::Answered(answer) => Try::Done((answer.value, answer.position)),
-        Attempt::Wait(refusal) => Try::Wait(refusal),
-        Attempt::Refused(refusal) => Try::Refused(refusal),
-    }
+fn look((trial, request): &mut (Trial, ReadRequest), look: &Look) -> Try<(Finding, Position)> {
+    let find = |access: &mut dyn Access| Ok(Error::apart(trial.finding(access))?.unwrap_or_else(Finding::Failed));
+    look.read(*request, find).map(|answer| (answer.value, answer.position))
 }

@@ -8,10 +8,11 @@ use tidemark_core::{ReadRequest, Snapshot};
 use tidemark_value::{Result, Timestamp};
 
 use super::Session;
+use super::compute::Look;
 use super::pending::{Pending, Style};
 use super::place::Place;
 use crate::memory::Share;
-use crate::program::{Call, Input, Program, Reads, Statement};
+use crate::program::{Call, Input, Program, Read, Statement};
 
 /// What noting a call costs, beyond the messages that made it.
 const CALL_OVERHEAD_BYTES: usize = 192;
@@ -52,12 +53,30 @@ pub struct Open {
     /// It has written or used FOR UPDATE, so only the leader can commit it.
     pub needs_leader: bool,
     /// By answered call, for the first few.
-    pub reads: Vec<Reads>,
+    pub reads: Vec<Vec<Read>>,
 }
 
 impl Work {
     pub fn unanswered(&self) -> &[Call] {
         &self.program.calls[self.answered..]
+    }
+
+    /// Has the next run begin with the first call, at `position` or later.
+    pub fn restart_from(&mut self, position: Position) {
+        self.request.previous = position;
+        if let Some(open) = &mut self.open {
+            (open.snapshot, open.must_replay) = (Snapshot::new(self.request, true), true);
+        }
+    }
+
+    /// Whether the answered calls have written or used FOR UPDATE.
+    pub fn has_needed_leader(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.needs_leader)
+    }
+
+    /// Whether the unanswered calls are too long to parse on the session's own thread.
+    pub fn is_long(&self) -> bool {
+        self.unanswered_bytes > Look::INLINE_BYTES_MAX
     }
 }
 
@@ -80,7 +99,7 @@ impl Session {
             Some(can_write) => work.can_write |= can_write,
             None => work.undescribed.push(statement.clone()),
         }
-        let call = Call { statement, input, read_only, seen: None, won: None };
+        let call = Call { read_only, ..Call::new(statement, input) };
         work.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {
             work.schema_changes.push(call.clone());
@@ -92,7 +111,7 @@ impl Session {
     }
 
     pub(super) fn read_request(&self) -> ReadRequest {
-        ReadRequest { began: self.front.backend.now(), freshness: Default::default(), previous: self.floor }
+        ReadRequest { began: self.now(), freshness: Default::default(), previous: self.floor }
     }
 
     fn begin_work(&mut self, first: &Statement) -> Box<Work> {
@@ -118,7 +137,7 @@ impl Session {
             schema_changes: Vec::new(),
             open: None,
             place: None,
-            setback: self.setback.take().and_then(|setback| setback.for_retry(first, self.front.backend.now())),
+            setback: self.setback.take().and_then(|setback| setback.for_retry(first, self.now())),
         })
     }
 }
