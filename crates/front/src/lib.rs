@@ -4,6 +4,10 @@
 //! moment is the transaction's end, the program runs in one piece: on this node's view if it cannot write, and else at
 //! the leader, through [`SqlExecutor`]. If the moment comes earlier, the statements run on a snapshot, and at COMMIT
 //! the leader runs them again and compares their answers with those that the client saw.
+//!
+//! To follow a booking, read `listener`, which takes a connection through `protocol::login`; then `session`, which notes
+//! its statements and chooses where they run; then `program`, which is what runs, here or at the leader. `memory`,
+//! `shedding` and `panics` keep one client from harming the rest. `index_builder` and `trial` are the node's own clients.
 
 mod accounts;
 mod backend;
@@ -19,6 +23,7 @@ mod protocol;
 mod registry;
 mod session;
 mod settings;
+mod shared;
 mod shedding;
 mod tally;
 mod trial;

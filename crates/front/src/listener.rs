@@ -7,21 +7,19 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::accounts::{Account, Accounts};
+use crate::accounts::Account;
 use crate::index_builder::build_indexes;
-use crate::memory::Memory;
-use crate::protocol::login::{Gate, Greeting};
+use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
-use crate::registry::{Registration, Registry};
+use crate::registry::Registration;
 use crate::session::{Login, Session};
 use crate::settings::Settings;
-use crate::shedding::Shedding;
+use crate::shared::Front;
 use crate::trial::end_abandoned_trials;
-use crate::{Backend, FrontConfig, Limits, SqlExecutor, Tally, errors};
+use crate::{Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
 const SPARE_CONNECTIONS: usize = 64;
@@ -33,20 +31,6 @@ const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10)).with_retries(6);
 
-/// All that the sessions of one node share.
-pub struct Front {
-    pub backend: Arc<dyn Backend>,
-    pub executor: Arc<SqlExecutor>,
-    pub limits: Limits,
-    pub memory: Arc<Memory>,
-    pub long_runs: Arc<Semaphore>,
-    pub shedding: Arc<Shedding>,
-    pub tally: Arc<Tally>,
-    registry: Arc<Registry>,
-    gate: Gate,
-    accounts: Accounts,
-}
-
 /// Serves clients until `shutdown` completes. It then stops accepting, lets the statements under way finish for a
 /// moment, closes every connection and returns. Keep the node running until then.
 pub async fn serve(
@@ -56,18 +40,7 @@ pub async fn serve(
     config: FrontConfig,
     shutdown: impl Future<Output = ()> + Send,
 ) -> io::Result<()> {
-    let front = Arc::new(Front {
-        backend,
-        executor,
-        memory: Memory::new(config.limits.memory_bytes_max),
-        long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
-        registry: config.connections.0.clone(),
-        gate: Gate::new(&config),
-        accounts: Accounts::new(&config),
-        shedding: Arc::default(),
-        tally: config.tally,
-        limits: config.limits,
-    });
+    let front = Arc::new(Front::new(backend, executor, config));
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));

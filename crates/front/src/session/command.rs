@@ -6,9 +6,9 @@ use tidemark_value::{Result, SqlError, Value, sqlstate};
 use super::extended::no_such_statement;
 use super::pending::Style;
 use super::settle::Ending;
-use super::{Block, Failure, Session};
+use super::{Block, Failure, Protocol, Session};
 use crate::program::{Input, Statement};
-use crate::protocol::reply::{self, Formats};
+use crate::protocol::reply;
 use crate::{errors, settings};
 
 impl Session {
@@ -18,17 +18,16 @@ impl Session {
         allowed.then_some(()).ok_or_else(errors::in_failed_transaction)
     }
 
-    /// `formats` is given in the extended protocol.
     pub(super) async fn command(
         &mut self,
         command: &Command,
         parameters: &[Value],
-        formats: Option<&Formats>,
+        protocol: Protocol,
     ) -> Result<(), Failure> {
         let tag = match command {
             Command::Engine => unreachable!("the engine's statements are noted as calls"),
-            Command::Show(name) => return Ok(self.show(name.as_deref(), formats)?),
-            Command::Setting(call) => return Ok(self.call_setting(call, parameters, formats.is_some())?),
+            Command::Show(name) => return Ok(self.show(name.as_deref(), protocol)?),
+            Command::Setting(call) => return Ok(self.call_setting(call, parameters, protocol)?),
             Command::CopyIn { table, insert, options } => return self.copy_in(table, insert, options).await,
             Command::CopyOut { query, options } => {
                 let style = Style::CopyOut(Box::new(options.clone()));

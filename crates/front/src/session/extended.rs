@@ -7,7 +7,7 @@ use tidemark_sql::{Column, Command, Description};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 
 use super::pending::{Cursor, Fetch, Style};
-use super::{Block, Failure, Session, setting_call, show};
+use super::{Block, Failure, Protocol, Session, setting_call, show};
 use crate::errors;
 use crate::program::{Input, Statement};
 use crate::protocol::Frame;
@@ -149,7 +149,7 @@ impl Session {
         match (&prepared.kind, std::mem::replace(&mut portal.progress, Progress::Done)) {
             (Kind::Empty, _) => reply::bare(&mut self.socket.output, reply::EMPTY_QUERY),
             (Kind::Session(command), Progress::Bound(values)) => {
-                Box::pin(self.command(command, &values, Some(&formats))).await?
+                Box::pin(self.command(command, &values, Protocol::Extended)).await?
             }
             (Kind::Engine(statement, description), Progress::Bound(values)) => {
                 let style = match rows_max {

@@ -6,6 +6,17 @@
 //! the client sees what a server that ran each statement at once would have sent.
 //!
 //! The output is never flushed while it has gaps.
+//!
+//! [`Session`] has one part in each module:
+//!
+//! | step | modules |
+//! | --- | --- |
+//! | reading messages | `simple`, `extended`, `copy_in` |
+//! | what needs no transaction | `command`, `show`, `setting_call`, `scope`, `describe` |
+//! | noting statements | `work`, `pending` |
+//! | choosing where they run | `settle` |
+//! | running them here | `compute`, `snapshot`, `setback` |
+//! | running them at the leader | `submit`, `place` (the queue for FOR UPDATE), `trial` (a new unique index) |
 
 mod command;
 mod compute;
@@ -39,13 +50,13 @@ use self::scope::ScopedSettings;
 use self::settle::Ending;
 use self::work::Work;
 use crate::errors;
-use crate::listener::Front;
 use crate::memory::Share;
 use crate::program::Identity;
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, Socket, tag};
 use crate::registry::Registration;
 use crate::settings::Settings;
+use crate::shared::Front;
 use crate::trial::Lease;
 
 /// Output beyond this is sent without waiting for a Sync.
@@ -105,6 +116,13 @@ enum Block {
     Implicit,
     Explicit,
     Failed,
+}
+
+/// How a statement came. In the extended protocol, its columns are described by a message of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Protocol {
+    Simple,
+    Extended,
 }
 
 /// Where a transaction stands.

@@ -3,8 +3,8 @@
 use tidemark_sql::{Argument, Column, SettingCall};
 use tidemark_value::{Modifier, Result, SqlError, Type, Value, sqlstate};
 
-use super::Session;
-use crate::protocol::reply::{self, Formats};
+use super::{Protocol, Session};
+use crate::protocol::reply;
 use crate::settings;
 
 pub fn columns(call: &SettingCall) -> Vec<Column> {
@@ -23,8 +23,7 @@ pub fn parameter_oids(call: &SettingCall, mut oids: Vec<u32>) -> Vec<u32> {
 }
 
 impl Session {
-    /// `is_described` in the extended protocol, where the column is described separately.
-    pub(super) fn call_setting(&mut self, call: &SettingCall, parameters: &[Value], is_described: bool) -> Result<()> {
+    pub(super) fn call_setting(&mut self, call: &SettingCall, parameters: &[Value], protocol: Protocol) -> Result<()> {
         let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
         if let Some((value, local)) = &call.change {
             let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
@@ -34,11 +33,7 @@ impl Session {
         if let Some(name) = name.as_deref().filter(|_| value.is_none() && !call.missing_ok) {
             return Err(settings::unrecognized(name));
         }
-        let columns = columns(call);
-        if !is_described {
-            reply::row_description(&mut self.socket.output, &columns, &Formats::Text);
-        }
-        self.write_setting(name.as_deref(), &[vec![value.map_or(Value::Null, Value::text)]], &columns);
+        self.write_setting(name.as_deref(), &[vec![value.map_or(Value::Null, Value::text)]], &columns(call), protocol);
         reply::command_complete(&mut self.socket.output, "SELECT 1");
         Ok(())
     }

@@ -3,8 +3,8 @@
 use tidemark_sql::Column;
 use tidemark_value::{Modifier, Result, Type, Value};
 
-use super::Session;
 use super::pending::Pending;
+use super::{Block, Protocol, Session};
 use crate::errors;
 use crate::protocol::reply::{self, Formats};
 use crate::settings::{self, KNOWN, Settings};
@@ -22,8 +22,7 @@ pub fn columns(name: Option<&str>) -> Vec<Column> {
 }
 
 impl Session {
-    /// `formats` is given in the extended protocol, where the columns are described separately.
-    pub(super) fn show(&mut self, name: Option<&str>, formats: Option<&Formats>) -> Result<()> {
+    pub(super) fn show(&mut self, name: Option<&str>, protocol: Protocol) -> Result<()> {
         let rows = match name {
             Some(name) => vec![vec![Value::text(self.setting(name).ok_or_else(|| settings::unrecognized(name))?)]],
             None => {
@@ -32,19 +31,24 @@ impl Session {
                 KNOWN.iter().map(|known| row(known.name).into()).collect()
             }
         };
-        let columns = columns(name);
-        if formats.is_none() {
-            reply::row_description(&mut self.socket.output, &columns, &Formats::Text);
-        }
-        self.write_setting(name, &rows, &columns);
+        self.write_setting(name, &rows, &columns(name), protocol);
         reply::command_complete(&mut self.socket.output, "SHOW");
         Ok(())
     }
 
-    pub(super) fn write_setting(&mut self, name: Option<&str>, rows: &[Vec<Value>], columns: &[Column]) {
+    pub(super) fn write_setting(
+        &mut self,
+        name: Option<&str>,
+        rows: &[Vec<Value>],
+        columns: &[Column],
+        protocol: Protocol,
+    ) {
+        if protocol == Protocol::Simple {
+            reply::row_description(&mut self.socket.output, columns, &Formats::Text);
+        }
         match STANDING.into_iter().find(|&standing| name == Some(standing)) {
             // Sent along with a transaction that has no BEGIN, it is about that transaction, which has yet to run.
-            Some(name) if !self.pending.is_empty() && self.block != super::Block::Explicit => {
+            Some(name) if !self.pending.is_empty() && self.block != Block::Explicit => {
                 self.leave_gap(Pending::show(name));
             }
             // Text is the same in both formats.

@@ -8,7 +8,7 @@ use tidemark_value::Result;
 
 use super::compute::{Look, Try};
 use super::pending::Style;
-use super::{Block, Failure, Session};
+use super::{Block, Failure, Protocol, Session};
 use crate::panics::catch_panic;
 use crate::program::{Input, Statement};
 use crate::protocol::{Frame, reply};
@@ -37,7 +37,7 @@ impl Session {
                 self.note_call(statement, Input::Parameters(Vec::new()), None, Style::Simple { start })?;
             } else {
                 let written = self.socket.output.len();
-                Box::pin(self.command(command, &[], None)).await?;
+                Box::pin(self.command(command, &[], Protocol::Simple)).await?;
                 self.hold(self.socket.output.len().saturating_sub(written))?;
                 tokio::task::coop::consume_budget().await;
             }

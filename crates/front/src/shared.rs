@@ -1,0 +1,43 @@
+//! All that the sessions of one node share.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+use crate::accounts::Accounts;
+use crate::memory::Memory;
+use crate::protocol::login::Gate;
+use crate::registry::Registry;
+use crate::shedding::Shedding;
+use crate::{Backend, FrontConfig, Limits, SqlExecutor, Tally};
+
+pub struct Front {
+    pub backend: Arc<dyn Backend>,
+    pub executor: Arc<SqlExecutor>,
+    pub limits: Limits,
+    pub memory: Arc<Memory>,
+    /// A turn for each statement that computes on a thread of its own.
+    pub long_runs: Arc<Semaphore>,
+    pub shedding: Arc<Shedding>,
+    pub tally: Arc<Tally>,
+    pub registry: Arc<Registry>,
+    pub gate: Gate,
+    pub accounts: Accounts,
+}
+
+impl Front {
+    pub fn new(backend: Arc<dyn Backend>, executor: Arc<SqlExecutor>, config: FrontConfig) -> Self {
+        Self {
+            backend,
+            executor,
+            memory: Memory::new(config.limits.memory_bytes_max),
+            long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
+            registry: config.connections.0.clone(),
+            gate: Gate::new(&config),
+            accounts: Accounts::new(&config),
+            shedding: Arc::default(),
+            tally: config.tally,
+            limits: config.limits,
+        }
+    }
+}
