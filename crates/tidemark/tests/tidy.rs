@@ -1,0 +1,70 @@
+//! The house rules of CONTRIBUTING.md that neither rustfmt nor clippy can check.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const CRATES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
+/// Most files have about 300. One of this length has more than one idea.
+const LINES_MAX: usize = 800;
+
+#[test]
+fn every_file_opens_with_its_purpose() {
+    assert_eq!(sources_where(|text| !text.starts_with("//! ")), [""; 0]);
+}
+
+#[test]
+fn no_file_is_too_long() {
+    assert_eq!(sources_where(|text| text.lines().count() > LINES_MAX), [""; 0]);
+}
+
+#[test]
+fn no_test_is_switched_off() {
+    assert_eq!(sources_where(|text| text.lines().any(|line| line.trim_start().starts_with("#[ignore"))), [""; 0]);
+}
+
+/// What ARCHITECTURE.md says that each crate must not know.
+#[test]
+fn the_layers_stay_apart() {
+    let layers: [(&str, &[&str]); 8] = [
+        ("base", &[]),
+        ("plan", &["base"]),
+        ("core", &["base"]),
+        ("value", &[]),
+        ("sql", &["base", "value"]),
+        ("harness", &[]),
+        ("bench", &["harness"]),
+        ("verify", &["harness"]),
+    ];
+    for (name, allowed) in layers {
+        for used in dependencies_of(name).iter().filter_map(|used| used.strip_prefix("tidemark-")) {
+            assert!(allowed.contains(&used), "{name} depends on {used}");
+        }
+    }
+    assert!(!dependencies_of("core").contains("tokio"), "the core does no I/O");
+}
+
+fn sources_where(is_wrong: impl Fn(&str) -> bool) -> Vec<String> {
+    let sources = sources_in(Path::new(CRATES));
+    assert!(sources.iter().any(|path| path.ends_with("tests/tidy.rs")));
+    let wrong = sources.into_iter().filter(|path| is_wrong(&fs::read_to_string(path).unwrap()));
+    wrong.map(|path| path.strip_prefix(CRATES).unwrap().display().to_string()).collect()
+}
+
+fn sources_in(folder: &Path) -> Vec<PathBuf> {
+    let mut sources = Vec::new();
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            sources.extend(sources_in(&path));
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            sources.push(path);
+        }
+    }
+    sources
+}
+
+/// Without those that only its tests need.
+fn dependencies_of(name: &str) -> BTreeSet<String> {
+    let manifest: toml::Table = fs::read_to_string(format!("{CRATES}/{name}/Cargo.toml")).unwrap().parse().unwrap();
+    manifest["dependencies"].as_table().unwrap().keys().cloned().collect()
+}
