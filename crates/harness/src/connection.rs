@@ -21,6 +21,14 @@ pub struct Connection {
     socket: Socket,
     input: BytesMut,
     output: BytesMut,
+    cancel_key: CancelKey,
+}
+
+/// What lets another socket cancel a connection's statement.
+#[derive(Clone, Copy, Default)]
+pub struct CancelKey {
+    process: i32,
+    secret: i32,
 }
 
 pub type Row = Vec<Option<String>>;
@@ -82,10 +90,22 @@ impl Failure {
     }
 }
 
+impl CancelKey {
+    /// Returns once the server has hung up, which it does after it has passed the request on.
+    pub async fn cancel(self, address: &Address, login: &Login) -> io::Result<()> {
+        let (mut socket, mut request) = (open_socket(address, login).await?, BytesMut::new());
+        frontend::cancel_request(self.process, self.secret, &mut request);
+        socket.write_all(&request).await?;
+        socket.flush().await?;
+        socket.read(&mut [0]).await.map(drop)
+    }
+}
+
 impl Connection {
     pub async fn open(address: &Address, login: &Login) -> Result<Self, Failure> {
         let socket = open_socket(address, login).await?;
-        let mut connection = Self { socket, input: BytesMut::new(), output: BytesMut::new() };
+        let mut connection =
+            Self { socket, input: BytesMut::new(), output: BytesMut::new(), cancel_key: CancelKey::default() };
         let parameters = [("user", login.user.as_str()), ("database", login.database.as_str())];
         frontend::startup_message(parameters, &mut connection.output)?;
         connection.authenticate(login).await?;
@@ -126,6 +146,10 @@ impl Connection {
     pub async fn sync(&mut self) -> Result<Answer, Failure> {
         frontend::sync(&mut self.output);
         self.answer(None).await
+    }
+
+    pub fn cancel_key(&self) -> CancelKey {
+        self.cancel_key
     }
 
     /// Whether the server hung up, or began to, while this connection was idle. No system call if it is quiet.
@@ -178,6 +202,9 @@ impl Connection {
                 }
                 Message::NoticeResponse(body) if is_warning(body.fields())? => {
                     answer.warnings.push(read_error(body.fields())?.to_string());
+                }
+                Message::BackendKeyData(body) => {
+                    self.cancel_key = CancelKey { process: body.process_id(), secret: body.secret_key() };
                 }
                 Message::ErrorResponse(body) => failure = failure.or(Some(read_error(body.fields())?)),
                 Message::ReadyForQuery(_) => return failure.map_or(Ok(answer), Err),

@@ -108,6 +108,9 @@ pub struct Request {
     pub max_lag_ms: Option<u64>,
     pub after: Option<String>,
     pub purpose: Purpose,
+    /// The client sends cancel requests from this long after the start, until it has its answer.
+    #[serde(default)]
+    pub cancel_after_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -129,6 +132,8 @@ pub enum Purpose {
     Trespass,
     /// Reads a whole fragment after all else has ended.
     Final,
+    /// After its steps it computes for ever, so that only a cancel request ends it in time.
+    Endless,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ pub enum Promise {
     Schema,
     Indexes,
     Unique,
+    Cancel,
     Progress,
 }
 
@@ -76,7 +77,7 @@ pub fn judge(record: &Record) -> Verdict {
 }
 
 impl Promise {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Durable,
         Self::NoEffect,
         Self::AtMostOnce,
@@ -91,6 +92,7 @@ impl Promise {
         Self::Schema,
         Self::Indexes,
         Self::Unique,
+        Self::Cancel,
         Self::Progress,
     ];
 
@@ -110,6 +112,7 @@ impl Promise {
             Self::Schema => "a schema change is in force everywhere or nowhere",
             Self::Indexes => "indexes, joins and added columns give the answers of their position",
             Self::Unique => "no two of an owner's rows ever share a UNIQUE value",
+            Self::Cancel => "a cancel request ends its statement promptly, and no other",
             Self::Progress => "what a fault does not touch goes on, and all recovers afterwards",
         }
     }

@@ -36,7 +36,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 fn check_phase(history: &History, phase: &Phase, verdict: &mut Verdict) {
     let (grace, during) = if phase.name.is_empty() { (0, "calm") } else { (ADJUST, phase.name.as_str()) };
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for attempt in history.record.attempts.iter().filter(|attempt| phase.covers(attempt.start, attempt.end, grace)) {
+    let meant_to_succeed = history.record.attempts.iter().filter(|attempt| attempt.request.cancel_after_ms.is_none());
+    for attempt in meant_to_succeed.filter(|attempt| phase.covers(attempt.start, attempt.end, grace)) {
         for (kind, place, succeeded) in duties(history, phase, attempt) {
             groups.entry((kind, place)).or_default().push((attempt, succeeded));
         }

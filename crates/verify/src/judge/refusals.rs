@@ -19,6 +19,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 format!("{} failed in a way that is not documented for it.", history.describe(attempt))
             });
         }
+        check_cancel(history, attempt, verdict);
         if attempt.request.purpose == Purpose::Trespass {
             verdict.require(Promise::DocumentedErrors, attempt.commit().is_none(), attempt.end, || {
                 format!("{} used rows that its site may not use.", history.describe(attempt))
@@ -49,6 +50,20 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 format!("{} failed with {code}: {message}.", describe())
             });
         }
+    }
+}
+
+/// That a cancelled write has no effect is checked as for any other refusal.
+fn check_cancel(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
+    if matches!(&attempt.outcome, Outcome::Refused { message, .. } if message.contains("due to user request")) {
+        verdict.require(Promise::Cancel, attempt.request.cancel_after_ms.is_some(), attempt.end, || {
+            format!("{} was cancelled, though its client had not asked for that.", history.describe(attempt))
+        });
+    }
+    if attempt.request.purpose == Purpose::Endless {
+        verdict.require(Promise::Cancel, time_to_answer(history, attempt) < SILENCE_MAX, attempt.end, || {
+            format!("{} went on in spite of its client's cancel requests.", history.describe(attempt))
+        });
     }
 }
 

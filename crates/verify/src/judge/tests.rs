@@ -93,6 +93,18 @@ fn an_unknown_write_that_took_effect_in_part() {
 }
 
 #[test]
+fn a_cancel_request_that_hit_another_statement_or_none() {
+    let message = "canceling statement due to user request".into();
+    let cancelled = Outcome::Refused { code: "57014".into(), message };
+    catches(Promise::Cancel, "had not asked", |record| attempt(record, 4).outcome = cancelled.clone());
+    catches(Promise::Cancel, "in spite of", |record| {
+        let attempt = attempt(record, 4);
+        (attempt.request.purpose, attempt.request.cancel_after_ms) = (Purpose::Endless, Some(0));
+        (attempt.end, attempt.outcome) = (attempt.start + 6 * SECOND, cancelled.clone());
+    });
+}
+
+#[test]
 fn a_request_that_took_effect_twice() {
     catches(Promise::AtMostOnce, "twice", |record| rows(record, 9, 1)[0] = row(0, &[2, 2], Some(2)));
 }

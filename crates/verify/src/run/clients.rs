@@ -27,6 +27,7 @@ pub enum Role {
     Mixed,
     FeedFollower,
     SchemaChanger,
+    Canceller,
 }
 
 pub struct Client {
@@ -57,6 +58,7 @@ impl Client {
                 Role::Reader => Some(self.requests.plain_read()),
                 Role::LocalWriter => Some(self.requests.local_write()),
                 Role::Mixed => self.mixed().await?,
+                Role::Canceller => Some(self.requests.perhaps_cancelled()),
                 Role::FeedFollower => self.follow_feed().await.map(|()| None)?,
                 Role::SchemaChanger => self.change_schema().await.map(|()| None)?,
             };

@@ -110,6 +110,10 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
             clients.spawn(tagger().work(Tagger::alter, schema_pause * run.layout.sites.len() as u32 / 4));
         }
     }
+    for node in 0..run.layout.nodes.len() {
+        clients
+            .spawn(Client::new(run, node, ChaCha8Rng::from_rng(&mut random)).work(Role::Canceller, settings.pause * 4));
+    }
     let faults = async {
         let recovered = if settings.is_beside {
             tokio::time::sleep(Duration::from_secs(settings.seconds)).await;

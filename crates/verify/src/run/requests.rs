@@ -118,6 +118,18 @@ impl Requests {
         Some(request)
     }
 
+    /// Half are left alone, to catch a cancel request that outlives the statement for which it was meant.
+    pub fn perhaps_cancelled(&mut self) -> Request {
+        let request = if self.random.random_bool(0.8) { self.write() } else { self.fresh_read() };
+        if self.random.random_bool(0.5) {
+            return request;
+        }
+        // From before it has reached the leader, to about when the most distant write commits.
+        let cancel_after_ms = Some(self.random.random_range(0..256) >> self.random.random_range(0..8));
+        let purpose = if self.random.random_bool(0.1) { Purpose::Endless } else { Purpose::Load };
+        Request { cancel_after_ms, purpose, ..request }
+    }
+
     fn request(&mut self, steps: Vec<Step>) -> Request {
         let style = [Style::QueryString, Style::Pipeline, Style::Interactive][self.random.random_range(0..3)];
         Request { id: self.run.next_id(), style, steps, ..Request::default() }

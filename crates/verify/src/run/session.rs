@@ -1,16 +1,19 @@
 //! One client's connection to one node. It runs requests, and records every attempt.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidemark_harness::{Answer, Connection, Failure};
+use tidemark_harness::{Answer, Connection, Failure, Target};
 
 use super::{Run, sql};
-use crate::record::{Attempt, Commit, Event, NodeIndex, Outcome, Request, Style, View};
+use crate::record::{Attempt, Commit, Event, NodeIndex, Outcome, Purpose, Request, Style, Time, View};
 
 /// Five times what a statement may wait for other nodes. A node that takes longer is `silent`.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
+const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 9000000000000000000)";
 
 pub struct Session {
     run: Arc<Run>,
@@ -42,11 +45,11 @@ impl Session {
         let settings = settings(request, self.run.layout.seed);
         let set = if settings.is_empty() { Ok(Answer::default()) } else { self.query(&settings).await };
         let start = self.run.now();
-        let answered = match set {
-            Ok(_) => self.transact(request).await,
-            Err(failed) => Err(without_effect(failed)),
+        let (answered, end) = match (set, request.cancel_after_ms) {
+            (Ok(_), None) => (self.transact(request).await, self.run.now()),
+            (Ok(_), Some(delay)) => self.transact_and_cancel(request, Duration::from_millis(delay)).await,
+            (Err(failed), _) => (Err(without_effect(failed)), start),
         };
-        let end = self.run.now();
         let outcome = match answered {
             Ok(answer) => {
                 let commit = self.commit(request, &answer).await;
@@ -87,11 +90,38 @@ impl Session {
         &self.run.layout.nodes[self.node].name
     }
 
+    /// Also gives the time of the answer. No cancel request is still on its way to this connection afterwards.
+    async fn transact_and_cancel(&mut self, request: &Request, delay: Duration) -> (Result<Answer, Failed>, Time) {
+        let key = self.connection.as_ref().map(Connection::cancel_key).unwrap_or_default();
+        let (run, is_answered) = (self.run.clone(), AtomicBool::new(false));
+        let Target { addresses, login } = &run.targets[self.node];
+        let transact = async {
+            let answered = self.transact(request).await;
+            is_answered.store(true, Ordering::Relaxed);
+            (answered, run.now())
+        };
+        // One that overtakes its statement, or falls between two, rightly does nothing. So they are repeated.
+        let cancel = async {
+            let mut all_arrived = true;
+            tokio::time::sleep(delay).await;
+            while !is_answered.load(Ordering::Relaxed) {
+                let sent = tokio::time::timeout(ANSWER_TIMEOUT, key.cancel(&addresses[0], login)).await;
+                all_arrived &= matches!(sent, Ok(Ok(())));
+                tokio::time::sleep(CANCEL_INTERVAL).await;
+            }
+            all_arrived
+        };
+        let (answered, all_arrived) = tokio::join!(transact, cancel);
+        self.connection.take_if(|_| !all_arrived);
+        answered
+    }
+
     async fn transact(&mut self, request: &Request) -> Result<Answer, Failed> {
         let fragments = &self.run.layout.fragments;
         let statements =
             request.steps.iter().map(|step| sql::statement(&fragments[step.fragment], step.action, request.id));
-        let statements: Vec<_> = statements.collect();
+        let endless = (request.purpose == Purpose::Endless).then(|| ENDLESS.to_owned());
+        let statements: Vec<_> = statements.chain(endless).collect();
         match request.style {
             Style::QueryString => self.query(&statements.join("; ")).await,
             Style::Pipeline => {
