@@ -2,7 +2,8 @@
 //!
 //! One first runs optimistically on another thread, on the newest rows, while the site goes on. Its result counts if
 //! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
-//! limited time, so that a transaction sent in one piece never fails for a conflict.
+//! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
+//! finish in that time does not get the site, since it would hold up every other write only to fail.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::run::{Ran, ReadIndex};
 use crate::{AsideJob, Output, Refusal, Term};
 
 const RUNNING_MAX: usize = 4;
+/// The first may have been slow only because its rows were not in memory.
+const OVERLONG_RUNS_MAX: u32 = 2;
 /// A run during which more keys than this are written is taken to conflict.
 const WATCHED_KEYS_MAX: usize = 2_000_000;
 
@@ -39,6 +42,8 @@ pub(super) struct LongRuns {
 #[derive(Default)]
 struct Long {
     stage: Stage,
+    /// How many of its latest runs took longer than it could have the site.
+    overlong_runs: u32,
     is_cancelled: Arc<AtomicBool>,
 }
 
@@ -133,8 +138,8 @@ impl LongRuns {
                 None => long.stage = Stage::Conflicted,
             }
         }
-        let is_alone = matches!(long.stage, Stage::Conflicted);
-        if turn.now >= transaction.deadline {
+        let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0;
+        if turn.now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
             return Next::Refuse(Refusal::TimedOut);
         }
         if self.running >= RUNNING_MAX || self.alone.is_some() || is_alone && turn.now < self.alone_from {
@@ -184,6 +189,7 @@ impl LongRuns {
         if ran.result == Err(Stop::OutOfTime) {
             return Some(ran);
         }
+        long.overlong_runs = if took > self.context.tuning.exclusive_time_max { long.overlong_runs + 1 } else { 0 };
         let holds =
             matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.iter().any(|key| reads.contains(key)));
         long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };

@@ -165,6 +165,29 @@ fn a_long_transaction_on_a_hot_row_gets_its_turn_at_a_tide() -> Script {
 }
 
 #[test]
+fn a_report_that_is_too_long_to_have_the_site_to_itself_holds_up_no_other_write() -> Script {
+    let mut mix = mix();
+    mix.tuning.exclusive_time_max = millis(100);
+    let mut cluster = start_with(mix)?;
+    let notes = cluster.place("notes", "TOP");
+    let (mut refused, mut held_up) = (0, 0);
+    for _ in 0..30 {
+        let report = [vec![Op::Get(notes, 0), Op::put(notes, 1)], vec![Op::Compute(10_000); 150]].concat();
+        let (id, mut sent) = (cluster.submit(leader(&cluster, TOP), report)?, Vec::new());
+        while cluster.outcome(id).is_none() {
+            sent.extend(offer(&mut cluster, 1, |_| vec![(TOP, vec![Op::put(notes, 0)])])?);
+        }
+        if cluster.outcome(id) == Some(&Outcome::Refused(Refusal::TimedOut)) {
+            refused += 1;
+            held_up += usize::from(longest_wait(&mut cluster, sent)? > millis(80));
+        }
+    }
+    // One simulated run in five takes no time, and so earns the next one the site.
+    assert!(2 * held_up < refused, "{held_up} of {refused}");
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_write_that_runs_out_of_time_does_not_call_a_peer_unreachable_that_answers() -> Script {
     let mut cluster = start()?;
     // Full disks take pings, but no request for a fence.
