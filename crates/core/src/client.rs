@@ -83,4 +83,6 @@ pub enum Refusal {
     TimedOut,
     /// The run could not go on: `55T03`, `42501`, `54000` and the like.
     Stopped(Stop),
+    /// The position that a reader named is no longer kept (`55T02`).
+    Expired(Position),
 }

@@ -27,9 +27,14 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             };
             let message = format!("{subject} is {} ms behind, waiting for site {}", milliseconds(*lag), name(site));
             SqlError::new(sqlstate::COPY_TOO_STALE, message).with_hint(
-                "Nothing was written. Retry later. A read-only transaction without tidemark.max_lag or \
-                 tidemark.after can read the older rows.",
+                "Nothing was written. Retry later. A read-only transaction without tidemark.max_lag, \
+                 tidemark.after or tidemark.at can read the older rows.",
             )
+        }
+        Refusal::Expired(position) => {
+            let message = format!("position {position}, which tidemark.at names, is no longer kept at this node");
+            SqlError::new(sqlstate::COPY_TOO_STALE, message)
+                .with_hint("A node keeps a few seconds, and the position of any open block. Name a newer one.")
         }
         Refusal::Overloaded => SqlError::new(sqlstate::OVERLOADED, format!("site {} is overloaded", name(&here)))
             .with_hint("The transaction did not run. Retry later."),
@@ -42,6 +47,14 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
 
 pub fn timed_out() -> SqlError {
     SqlError::new(sqlstate::QUERY_CANCELED, "canceling statement due to statement timeout")
+}
+
+/// For a write that the leader gave up on, though the client had set no limit.
+pub fn write_timed_out() -> SqlError {
+    timed_out().with_hint(
+        "Nothing was written. It waited too long for other nodes, or it computes for long over rows that keep changing. \
+         Run a long report in a read-only transaction, and save its result in another.",
+    )
 }
 
 pub fn cancelled() -> SqlError {

@@ -129,7 +129,7 @@ fn a_block_at_a_position_stays_there_and_a_position_that_is_gone_is_refused() {
     let gone = format!("SET tidemark.at = '{at}'; SELECT 1");
     let _ = eventually(
         || cluster.try_sql("C", &gone),
-        |answer| answer.as_ref().is_err_and(|error| error.starts_with("55T02")),
+        |answer| answer.as_ref().is_err_and(|error| error.starts_with("55T02") && error.contains("no longer kept")),
     );
     let answer = client.simple_query("SELECT id FROM notes WHERE owner = 'A'").unwrap();
     let ids =

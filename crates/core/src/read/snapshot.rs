@@ -165,17 +165,14 @@ impl Snapshot {
         budget: Budget,
         statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Step<T> {
-        let behind = |at: Position| {
-            let lag = view.time.at(now).since(at.tick);
-            Refusal::Behind { owner: None, site: view.site(), lag }
-        };
         if view.position() < at {
-            return Step::Wait(behind(view.position()));
+            let lag = view.time.at(now).since(view.position().tick);
+            return Step::Wait(Refusal::Behind { owner: None, site: view.site(), lag });
         }
         // Taken anew each time, since a new store knows nothing of the old pin.
         self.anchor.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
         if self.anchor.pin.is_none() {
-            return Step::Refused(behind(at));
+            return Step::Refused(Refusal::Expired(at));
         }
         let mut run = Run::on_snapshot(view, now, at, budget);
         match (statement(&mut run), run.limit) {

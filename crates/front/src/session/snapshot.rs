@@ -2,7 +2,7 @@
 
 use tidemark_base::Stop;
 use tidemark_core::{Refusal, Snapshot, Step};
-use tidemark_value::{Result, sqlstate};
+use tidemark_value::Result;
 
 use super::compute::{Look, Patience, Try};
 use super::settle::Ran;
@@ -12,7 +12,6 @@ use crate::program::{Answer, End, Program, Run};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
-const EXACT_HINT: &str = "tidemark.at names a position that is not complete here yet, or is no longer kept.";
 
 impl Session {
     pub(super) async fn run_on_snapshot(
@@ -47,11 +46,7 @@ impl Session {
         // Moving back may still give the same answers, so some time is left for that.
         open.snapshot.hold_until(patience.began + patience.timeout.unwrap_or(self.front.limits.wait_max) * 3 / 4);
         let is_long = open.is_long || work.is_long();
-        let is_exact = work.at.is_some();
-        let advanced = self.compute(work, is_long, patience, |work, look| work.advance(look)).await;
-        let (mut work, ran) = advanced.map_err(|error| {
-            if is_exact && error.code == sqlstate::COPY_TOO_STALE { error.with_hint(EXACT_HINT) } else { error }
-        })?;
+        let (mut work, ran) = self.compute(work, is_long, patience, |work, look| work.advance(look)).await?;
         let open = work.open.as_mut().expect("it was made above");
         open.share.resize(open.snapshot.footprint())?;
         Ok((work, ran))

@@ -38,6 +38,7 @@ impl Session {
                 },
             }),
             Outcome::Refused(Refusal::TimedOut) if cancelled => Err(errors::cancelled()),
+            Outcome::Refused(Refusal::TimedOut) if patience.timeout.is_none() => Err(errors::write_timed_out()),
             Outcome::Refused(refusal) => Err(self.explain(&refusal)),
             Outcome::Unknown => Err(errors::outcome_unknown()),
         }
