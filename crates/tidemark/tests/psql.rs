@@ -2,9 +2,10 @@
 
 mod support;
 
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use support::Cluster;
 
@@ -50,6 +51,8 @@ fn describing_commands_print_what_they_print_for_postgres() {
         (r"\dt+", "berth_plans"),
         (r"\d+ pools", "pools_free_check"),
         (r"\l", "UTF8"),
+        (r"\l+", "UTF8"),
+        (r"\dx", "(0 rows)"),
         (r"\dn", "public"),
         (r"\du+", "desk"),
     ] {
@@ -66,6 +69,28 @@ fn describing_commands_print_what_they_print_for_postgres() {
         "SELECT r.rolpassword FROM pg_catalog.pg_roles r",
     ] {
         assert!(cluster.try_sql("SGSIN", query).unwrap_err().starts_with("0A000"), "{query}");
+    }
+}
+
+/// psql completes only on a terminal, which `script` lends it. It reads its keys one by one, so they can all be sent at once.
+#[test]
+fn the_tab_key_completes_names_and_leaves_the_transaction_whole() {
+    let cluster = Cluster::start("[sites]\nSGSIN = 1\n", FREIGHT);
+    let keys = "BEGIN;\nINSERT INTO sail\t VALUES ('SGSIN', 1, 5, 5);\nUPDATE sailings SET capa\t = 41;\n\
+        ALTER TABLE slots ADD COLUMN x no_ty\t\x15SET no_sett\t\x15\\df quo\t\n\\du tidemark_wr\t\n\
+        SELECT 'capacity ' || capacity + 1 FROM public.sail\t;\n\\q\n";
+    let psql = format!("{PROGRAMS}/psql -XAt -P pager=off -v HISTFILE=/dev/null {}", cluster.dsn("SGSIN"));
+    let mut script = Command::new("script");
+    script.args(["-qc", &psql, "/dev/null"]).env("TERM", "xterm").stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut terminal = script.spawn().unwrap();
+    let (mut keyboard, mut screen) = (terminal.stdin.take().unwrap(), BufReader::new(terminal.stdout.take().unwrap()));
+    // Until the prompt is there, the terminal itself would act on the key that erases a line.
+    screen.read_until(b'>', &mut Vec::new()).unwrap();
+    keyboard.write_all(keys.as_bytes()).unwrap();
+    let shown = std::io::read_to_string(screen).unwrap();
+    assert!(terminal.wait().unwrap().success());
+    for expected in ["public|quote|integer", "tidemark_writer|Cannot login", "capacity 42"] {
+        assert!(shown.contains(expected) && !shown.contains("ERROR"), "{shown}");
     }
 }
 

@@ -148,10 +148,11 @@ impl<'run> Catalog<'run> {
         let system = matches!(name.qualifier.as_deref(), Some("pg_catalog" | "information_schema"));
         match found {
             Some(table) => Ok(table),
-            None if system || name.name.starts_with("pg_") => {
-                Err(unsupported(format!("the system table {name}"), "psql's \\d and tidemark.copies list the tables.")
-                    .into())
-            }
+            None if system || name.name.starts_with("pg_") => Err(unsupported(
+                format!("the system table {name}"),
+                "information_schema.tables, information_schema.columns and psql's \\d describe the schema.",
+            )
+            .into()),
             None => Err(fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")).into()),
         }
     }

@@ -32,19 +32,32 @@ const INDEXES: [(&str, Type); 5] = [
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 
+const TABLES: [(&str, Type); 4] = [
+    ("table_catalog", Type::Text),
+    ("table_schema", Type::Text),
+    ("table_name", Type::Text),
+    ("table_type", Type::Text),
+];
+const COLUMNS: [(&str, Type); 8] = [
+    ("table_catalog", Type::Text),
+    ("table_schema", Type::Text),
+    ("table_name", Type::Text),
+    ("column_name", Type::Text),
+    ("ordinal_position", Type::Int4),
+    ("column_default", Type::Text),
+    ("is_nullable", Type::Text),
+    ("data_type", Type::Text),
+];
+
 /// A generator, its arguments and its columns.
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
 
 impl Compiler<'_> {
     pub fn from(&mut self, tree::From { source, alias, column_aliases }: &tree::From) -> Bound<(Source, Relation)> {
         let (source, mut relation) = match source {
-            tree::Source::Table(name) if is_ours(name, "copies") => {
-                let source = Source::Function { generator: Generator::Copies, arguments: vec![], ordinality: false };
-                (source, self.relation(&name.name, columns(&COPIES)))
-            }
-            tree::Source::Table(name) if is_ours(name, "indexes") => {
-                let source = Source::Function { generator: Generator::Indexes, arguments: vec![], ordinality: false };
-                (source, self.relation(&name.name, columns(&INDEXES)))
+            tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
+                let source = Source::Function { generator, arguments: vec![], ordinality: false };
+                (source, self.relation(&name.name, columns(all)))
             }
             tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
                 let (select, columns) = self.named_query(index)?;
@@ -179,6 +192,16 @@ impl Compiler<'_> {
         }
         self.convert_all(arguments, to)
     }
+}
+
+fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
+    Some(match (name.qualifier.as_deref()?, name.name.as_str()) {
+        ("tidemark", "copies") => (Generator::Copies, &COPIES),
+        ("tidemark", "indexes") => (Generator::Indexes, &INDEXES),
+        ("information_schema", "tables") => (Generator::Tables, &TABLES),
+        ("information_schema", "columns") => (Generator::Columns, &COLUMNS),
+        _ => return None,
+    })
 }
 
 fn is_ours(name: &Name, expected: &str) -> bool {

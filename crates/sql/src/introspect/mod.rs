@@ -1,4 +1,4 @@
-//! Answers the catalog queries behind psql's `\d`, `\dt`, `\di`, `\df`, `\du`, `\dn` and `\l`.
+//! Answers the catalog queries behind psql's `\d`, `\dt`, `\di`, `\df`, `\du`, `\dn` and `\l`, and behind its Tab key.
 //!
 //! There is no `pg_catalog` to run them on. Instead a query is cut into its clauses: FROM picks a [`Topic`], and each
 //! output and each condition must be one that the topic knows. psql's versions mostly choose among the same outputs, so
@@ -23,6 +23,8 @@ use crate::{Column, Description, Error};
 
 /// psql's longest has under 2,000.
 const QUERY_BYTES_MAX: usize = 8192;
+/// How each query for the Tab key ends.
+const COMPLETION_LIMIT: &str = "\nLIMIT 1000";
 const PATTERN_BYTES_MAX: usize = 64 << 10;
 /// In units of [`Access::spend`].
 const COST_OF_A_TEST: u32 = 100;
@@ -44,6 +46,7 @@ enum Field {
 enum Test {
     OneOf(Vec<String>),
     Matches(Regex),
+    StartsWith(String),
 }
 
 /// Gives nothing unless `text` is recognised. The columns of the answer are all text.
@@ -54,12 +57,15 @@ pub fn compile(text: &str) -> Option<Compiled> {
     if text.len() > QUERY_BYTES_MAX || !text.contains("FROM pg_catalog.pg_") {
         return None;
     }
-    let clauses = Clauses::of(text)?;
+    let completion = text.strip_suffix(COMPLETION_LIMIT).filter(|rest| rest.contains(" LIKE "));
+    // After the names, the Tab key asks for schemas, of which `public` is not worth offering.
+    let clauses = Clauses::of(completion.and_then(|rest| rest.split("\nUNION ALL\n").next()).unwrap_or(text))?;
     let asks_for = |(first, from): &(&str, &str)| clauses.outputs[0].source == *first && clauses.from.starts_with(from);
-    let introspection = match topics::ABSENT.iter().any(asks_for) {
-        true => Introspection { topic: &topics::NOTHING, outputs: Vec::new(), conditions: Vec::new() },
-        false => TOPICS.iter().find_map(|topic| Introspection::about(topic, &clauses))?,
-    };
+    // An error would abort the transaction in which the key was pressed, so what is not known gets no suggestions.
+    let offers_nothing = completion.is_some() && topics::COMPLETION_SIGNS.iter().any(|sign| text.contains(sign));
+    let nothing = Introspection { topic: &topics::NOTHING, outputs: Vec::new(), conditions: Vec::new() };
+    let known = TOPICS.iter().find_map(|topic| Introspection::about(topic, &clauses));
+    let introspection = known.or((offers_nothing || topics::ABSENT.iter().any(asks_for)).then_some(nothing))?;
     let column = |output: &Output| Column { name: output.name(), of: Type::Text, modifier: Modifier::None };
     let columns = Some(clauses.outputs.iter().map(column).collect());
     let description =
@@ -108,6 +114,7 @@ impl Test {
         match self {
             Self::OneOf(choices) => choices.iter().any(|choice| choice == text),
             Self::Matches(pattern) => pattern.is_match(text),
+            Self::StartsWith(prefix) => text.starts_with(prefix),
         }
     }
 }
@@ -119,11 +126,18 @@ fn condition(topic: &Topic, text: &str) -> Option<(Field, Test)> {
     let test = match operator {
         "=" => Test::OneOf(vec![Cursor::read(operand, string).ok()?]),
         "IN" => Test::OneOf(Cursor::read(operand, |cursor| cursor.bracketed(string)).ok()?),
+        "LIKE" => Test::StartsWith(prefix_of(&Cursor::read(operand, string).ok()?)?),
         "~" | "OPERATOR(~)" => {
             let pattern = Cursor::read(operand.trim_end_matches(" COLLATE default"), string).ok()?;
             Test::Matches(RegexBuilder::new(&pattern).size_limit(PATTERN_BYTES_MAX).build().ok()?)
         }
         _ => return None,
     };
-    Some((topic.field(subject)?, test))
+    Some((topic.field(subject.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(subject))?, test))
+}
+
+/// What a `LIKE` pattern has before its `%`, if that is its last character and its only wildcard.
+fn prefix_of(pattern: &str) -> Option<String> {
+    let prefix = pattern.strip_suffix('%')?;
+    (!prefix.replace("\\_", "").contains(['%', '_', '\\'])).then(|| prefix.replace("\\_", "_"))
 }

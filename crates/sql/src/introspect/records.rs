@@ -55,6 +55,11 @@ pub fn columns(_: &str, access: &mut dyn Access) -> Records {
     Ok(records)
 }
 
+pub fn column_names(_: &str, access: &mut dyn Access) -> Records {
+    let tables = Catalog::new(access).tables()?;
+    Ok(tables.iter().flat_map(|table| table.columns.iter().map(|column| record![table.name, column.name])).collect())
+}
+
 pub fn indexes(_: &str, access: &mut dyn Access) -> Records {
     let mut records = Vec::new();
     for table in Catalog::new(access).tables()? {

@@ -25,12 +25,17 @@ pub struct Topic {
 }
 
 /// Questions about what no table here can have, by their first output and the start of their FROM.
-pub const ABSENT: [(&str, &str); 4] = [
+pub const ABSENT: [(&str, &str); 5] = [
     ("pol.polname", "pg_policy pol"),
     ("oid", "pg_statistic_ext"),
     ("pubname", "pg_publication p"),
     ("c.oid::regclass", "pg_class c, pg_inherits i"),
+    ("e.extname", "pg_extension e"),
 ];
+
+/// Words that only the Tab key's queries are likely to have.
+pub const COMPLETION_SIGNS: [&str; 3] =
+    ["NULL::pg_catalog.text", "LIKE pg_catalog.lower(", "n.nspname FROM pg_catalog."];
 
 pub const NOTHING: Topic =
     Topic { from: "", joins: &[], truths: &[], orders: &[], records: |_, _| Ok(Vec::new()), varying: &[], fixed: &[] };
@@ -41,7 +46,7 @@ const TRUE: Option<&str> = Some("t");
 const FALSE: Option<&str> = Some("f");
 const EMPTY: Option<&str> = Some("");
 
-pub static TOPICS: [Topic; 9] = [
+pub static TOPICS: [Topic; 12] = [
     Topic {
         from: "pg_class c",
         joins: &[
@@ -57,6 +62,7 @@ pub static TOPICS: [Topic; 9] = [
             "n.nspname <> 'information_schema'",
             "n.nspname !~ '^pg_toast'",
             "pg_table_is_visible(c.oid)",
+            "c.relnamespace <> (SELECT oid FROM pg_namespace WHERE nspname = 'pg_catalog')",
         ],
         orders: &["1,2", "2,3"],
         records: records::relations,
@@ -82,6 +88,14 @@ pub static TOPICS: [Topic; 9] = [
         ],
     },
     Topic {
+        from: "pg_class c, pg_namespace n",
+        truths: &["c.relnamespace = n.oid"],
+        records: records::relations,
+        varying: &["c.oid", "c.relname", "c.relkind"],
+        fixed: &[("n.nspname", Some("public"))],
+        ..NOTHING
+    },
+    Topic {
         from: "pg_attribute a",
         truths: &["a.attnum > 0", "NOT a.attisdropped"],
         orders: &["a.attnum"],
@@ -100,6 +114,13 @@ pub static TOPICS: [Topic; 9] = [
             ("a.attidentity|a.attgenerated|a.attcompression", EMPTY),
             ("attcollation|attstattarget|col_description(a.attrelid, a.attnum)", None),
         ],
+        ..NOTHING
+    },
+    Topic {
+        from: "pg_attribute a, pg_class c",
+        truths: &["c.oid = a.attrelid and a.attnum > 0 and not a.attisdropped", "pg_table_is_visible(c.oid)"],
+        records: records::column_names,
+        varying: &["c.relname", "a.attname"],
         ..NOTHING
     },
     Topic {
@@ -155,7 +176,12 @@ pub static TOPICS: [Topic; 9] = [
             " LEFT JOIN pg_namespace n ON n.oid = p.pronamespace",
             " LEFT JOIN pg_language l ON l.oid = p.prolang",
         ],
-        truths: &["n.nspname <> 'pg_catalog'", "n.nspname <> 'information_schema'", "pg_function_is_visible(p.oid)"],
+        truths: &[
+            "n.nspname <> 'pg_catalog'",
+            "n.nspname <> 'information_schema'",
+            "pg_function_is_visible(p.oid)",
+            "p.prokind != 'p'",
+        ],
         orders: &["1,2,4"],
         records: records::functions,
         varying: &[
@@ -189,8 +215,10 @@ pub static TOPICS: [Topic; 9] = [
         ],
         ..NOTHING
     },
+    Topic { from: "pg_roles", records: records::roles, varying: &["rolname"], ..NOTHING },
     Topic {
         from: "pg_database d",
+        joins: &[" JOIN pg_tablespace t on d.dattablespace = t.oid"],
         orders: &["1"],
         records: |_, _| Ok(vec![Vec::new()]),
         fixed: &[
@@ -198,7 +226,7 @@ pub static TOPICS: [Topic; 9] = [
             ("\"Encoding\"", Some("UTF8")),
             ("d.datcollate|d.datctype", Some("C")),
             ("\"Locale Provider\"", Some("libc")),
-            ("d.daticulocale|\"ICU Rules\"|\"Access privileges\"", None),
+            ("d.daticulocale|\"ICU Rules\"|\"Access privileges\"|\"Size\"|\"Tablespace\"|\"Description\"", None),
         ],
         ..NOTHING
     },
@@ -222,6 +250,11 @@ impl Topic {
         let varying = self.varying.iter().position(|names| is_it(names)).map(Field::Varying);
         let fixed = || self.fixed.iter().find(|(names, _)| is_it(names)).map(|&(_, value)| Field::Fixed(value));
         // Objects have no owners of their own.
-        varying.or_else(fixed).or((written == "\"Owner\"").then_some(Field::Founder))
+        let universal = match written {
+            "\"Owner\"" => Some(Field::Founder),
+            "NULL::text" => Some(Field::Fixed(None)),
+            _ => None,
+        };
+        varying.or_else(fixed).or(universal)
     }
 }

@@ -112,6 +112,9 @@ pub enum Generator {
     Copies,
     Changes,
     Indexes,
+    /// Of `information_schema`.
+    Tables,
+    Columns,
     BuildIndex,
     /// A user's function, by its index among the callees.
     Routine(usize),

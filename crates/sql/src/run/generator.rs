@@ -1,11 +1,11 @@
 //! Functions and views in `FROM`.
 
 use tidemark_base::{Change, Changes, Fragment, Operation};
-use tidemark_value::{Function, Interval, Numeric, SqlError, Type, Value, json};
+use tidemark_value::{Function, Interval, Modifier, Numeric, SqlError, Type, Value, json};
 
 use super::expr::Values;
 use super::{Machine, Ran};
-use crate::catalog::{Catalog, Table};
+use crate::catalog::{Catalog, Table, TableColumn};
 use crate::error::{fail, sqlstate};
 use crate::plan::{Expr, Generator};
 use crate::syntax::tree::Name;
@@ -33,6 +33,8 @@ impl<'run> Machine<'run> {
             (Generator::Unnest, arrays) => self.unnest(arrays, offer),
             (Generator::Copies, _) => self.copies(offer),
             (Generator::Indexes, _) => self.indexes(offer),
+            (Generator::Tables, _) => self.describe_schema(describe_table, offer),
+            (Generator::Columns, _) => self.describe_schema(describe_columns, offer),
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),
@@ -105,6 +107,20 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
+    /// `describe` gives a table's rows, less the three columns that name it.
+    fn describe_schema(&mut self, describe: fn(&Table) -> Vec<Vec<Value>>, offer: Offer<'_, 'run>) -> Ran {
+        for table in Catalog::new(self.access).tables()? {
+            for rest in describe(&table) {
+                let mut row: Vec<_> =
+                    ["tidemark", "public", &table.name].map(Value::text).into_iter().chain(rest).collect();
+                if !offer(self, &mut row)? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn changes(
         &mut self,
         table: &Table,
@@ -160,4 +176,27 @@ impl<'run> Machine<'run> {
         }
         Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
     }
+}
+
+fn describe_table(_: &Table) -> Vec<Vec<Value>> {
+    vec![vec!["BASE TABLE".into()]]
+}
+
+fn describe_columns(table: &Table) -> Vec<Vec<Value>> {
+    let describe = |(column, number): (&TableColumn, i32)| {
+        let type_name = match (column.of, column.modifier) {
+            (Type::Array(_), _) => "ARRAY".to_owned(),
+            (_, Modifier::Length(_)) => "character varying".to_owned(),
+            (of, _) => of.to_string(),
+        };
+        let is_nullable = if column.not_null { "NO" } else { "YES" };
+        vec![
+            Value::text(&column.name),
+            number.into(),
+            column.default.clone().into(),
+            is_nullable.into(),
+            type_name.into(),
+        ]
+    };
+    table.columns.iter().zip(1..).map(describe).collect()
 }
