@@ -73,3 +73,11 @@ held up between reading its two clocks. In fact this machine's wall clock gains 
 it only at their start, so one that restarted after 23 s came back 115 ms ahead. The others jumped to what they heard from
 it, each late by its own distance, and stayed that far apart. Now every turn of the core thread passes the wall clock in, and
 the network's time follows it forward, unless it is more than 10 s ahead.
+
+## A bound on handshakes must not become a queue
+
+Found by reading, not by an attack. The node port took 128 handshakes at a time and the admin port 64 requests, and each
+made the next caller wait. A connection that says nothing holds its place for 5 or 10 s, and a peer gives up after about 1 s.
+So a stranger with some 30 connections a second could have kept a restarted node away from its site. Shorter timeouts would
+only raise that number, and distant peers need them long. Now a newcomer always gets a place, and the address that holds the
+most gives up its oldest (`lobby.rs`). A crowd from many addresses, or from a peer's own, can still displace a slow handshake.
