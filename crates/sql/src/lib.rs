@@ -26,6 +26,7 @@ mod naming;
 mod plan;
 mod role;
 mod run;
+mod stack;
 mod syntax;
 mod trial;
 

@@ -34,6 +34,7 @@ use crate::catalog::Catalog;
 use crate::error::{Checked, Error, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::run::evaluate_constant;
+use crate::stack;
 use crate::syntax::scan::{self, Piece};
 use crate::syntax::tree::{self, InsertRows, Statement};
 use crate::{Column, Description, syntax};
@@ -203,7 +204,7 @@ impl<'run> Compiler<'run> {
             return Err(too_complex().into());
         }
         self.depth += levels;
-        let compiled = stacker::maybe_grow(256 << 10, 2 << 20, || compile(self));
+        let compiled = stack::with_room(|| compile(self));
         self.depth -= levels;
         compiled
     }

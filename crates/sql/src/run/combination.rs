@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tidemark_value::Value;
 
-use super::{ALL, Held, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN, Sink};
+use super::{ALL, Held, Machine, Ran, Sink};
 use crate::plan::{Branch, Combination};
+use crate::stack;
 use crate::syntax::tree::SetOperator;
 
 /// How often each row has been seen.
@@ -42,8 +43,7 @@ impl<'run> Machine<'run> {
             }
             sink(machine, row)
         };
-        stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || self.select(&branch.select, ALL, &mut convert))
-            .map(drop)
+        stack::with_room(|| self.select(&branch.select, ALL, &mut convert)).map(drop)
     }
 }
 

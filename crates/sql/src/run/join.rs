@@ -8,8 +8,9 @@ use tidemark_value::Value;
 
 use super::expr::Values;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN, Visit};
+use super::{ALL, Buffer, Follow, Held, Machine, Ran, Visit};
 use crate::plan::{Expr, Hashing, Input, Source};
+use crate::stack;
 
 /// What has been read of one hashed input. It is only ever looked up, so the order of the hash shows nowhere.
 struct Hashed<'run> {
@@ -51,9 +52,7 @@ impl<'run> Machine<'run> {
             if !machine.passes(input.after.as_ref())? {
                 return Ok(0);
             }
-            let count = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || {
-                machine.combine(inputs, hashed, left, visit)
-            })?;
+            let count = stack::with_room(|| machine.combine(inputs, hashed, left, visit))?;
             visited += count;
             Ok(count)
         };

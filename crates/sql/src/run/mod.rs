@@ -32,6 +32,7 @@ use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
+use crate::stack;
 use crate::{Answer, Description, Notice, Tag, Trial, ddl, role};
 
 type Ran<T = ()> = Result<T, Error>;
@@ -50,10 +51,6 @@ const ALL: u64 = u64::MAX;
 /// How much of a value can be made or gone through in an eighth of a unit of time.
 const BYTES_PER_EIGHTH: usize = 8;
 const NANOSECONDS_PER_EIGHTH: usize = 12;
-
-/// The stack that one function's steps and expressions can need, given the limits on their depth.
-const STACK_BYTES_MIN: usize = 512 << 10;
-const STACK_BYTES_GROWN: usize = 4 << 20;
 
 struct Machine<'run> {
     plan: &'run Plan,
@@ -102,7 +99,7 @@ pub fn run(
             return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
         }
         machine.slots[..expected].clone_from_slice(parameters);
-        tag = stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || machine.action(&mut count, &mut result))?;
+        tag = stack::with_room(|| machine.action(&mut count, &mut result))?;
     }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));

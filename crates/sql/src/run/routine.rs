@@ -5,9 +5,10 @@ use std::fmt::Write;
 use tidemark_value::{CastContext, Modifier, SqlError, SqlState, VALUE_BYTES_MAX, Value, array};
 
 use super::expr::Values;
-use super::{ALL, Buffer, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN, effort};
+use super::{ALL, Buffer, Machine, Ran, effort};
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, Step, Target};
+use crate::stack;
 use crate::{Notice, Severity};
 
 const CALL_DEPTH_MAX: usize = 1000;
@@ -82,7 +83,7 @@ impl<'run> Machine<'run> {
             routine.results.iter().for_each(|&slot| self.set(slot, Value::Null));
             Ok(Flow::Return)
         } else {
-            stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || self.steps(&routine.body, set))
+            stack::with_room(|| self.steps(&routine.body, set))
         };
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.links, self.call_depth) = caller;

@@ -9,8 +9,11 @@ use super::scan;
 use super::tokens::{NESTING_MAX, longest_path, tokenize};
 use super::tree::{Name, TypeName};
 use crate::error::{Checked, SqlError, syntax_error, too_complex, unsupported};
+use crate::stack;
 
 pub const NAME_BYTES_MAX: usize = 63;
+/// What `sqlparser` needs to build, print or drop a tree, for each token on its longest path.
+const STACK_BYTES_PER_TOKEN: usize = 2048;
 
 pub struct Cursor<'text> {
     text: &'text str,
@@ -21,8 +24,8 @@ impl<'text> Cursor<'text> {
     /// Lets `grammar` read all of `text`, on a stack with room for whatever tree `sqlparser` can make of it.
     pub fn read<T>(text: &str, grammar: impl FnOnce(&mut Cursor) -> Checked<T>) -> Checked<T> {
         let (text, tokens) = tokenize(text)?;
-        let stack = (512 << 10) + longest_path(&tokens)? * 2048;
-        stacker::maybe_grow(stack, stack, || Cursor::over(&text, tokens).read_all(grammar))
+        let bytes = stack::ROOM_BYTES + longest_path(&tokens)? * STACK_BYTES_PER_TOKEN;
+        stacker::maybe_grow(bytes, bytes, || Cursor::over(&text, tokens).read_all(grammar))
     }
 
     /// Lets `grammar` read all of `tokens`, which came from this cursor.

@@ -6,6 +6,7 @@ use super::DEPTH_MAX;
 use super::cursor::{identifier, qualified};
 use super::tree::{Call, Expr, Name, Set, TypeName};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex, unsupported};
+use crate::stack;
 
 /// The wire protocol counts parameters in 16 bits.
 const PARAMETERS_MAX: usize = 65_535;
@@ -25,7 +26,7 @@ impl Lowering {
 
     pub fn expr(self, written: Written) -> Checked<Expr> {
         let inner = self.deeper(1)?;
-        stacker::maybe_grow(128 << 10, 1 << 20, || inner.structure(written))
+        stack::with_room(|| inner.structure(written))
     }
 
     pub fn optional(self, written: Option<Written>) -> Checked<Option<Expr>> {

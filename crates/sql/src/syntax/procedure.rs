@@ -8,6 +8,7 @@ use super::statement::{data, expression};
 use super::tokens::RANGE;
 use super::tree::{Data, Expr, Item, Name};
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
+use crate::stack;
 
 const NESTING_MAX: usize = 64;
 
@@ -84,7 +85,7 @@ fn steps(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Step>> {
     }
     let mut steps = Vec::new();
     while !["end", "else", "elsif", "elseif", "when", "exception"].iter().any(|word| cursor.at(word)) {
-        steps.push(stacker::maybe_grow(512 << 10, 2 << 20, || step(cursor, depth + 1))?);
+        steps.push(stack::with_room(|| step(cursor, depth + 1))?);
         cursor.expect_token(Token::SemiColon)?;
     }
     Ok(steps)

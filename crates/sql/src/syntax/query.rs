@@ -8,6 +8,7 @@ use super::cursor::identifier;
 use super::expression::{Lowering, name, refuse_foreign};
 use super::tree::{Combination, Expr, From, Item, Name, NamedQuery, Order, Select, SetOperator, Source};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
+use crate::stack;
 
 const NAMED_QUERIES_MAX: usize = 64;
 
@@ -154,7 +155,7 @@ impl Lowering {
                     ast::SetQuantifier::Distinct | ast::SetQuantifier::None => false,
                     _ => return Err(refuse_foreign(operator.word())),
                 };
-                let branch = |body: Box<_>| stacker::maybe_grow(128 << 10, 1 << 20, || self.deeper(4)?.body(*body));
+                let branch = |body: Box<_>| stack::with_room(|| self.deeper(4)?.body(*body));
                 Source::Combination(Combination { operator, all, left: branch(left)?, right: branch(right)? })
             }
             ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) => {

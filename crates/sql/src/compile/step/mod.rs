@@ -13,6 +13,7 @@ use super::variable::{Kind, Place, RowPlaces};
 use super::{Bound, Compiler, Restriction, Typed};
 use crate::error::{Error, fail, sqlstate, syntax_error};
 use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
+use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
 use crate::{Column, Severity};
@@ -64,7 +65,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let mut steps = Vec::new();
         for step in written {
             self.compiler.count_nodes(1)?;
-            stacker::maybe_grow(256 << 10, 2 << 20, || self.step(step, &mut steps))?;
+            stack::with_room(|| self.step(step, &mut steps))?;
         }
         Ok(steps)
     }

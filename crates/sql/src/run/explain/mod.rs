@@ -7,9 +7,10 @@ mod owners;
 use tidemark_base::Direction;
 use tidemark_value::Value;
 
-use super::{Buffer, Machine, Ran, STACK_BYTES_GROWN, STACK_BYTES_MIN};
+use super::{Buffer, Machine, Ran};
 use crate::plan::{Change, Choice, Conflict, Data, Expr, Generator, Head, Input, Probe, Scan, Select, Source, Step};
 use crate::plan::{Write, WriteKind};
+use crate::stack;
 
 struct Explainer<'explain, 'run, 'rows> {
     machine: &'explain mut Machine<'run>,
@@ -233,7 +234,7 @@ impl Explainer<'_, '_, '_> {
             self.detail(if self.depth == 0 { (*title).to_owned() } else { format!("->  {title}") })?;
             self.depth += 1;
         }
-        stacker::maybe_grow(STACK_BYTES_MIN, STACK_BYTES_GROWN, || inside(self))?;
+        stack::with_room(|| inside(self))?;
         self.depth -= titles.len();
         Ok(())
     }
