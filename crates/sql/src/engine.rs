@@ -15,7 +15,7 @@ use tidemark_value::{Context, Type, Value};
 
 use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
-use crate::error::{fail, sqlstate};
+use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
 use crate::{Answer, Description, Error, run};
 
@@ -54,7 +54,7 @@ impl Engine {
 
     /// Compiles one statement, or finds its plan. A parameter that is `Unknown` in `declared`, or past its end, has
     /// its type inferred. This reads only the catalog.
-    pub fn describe(&self, text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Arc<Description>, Error> {
+    pub fn describe(&self, text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Arc<Description>> {
         Ok(self.plan(text, declared, access)?.description.clone())
     }
 
@@ -67,7 +67,7 @@ impl Engine {
         values: &[Value],
         context: &mut Context,
         access: &mut dyn Access,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Answer> {
         self.execute_many(text, types, [values], context, access)
     }
 
@@ -80,12 +80,12 @@ impl Engine {
         rows: impl IntoIterator<Item = impl AsRef<[Value]>>,
         context: &mut Context,
         access: &mut dyn Access,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Answer> {
         let plan = self.plan(text, types, access)?;
         run::run(&plan, &self.founder, rows, context, access)
     }
 
-    fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>, Error> {
+    fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
         if let Some(plan) = self.plans.get(&PlanKey(text, types))
             && Dependency::all_hold(&plan.dependencies, access)?
         {
@@ -101,11 +101,7 @@ impl Engine {
     }
 
     /// Gathers every function that the statement may reach.
-    fn link(
-        &self,
-        Compiled { action, mut description, mut unit }: Compiled,
-        access: &mut dyn Access,
-    ) -> Result<Plan, Error> {
+    fn link(&self, Compiled { action, mut description, mut unit }: Compiled, access: &mut dyn Access) -> Result<Plan> {
         let (mut reached, mut indexes) = (Vec::new(), HashMap::new());
         let mut links_of = |callees: &[Callee], reached: &mut Vec<Callee>| -> Vec<usize> {
             let mut index_of = |callee: &Callee| {
@@ -136,7 +132,7 @@ impl Engine {
         Ok(Plan { description, action, frame_slots, links, routines, dependencies, bytes })
     }
 
-    fn routine(&self, callee: &Callee, access: &mut dyn Access) -> Result<Arc<Routine>, Error> {
+    fn routine(&self, callee: &Callee, access: &mut dyn Access) -> Result<Arc<Routine>> {
         if let Some(routine) = self.routines.get(callee)
             && Dependency::all_hold(&routine.unit.dependencies, access)?
         {

@@ -37,6 +37,9 @@ impl From<Stop> for Error {
     }
 }
 
+/// The result of work that may read or write the store.
+pub type Result<T = (), E = Error> = std::result::Result<T, E>;
+
 /// The result of work that does not touch the store.
 pub type Checked<T> = Result<T, SqlError>;
 

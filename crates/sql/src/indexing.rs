@@ -14,7 +14,7 @@ use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
 use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
-use crate::error::{Error, fail, sqlstate};
+use crate::error::{Result, fail, sqlstate};
 use crate::trial::give_verdict;
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
@@ -44,7 +44,7 @@ pub enum Stage {
 
 /// The name of each index and owner that this site should go on building. A group's part falls to its first member,
 /// without which no member can write anyway. Trials come first, as a statement is waiting for them.
-pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>, Error> {
+pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>> {
     let (placement, site) = (access.placement(), access.site());
     let owners: Vec<_> = placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
     let mut unbuilt = Vec::new();
@@ -59,7 +59,7 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>,
     Ok(unbuilt)
 }
 
-pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<Progress, Error> {
+pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<Progress> {
     if index.always_built {
         return Ok(Progress { stage: Stage::Built, ..Progress::default() });
     }
@@ -76,7 +76,7 @@ pub fn build(
     pages: usize,
     progress: &mut Progress,
     access: &mut dyn Access,
-) -> Result<(), Error> {
+) -> Result {
     if progress.stage != Stage::Building {
         return Ok(());
     }
@@ -103,7 +103,7 @@ pub fn rival(
     entry: &IndexEntry,
     own_key: Option<&[u8]>,
     access: &mut dyn Access,
-) -> Result<Option<Bytes>, Error> {
+) -> Result<Option<Bytes>> {
     let Some(length) = entry.unique_bytes else { return Ok(None) };
     let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?;
     Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
@@ -115,8 +115,8 @@ pub fn entries_by_scan(
     index: &Index,
     owner: OwnerId,
     access: &mut dyn Access,
-    mut take: impl FnMut(IndexEntry, &Bytes, &[Value]) -> Result<bool, Error>,
-) -> Result<(), Error> {
+    mut take: impl FnMut(IndexEntry, &Bytes, &[Value]) -> Result<bool>,
+) -> Result {
     let mut span = Fragment { table: table.id, owner }.span();
     let mut row = vec![Value::Null; table.columns.len()];
     while !span.is_empty() {
@@ -141,7 +141,7 @@ fn build_page(
     owner: OwnerId,
     progress: &mut Progress,
     access: &mut dyn Access,
-) -> Result<usize, Error> {
+) -> Result<usize> {
     let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
     let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
     let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);

@@ -18,7 +18,7 @@ use tidemark_value::SqlError;
 
 use crate::catalog::{self, Catalog, Index, LEASE, Table, VERDICT};
 use crate::ddl;
-use crate::error::{Checked, Error, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate};
 use crate::indexing::{Progress, Stage};
 use crate::syntax::tree::IndexKind;
 
@@ -66,7 +66,7 @@ struct Verdict {
 
 impl Trial {
     /// Every trial, with where its lease was last written.
-    pub fn all(access: &mut dyn Access) -> Result<Vec<(Self, Position)>, Error> {
+    pub fn all(access: &mut dyn Access) -> Result<Vec<(Self, Position)>> {
         let mut all = Vec::new();
         for value in catalog::scan(LEASE, access)? {
             let trial: Self = decode(&value)?;
@@ -80,7 +80,7 @@ impl Trial {
         self.name == other.name
     }
 
-    pub fn take(&self, step: TrialStep, access: &mut dyn Access) -> Result<(), Error> {
+    pub fn take(&self, step: TrialStep, access: &mut dyn Access) -> Result {
         let catalog = &mut Catalog::new(access);
         match step {
             TrialStep::Begin => self.begin(catalog)?,
@@ -90,12 +90,12 @@ impl Trial {
         Ok(access.put(self.lease_key(), encode(self)).map(drop)?)
     }
 
-    pub fn finding(&self, access: &mut dyn Access) -> Result<Finding, Error> {
+    pub fn finding(&self, access: &mut dyn Access) -> Result<Finding> {
         let table = Catalog::new(access).table(&self.table)?;
         table.map_or(Ok(Finding::Absent), |table| self.finding_in(&table, access))
     }
 
-    pub(crate) fn finding_in(&self, table: &Table, access: &mut dyn Access) -> Result<Finding, Error> {
+    pub(crate) fn finding_in(&self, table: &Table, access: &mut dyn Access) -> Result<Finding> {
         let Some(index) = self.place_in(table).map(|at| &table.indexes[at]) else { return Ok(Finding::Absent) };
         let mut finding = Finding::Passed;
         for owner in access.placement().owners() {
@@ -122,7 +122,7 @@ impl Trial {
             .position(|index| index.is_trial() && index.name == self.name && index.columns == self.columns)
     }
 
-    fn begin(&self, catalog: &mut Catalog) -> Result<(), Error> {
+    fn begin(&self, catalog: &mut Catalog) -> Result {
         let table = catalog.table(&self.table)?.filter(|table| table.id == self.table_id);
         let Some(mut table) = table.filter(|table| self.place_in(table).is_none()).map(|table| (*table).clone()) else {
             return Ok(());
@@ -131,7 +131,7 @@ impl Trial {
         Ok(catalog.put_table(table)?)
     }
 
-    fn end(&self, catalog: &mut Catalog) -> Result<(), Error> {
+    fn end(&self, catalog: &mut Catalog) -> Result {
         if let Some(table) = catalog.indexed_table(&self.name)? {
             ddl::drop_index((*table).clone(), &self.name, catalog)?;
         }
@@ -147,7 +147,7 @@ impl Trial {
 }
 
 /// Tells every site what `owner` has found in building its part of a trial.
-pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result<(), Error> {
+pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
     let verdict = Verdict { index: index.id, stage: progress.stage, duplicate: progress.duplicate.clone() };
     Ok(access.put(verdict_key(&index.name, owner), encode(&verdict)).map(drop)?)
 }

@@ -28,10 +28,8 @@ impl Table {
         out.extend_from_slice(&Fragment { table: self.id, owner }.prefix());
         self.key[1..].iter().for_each(|&column| key::encode(&row[column], out));
         if out.len() > KEY_BYTES_MAX {
-            return Err(fail(
-                sqlstate::PROGRAM_LIMIT_EXCEEDED,
-                format!("a key of {} bytes exceeds the maximum, {KEY_BYTES_MAX}", out.len()),
-            ));
+            let message = format!("a key of {} bytes exceeds the maximum, {KEY_BYTES_MAX}", out.len());
+            return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
         }
         Ok(())
     }

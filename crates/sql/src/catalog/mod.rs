@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
 use tidemark_value::{Modifier, Type, Value, row};
 
-use crate::error::{Checked, Error, SqlError, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::tree::{Name, TypeName};
 
 const TABLE: u8 = b't';
@@ -123,14 +123,14 @@ impl<'run> Catalog<'run> {
         Self { access, dependencies: Vec::new() }
     }
 
-    pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>, Error> {
+    pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
         let entry = self.read(key(TABLE, name))?;
         let is_uncommitted = self.dependencies.last().is_some_and(Dependency::is_uncommitted);
         Ok(entry.map(|entry| entry.into_table(is_uncommitted)).transpose()?)
     }
 
     /// The table that has this index.
-    pub fn indexed_table(&mut self, index: &str) -> Result<Option<Arc<Table>>, Error> {
+    pub fn indexed_table(&mut self, index: &str) -> Result<Option<Arc<Table>>> {
         match self.read(key(INDEX, index))? {
             None => Ok(None),
             Some(Entry::IndexV1(table)) => self.table(&table),
@@ -139,11 +139,11 @@ impl<'run> Catalog<'run> {
     }
 
     /// Whether a table or an index has this name.
-    pub fn is_taken(&mut self, name: &str) -> Result<bool, Error> {
+    pub fn is_taken(&mut self, name: &str) -> Result<bool> {
         Ok(self.read(key(TABLE, name))?.is_some() || self.read(key(INDEX, name))?.is_some())
     }
 
-    pub fn existing_table(&mut self, name: &Name) -> Result<Arc<Table>, Error> {
+    pub fn existing_table(&mut self, name: &Name) -> Result<Arc<Table>> {
         let found = if is_public(name) { self.table(&name.name)? } else { None };
         let system = matches!(name.qualifier.as_deref(), Some("pg_catalog" | "information_schema"));
         match found {
@@ -158,12 +158,12 @@ impl<'run> Catalog<'run> {
     }
 
     /// Every table, by name. This reads a range, so no plan may depend on it.
-    pub fn tables(&mut self) -> Result<Vec<Arc<Table>>, Error> {
+    pub fn tables(&mut self) -> Result<Vec<Arc<Table>>> {
         scan(TABLE, self.access)?.iter().map(|value| Ok(decode(value)?.into_table(false)?)).collect()
     }
 
     /// Every function. No plan may depend on this either.
-    pub fn all_functions(&mut self) -> Result<Vec<Function>, Error> {
+    pub fn all_functions(&mut self) -> Result<Vec<Function>> {
         let mut all = Vec::new();
         for value in scan(FUNCTIONS, self.access)? {
             let Entry::FunctionsV1(functions) = decode(&value)? else { return Err(unreadable().into()) };
@@ -172,7 +172,7 @@ impl<'run> Catalog<'run> {
         Ok(all)
     }
 
-    pub fn functions(&mut self, name: &str) -> Result<Vec<Function>, Error> {
+    pub fn functions(&mut self, name: &str) -> Result<Vec<Function>> {
         match self.read(key(FUNCTIONS, name))? {
             None => Ok(vec![]),
             Some(Entry::FunctionsV1(functions)) => Ok(functions),
@@ -214,7 +214,7 @@ impl<'run> Catalog<'run> {
         }
     }
 
-    pub fn new_table_id(&mut self, name: &str) -> Result<TableId, Error> {
+    pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {
         let last = match self.read(key(LAST_SERIAL, ""))? {
             None => 0,
             Some(Entry::LastSerialV1(last)) => last,
@@ -227,7 +227,7 @@ impl<'run> Catalog<'run> {
         Ok(TableId { layout: self.access.placement().layout(name), serial })
     }
 
-    fn read(&mut self, key: Bytes) -> Result<Option<Entry>, Error> {
+    fn read(&mut self, key: Bytes) -> Result<Option<Entry>> {
         let row = self.access.get(&key)?;
         self.access.spend(row.as_ref().map_or(0, |row| row.value.len() / 64) as u32)?;
         self.dependencies.push(Dependency { key, position: row.as_ref().map(|row| row.position) });

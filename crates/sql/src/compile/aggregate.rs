@@ -3,24 +3,20 @@
 use tidemark_value::{Type, resolve_aggregate};
 
 use super::select::{Item, Output, sort_key};
-use super::{Bound, Compiler, Typed, types_of};
-use crate::error::{Checked, fail, sqlstate, unsupported};
+use super::{Compiler, Typed, types_of};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{Call, Expr as Written};
 
 impl Compiler<'_> {
-    pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
+    pub fn aggregate(&mut self, call: &Call) -> Result<Typed> {
         if let Some(clause) = self.scopes.last().map_or(Some("this context"), |scope| scope.clause) {
-            return Err(
-                fail(sqlstate::GROUPING_ERROR, format!("aggregate functions are not allowed in {clause}")).into()
-            );
+            let message = format!("aggregate functions are not allowed in {clause}");
+            return Err(fail(sqlstate::GROUPING_ERROR, message).into());
         }
         if !call.star && call.arguments.is_empty() && call.name.name == "count" {
-            return Err(fail(
-                sqlstate::WRONG_OBJECT_TYPE,
-                "count(*) must be used to call a parameterless aggregate function",
-            )
-            .into());
+            let message = "count(*) must be used to call a parameterless aggregate function";
+            return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
         }
         self.scope().clause = Some("the arguments of an aggregate");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
@@ -65,7 +61,7 @@ impl Compiler<'_> {
         Ok(Typed::new(Expr::Slot(result), of))
     }
 
-    pub fn group_keys(&mut self, written: &[Written], outputs: &[Output]) -> Bound<Vec<(Expr, Slot)>> {
+    pub fn group_keys(&mut self, written: &[Written], outputs: &[Output]) -> Result<Vec<(Expr, Slot)>> {
         self.scope().clause = Some("GROUP BY");
         let mut keys = Vec::new();
         for key in written {

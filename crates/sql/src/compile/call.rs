@@ -6,9 +6,9 @@ use tidemark_value::{
     Cast, CastContext, Type, is_aggregate, is_function, parameter_names, resolve_function, resolve_operator,
 };
 
-use super::{Bound, Compiler, Typed, types_of};
+use super::{Compiler, Typed, types_of};
 use crate::catalog::{self, is_public, signature};
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{Call, Expr as Written, Name};
@@ -31,7 +31,7 @@ pub enum Resolved {
 }
 
 impl Compiler<'_> {
-    pub fn call(&mut self, call: &Call) -> Bound<Typed> {
+    pub fn call(&mut self, call: &Call) -> Result<Typed> {
         if call.named.is_empty() && is_builtin_schema(&call.name) && is_aggregate(&call.name.name) {
             return self.aggregate(call);
         }
@@ -54,7 +54,7 @@ impl Compiler<'_> {
     }
 
     /// A built-in function comes before a user's, unless only the user's fits exactly.
-    pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Bound<Resolved> {
+    pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
         let mut functions = if is_public(name) { self.catalog.functions(&name.name)? } else { vec![] };
         let types = types_of(&arguments);
         let Some(overload) = best_overload(&functions, &types)? else { return Ok(Resolved::Other(arguments)) };
@@ -80,7 +80,7 @@ impl Compiler<'_> {
     }
 
     /// One default may not rely on another, so that compiling it cannot lead back to itself.
-    pub fn argument_default(&mut self, argument: &catalog::Argument) -> Bound<Expr> {
+    pub fn argument_default(&mut self, argument: &catalog::Argument) -> Result<Expr> {
         let written = parse_expression(argument.default.as_deref().unwrap_or("NULL"))?;
         if std::mem::replace(&mut self.in_argument_default, true) {
             return Err(unsupported("a default that relies on another default", "Pass every argument.").into());
@@ -91,7 +91,7 @@ impl Compiler<'_> {
         default
     }
 
-    pub fn builtin_call(&mut self, written: &Name, mut arguments: Vec<Typed>) -> Bound<Typed> {
+    pub fn builtin_call(&mut self, written: &Name, mut arguments: Vec<Typed>) -> Result<Typed> {
         let (name, types) = (written.name.as_str(), types_of(&arguments));
         if !is_builtin_schema(written) {
             return Err(match written.qualifier.as_deref() {
@@ -141,7 +141,7 @@ impl Compiler<'_> {
     }
 
     /// Appends the named arguments in their places, with defaults for those that are left out.
-    fn add_named(&mut self, call: &Call, arguments: &mut Vec<Typed>) -> Bound<()> {
+    fn add_named(&mut self, call: &Call, arguments: &mut Vec<Typed>) -> Result {
         let zero = |name: &&str| catalog::Argument {
             name: Some((*name).to_owned()),
             of: Type::Int4,
@@ -169,7 +169,7 @@ impl Compiler<'_> {
         if used == call.named.len() { Ok(()) } else { Err(missing().into()) }
     }
 
-    fn null_if(&mut self, value: Typed, marker: Typed) -> Bound<Typed> {
+    fn null_if(&mut self, value: Typed, marker: Typed) -> Result<Typed> {
         let of = match value.of {
             Type::Unknown => resolve_operator("=", &[value.of, marker.of])?.arguments[0],
             of if of.is_integer() && marker.of.is_integer() => of,
@@ -183,7 +183,7 @@ impl Compiler<'_> {
     }
 
     /// Whether `written` is a call that gives a set of rows.
-    pub fn returns_set(&mut self, written: &Written) -> Bound<bool> {
+    pub fn returns_set(&mut self, written: &Written) -> Result<bool> {
         let Written::Call(call) = written else { return Ok(false) };
         if !call.named.is_empty() || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Ok(false);

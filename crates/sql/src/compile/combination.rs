@@ -3,9 +3,9 @@
 use tidemark_value::{Cast, CastContext, Modifier, Type, common_type};
 
 use super::aggregate::require_order;
-use super::{Bound, Compiler, Typed};
+use super::{Compiler, Typed};
 use crate::Column;
-use crate::error::{Checked, syntax_error};
+use crate::error::{Checked, Result, syntax_error};
 use crate::plan::{Branch, Combination, Expr, Select};
 use crate::syntax::tree::{self, SetOperator};
 
@@ -13,7 +13,7 @@ use crate::syntax::tree::{self, SetOperator};
 static OPEN: [Type; super::select::OUTPUTS_MAX] = [Type::Unknown; _];
 
 impl Compiler<'_> {
-    pub fn combination(&mut self, written: &tree::Combination) -> Bound<(Combination, Vec<Column>)> {
+    pub fn combination(&mut self, written: &tree::Combination) -> Result<(Combination, Vec<Column>)> {
         let &tree::Combination { operator, all, ref left, ref right } = written;
         let (left, left_columns) = self.select(left, &OPEN)?;
         let (right, right_columns) = self.select(right, &OPEN)?;

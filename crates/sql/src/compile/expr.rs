@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
-use super::{Bound, Compiler, Restriction, Typed, types_of};
+use super::{Compiler, Restriction, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Subquery, SubqueryKind};
 use crate::syntax::tree::{self, Expr as Written, TypeName};
 
 impl Compiler<'_> {
-    pub fn expr(&mut self, written: &Written) -> Bound<Typed> {
+    pub fn expr(&mut self, written: &Written) -> Result<Typed> {
         self.count_nodes(1)?;
         if let Some(scope) = self.scopes.last().filter(|scope| scope.clause.is_none())
             && let Some(&(_, slot, of)) = scope.grouped_exprs.iter().find(|(grouped, ..)| grouped == written)
@@ -22,12 +22,12 @@ impl Compiler<'_> {
         self.deeper(1, |compiler| compiler.any_expr(written))
     }
 
-    pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Bound<Vec<Typed>> {
+    pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Result<Vec<Typed>> {
         written.into_iter().map(|written| self.expr(written)).collect()
     }
 
     /// An expression that `construct` needs to be of type `to`.
-    pub fn expr_as(&mut self, written: &Written, to: Type, construct: &str) -> Bound<Expr> {
+    pub fn expr_as(&mut self, written: &Written, to: Type, construct: &str) -> Result<Expr> {
         let typed = self.expr(written)?;
         let of = typed.of;
         let mismatch =
@@ -35,7 +35,7 @@ impl Compiler<'_> {
         Ok(self.cast(typed, to, CastContext::Assignment)?.ok_or_else(mismatch)?)
     }
 
-    pub fn condition(&mut self, written: Option<&Written>, clause: &str) -> Bound<Option<Expr>> {
+    pub fn condition(&mut self, written: Option<&Written>, clause: &str) -> Result<Option<Expr>> {
         written.map(|written| self.expr_as(written, Type::Bool, clause)).transpose()
     }
 
@@ -50,15 +50,15 @@ impl Compiler<'_> {
     pub fn with_value(
         &mut self,
         value: Typed,
-        body: impl FnOnce(&mut Self, &dyn Fn() -> Typed) -> Bound<Typed>,
-    ) -> Bound<Typed> {
+        body: impl FnOnce(&mut Self, &dyn Fn() -> Typed) -> Result<Typed>,
+    ) -> Result<Typed> {
         let (value, slot) = (self.settle(value, None)?, self.allocate(1));
         let body = body(self, &|| Typed::new(Expr::Slot(slot), value.of))?;
         Ok(Typed::new(Expr::Let(slot, Box::new([value.expr, body.expr])), body.of))
     }
 
     /// A subquery, with its first column unless it is for `EXISTS`.
-    pub fn subquery(&mut self, written: &tree::Select, kind: SubqueryKind) -> Bound<(Subquery, Option<Column>)> {
+    pub fn subquery(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Option<Column>)> {
         if self.restriction == Restriction::NoSubqueries {
             return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
         }
@@ -80,7 +80,7 @@ impl Compiler<'_> {
         Ok((Subquery { kind, select, cast: None, outer, volatile, memo }, columns.pop()))
     }
 
-    fn any_expr(&mut self, written: &Written) -> Bound<Typed> {
+    fn any_expr(&mut self, written: &Written) -> Result<Typed> {
         Ok(match written {
             Written::Null => Typed::constant(Value::Null, Type::Unknown),
             Written::Boolean(truth) => Typed::constant(*truth, Type::Bool),
@@ -91,9 +91,8 @@ impl Compiler<'_> {
             Written::Parameter(index) => match self.parameters.get(*index) {
                 Some(&(slot, of)) => Typed::new(Expr::Slot(slot), of),
                 None => {
-                    return Err(
-                        fail(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${}", index + 1)).into()
-                    );
+                    let message = format!("there is no parameter ${}", index + 1);
+                    return Err(fail(sqlstate::UNDEFINED_PARAMETER, message).into());
                 }
             },
             Written::Name(name) => self.name(name)?,
@@ -138,12 +137,12 @@ impl Compiler<'_> {
         })
     }
 
-    fn conditions(&mut self, written: &[Written], construct: &str) -> Bound<Vec<Expr>> {
+    fn conditions(&mut self, written: &[Written], construct: &str) -> Result<Vec<Expr>> {
         written.iter().map(|written| self.expr_as(written, Type::Bool, construct)).collect()
     }
 
     /// A row or a record is NULL if all its fields are, and NOT NULL if none is.
-    fn null_test(&mut self, operand: &Written, null: bool) -> Bound<Expr> {
+    fn null_test(&mut self, operand: &Written, null: bool) -> Result<Expr> {
         let fields = match operand {
             Written::Row(fields) => self.exprs(fields)?,
             Written::Name(name) if self.is_record(name) => self.record_or_null(&name.name)?,
@@ -156,16 +155,16 @@ impl Compiler<'_> {
         Ok(Expr::And(fields.into_iter().map(test).collect()))
     }
 
-    fn explicit_cast(&mut self, operand: &Written, to: &TypeName) -> Bound<Typed> {
+    fn explicit_cast(&mut self, operand: &Written, to: &TypeName) -> Result<Typed> {
         let (of, modifier) = resolve_type(to)?;
         let convert = |compiler: &mut Self, operand, to| {
             let typed = compiler.expr(operand)?;
             Cast::explicit(typed.of, to)?;
-            Bound::Ok(compiler.convert(typed, to, CastContext::Explicit)?)
+            Result::<_>::Ok(compiler.convert(typed, to, CastContext::Explicit)?)
         };
         let expr = match (operand, of.element()) {
             (Written::Array(elements), Some(element)) => {
-                let elements = elements.iter().map(|one| convert(self, one, element)).collect::<Bound<_>>()?;
+                let elements = elements.iter().map(|one| convert(self, one, element)).collect::<Result<_>>()?;
                 self.fold(Expr::Array(elements))
             }
             _ => convert(self, operand, of)?,
@@ -178,7 +177,7 @@ impl Compiler<'_> {
         operand: Option<&Written>,
         arms: &[(Written, Written)],
         otherwise: Option<&Written>,
-    ) -> Bound<Typed> {
+    ) -> Result<Typed> {
         let build = |compiler: &mut Self, operand: Option<&dyn Fn() -> Typed>| {
             let mut conditions = Vec::new();
             for (condition, _) in arms {
@@ -204,7 +203,7 @@ impl Compiler<'_> {
         self.with_value(operand, |compiler, operand| build(compiler, Some(operand)))
     }
 
-    fn array(&mut self, elements: &[Written]) -> Bound<Typed> {
+    fn array(&mut self, elements: &[Written]) -> Result<Typed> {
         if elements.is_empty() {
             let error = fail(sqlstate::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
             return Err(error.with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].").into());
@@ -214,18 +213,18 @@ impl Compiler<'_> {
         Ok(Typed::new(self.fold(Expr::Array(elements)), of.array()?))
     }
 
-    fn subscripted(&mut self, array: &Written) -> Bound<(Typed, Type)> {
+    fn subscripted(&mut self, array: &Written) -> Result<(Typed, Type)> {
         let array = self.expr(array)?;
         let message = || format!("cannot subscript type {} because it does not support subscripting", array.of);
         let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
         Ok((array, element))
     }
 
-    pub fn subscript(&mut self, index: &Written) -> Bound<Expr> {
+    pub fn subscript(&mut self, index: &Written) -> Result<Expr> {
         self.expr_as(index, Type::Int4, "an array subscript")
     }
 
-    fn slice(&mut self, array: &Written, low: Option<&Written>, high: Option<&Written>) -> Bound<Typed> {
+    fn slice(&mut self, array: &Written, low: Option<&Written>, high: Option<&Written>) -> Result<Typed> {
         let (array, _) = self.subscripted(array)?;
         let mut bound = |bound: Option<_>, missing: i32| {
             bound.map_or(Ok(Expr::Constant(missing.into())), |bound| self.subscript(bound))
@@ -233,7 +232,7 @@ impl Compiler<'_> {
         Ok(Typed::new(Expr::Slice(Box::new([array.expr, bound(low, 1)?, bound(high, i32::MAX)?])), array.of))
     }
 
-    fn subquery_value(&mut self, select: &tree::Select, kind: SubqueryKind) -> Bound<Typed> {
+    fn subquery_value(&mut self, select: &tree::Select, kind: SubqueryKind) -> Result<Typed> {
         let (subquery, column) = self.subquery(select, kind)?;
         let expr = Expr::Subquery(Arc::new(subquery));
         Ok(match (kind, column) {

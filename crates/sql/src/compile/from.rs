@@ -4,10 +4,10 @@ use tidemark_value::{Cast, CastContext, Modifier, Type, common_type, resolve_ope
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
-use super::{Bound, Compiler, Restriction, Typed, types_of};
+use super::{Compiler, Restriction, Typed, types_of};
 use crate::Column;
 use crate::catalog::signature;
-use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator, Scan, Source};
 use crate::syntax::tree::{self, Name};
 
@@ -53,7 +53,7 @@ const COLUMNS: [(&str, Type); 8] = [
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
 
 impl Compiler<'_> {
-    pub fn from(&mut self, tree::From { source, alias, column_aliases }: &tree::From) -> Bound<(Source, Relation)> {
+    pub fn from(&mut self, tree::From { source, alias, column_aliases }: &tree::From) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };
@@ -93,11 +93,8 @@ impl Compiler<'_> {
             relation.name.clone_from(alias);
         }
         if column_aliases.len() + usize::from(relation.table.is_some()) > relation.columns.len() {
-            return Err(fail(
-                sqlstate::INVALID_COLUMN_REFERENCE,
-                format!("table \"{}\" has fewer columns than are named", relation.name),
-            )
-            .into());
+            let message = format!("table \"{}\" has fewer columns than are named", relation.name);
+            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
         }
         relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
         Ok((source, relation))
@@ -107,8 +104,8 @@ impl Compiler<'_> {
         Relation { name: name.to_owned(), first: self.allocate(columns.len()), columns, table: None }
     }
 
-    fn values(&mut self, written: &[Vec<tree::Expr>]) -> Bound<(Source, Relation)> {
-        let rows = written.iter().map(|row| self.exprs(row)).collect::<Bound<Vec<_>>>()?;
+    fn values(&mut self, written: &[Vec<tree::Expr>]) -> Result<(Source, Relation)> {
+        let rows = written.iter().map(|row| self.exprs(row)).collect::<Result<Vec<_>>>()?;
         let common = |index: usize| common_type("VALUES", &rows.iter().map(|row| row[index].of).collect::<Vec<_>>());
         let types = (0..written[0].len()).map(common).collect::<Checked<Vec<_>>>()?;
         let rows = rows.into_iter().map(|row| self.convert_all(row, &types)).collect::<Checked<_>>()?;
@@ -117,7 +114,7 @@ impl Compiler<'_> {
     }
 
     /// A function that gives one nameless column has it named `label`.
-    fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Bound<Generated> {
+    fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Result<Generated> {
         let arguments = match self.resolve(name, arguments)? {
             Resolved::Other(arguments) => arguments,
             Resolved::User(Invocation { function, callee, arguments }) => {
@@ -159,10 +156,8 @@ impl Compiler<'_> {
     fn series(&mut self, label: &str, mut arguments: Vec<Typed>, missing: impl Fn() -> SqlError) -> Checked<Generated> {
         let types = types_of(&arguments);
         if types.iter().all(|&of| of == Type::Unknown) {
-            return Err(fail(
-                sqlstate::AMBIGUOUS_FUNCTION,
-                format!("function {} is not unique", signature("generate_series", &types)),
-            ));
+            let message = format!("function {} is not unique", signature("generate_series", &types));
+            return Err(fail(sqlstate::AMBIGUOUS_FUNCTION, message));
         }
         let of =
             [Type::Timestamptz, Type::Timestamp, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));

@@ -5,8 +5,8 @@ use std::ops::Range;
 use tidemark_value::common_type;
 
 use super::scope::{Relation, Scope, locate};
-use super::{Bound, Compiler, Typed};
-use crate::error::{Checked, fail, sqlstate, unsupported};
+use super::{Compiler, Typed};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Comparison, Expr, Slot, Source};
 use crate::syntax::tree::{self, Join, JoinKind, Matching};
 
@@ -33,7 +33,7 @@ struct Names {
 
 impl Compiler<'_> {
     /// Compiles `FROM`, and makes its names those of the innermost scope.
-    pub fn sources(&mut self, written: &tree::Select) -> Bound<Vec<Joined>> {
+    pub fn sources(&mut self, written: &tree::Select) -> Result<Vec<Joined>> {
         let (mut sources, mut names) = (Vec::new(), Names::default());
         if let Some(from) = &written.from {
             let (source, relation) = self.from(from)?;
@@ -60,7 +60,7 @@ impl Compiler<'_> {
         Ok(sources)
     }
 
-    fn joined(&mut self, join: &Join, for_update: bool, names: &mut Names) -> Bound<Joined> {
+    fn joined(&mut self, join: &Join, for_update: bool, names: &mut Names) -> Result<Joined> {
         *self.scope() = names.scope(if join.lateral { 0 } else { names.relations.len() }, "FROM");
         let first_reference = self.references.len();
         let (source, relation) = self.from(&join.from)?;
@@ -96,7 +96,7 @@ impl Compiler<'_> {
         [left, right]: [&[Slot]; 2],
         kind: JoinKind,
         names: &mut Names,
-    ) -> Bound<Expr> {
+    ) -> Result<Expr> {
         let mut terms = Vec::new();
         for (index, name) in columns.iter().enumerate() {
             self.count_nodes(3 + names.listed.len() / 16)?;

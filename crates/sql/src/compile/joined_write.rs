@@ -1,9 +1,10 @@
 //! `UPDATE ... FROM` and `DELETE ... USING`: the table to be written is one input of a join, planned like any other.
 
+use super::Compiler;
 use super::join_order::plan_join;
 use super::scope::Scope;
-use super::{Bound, Compiler};
 use crate::Column;
+use crate::error::Result;
 use crate::plan::{JoinedWrite, Write, WriteKind};
 use crate::syntax::tree::{self, Name};
 
@@ -15,7 +16,7 @@ impl Compiler<'_> {
         joins: &[tree::Join],
         filter: Option<&tree::Expr>,
         assignments: Option<&[(String, tree::Expr)]>,
-    ) -> Bound<(Write, Vec<Column>)> {
+    ) -> Result<(Write, Vec<Column>)> {
         let table = self.catalog.existing_table(&target.table)?;
         // With its schema, so that no query in WITH can hide it.
         let source = tree::Source::Table(Name { qualifier: Some("public".to_owned()), name: table.name.clone() });

@@ -31,7 +31,7 @@ use variable::Variable;
 pub use write::{check_table, compile_added_column, writable_column};
 
 use crate::catalog::Catalog;
-use crate::error::{Checked, Error, fail, sqlstate, too_complex};
+use crate::error::{Checked, Result, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::run::evaluate_constant;
 use crate::stack;
@@ -45,8 +45,6 @@ const NODE_BYTES: usize = 128;
 /// Folding cannot be interrupted. Once it has cost this much, in bytes made and nanoseconds of extra work alike, constants
 /// are left to be computed when they are needed.
 const FOLDING_COST_MAX: usize = 16 << 20;
-
-type Bound<T> = Result<T, Error>;
 
 /// A compiled statement, before its callees are linked in.
 pub struct Compiled {
@@ -98,7 +96,7 @@ struct Typed {
     modifier: Modifier,
 }
 
-pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Bound<Compiled> {
+pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Compiled> {
     spend_on_parsing(text, access)?;
     if declared.is_empty()
         && let Some(compiled) = crate::introspect::compile(text)
@@ -136,11 +134,8 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     };
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
     if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
-        return Err(fail(
-            sqlstate::INDETERMINATE_DATATYPE,
-            format!("could not determine data type of parameter ${}", index + 1),
-        )
-        .into());
+        let message = format!("could not determine data type of parameter ${}", index + 1);
+        return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
     let unit = compiler.finish(text);
     let changes_schema = matches!(action, Action::Schema(_) | Action::Role(_));
@@ -177,7 +172,7 @@ impl<'run> Compiler<'run> {
     }
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.
-    fn data(&mut self, data: &tree::Data, hints: &[Type]) -> Bound<(Data, Option<Vec<Column>>)> {
+    fn data(&mut self, data: &tree::Data, hints: &[Type]) -> Result<(Data, Option<Vec<Column>>)> {
         if let tree::Data::Select(select) = data {
             let (select, columns) = self.select(select, hints)?;
             return Ok((Data::Select(select), Some(columns)));
@@ -198,7 +193,7 @@ impl<'run> Compiler<'run> {
     }
 
     /// Compiles a part that lies `levels` further down, with stack to spare.
-    fn deeper<T>(&mut self, levels: usize, compile: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<T> {
+    fn deeper<T>(&mut self, levels: usize, compile: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         // The syntax has bounded all else.
         if self.in_named_query && self.depth + levels > syntax::DEPTH_MAX {
             return Err(too_complex().into());
@@ -215,7 +210,7 @@ impl<'run> Compiler<'run> {
         self.unit.frame_slots - count
     }
 
-    fn count_nodes(&mut self, count: usize) -> Bound<()> {
+    fn count_nodes(&mut self, count: usize) -> Result {
         self.nodes += count;
         if self.nodes > NODES_MAX {
             return Err(too_complex().into());
@@ -231,10 +226,8 @@ impl<'run> Compiler<'run> {
             (Type::Unknown, Expr::Slot(index)) => {
                 let inferred = &mut self.parameters[index].1;
                 if *inferred != Type::Unknown && *inferred != to {
-                    return Err(fail(
-                        sqlstate::AMBIGUOUS_PARAMETER,
-                        format!("inconsistent types deduced for parameter ${}", index + 1),
-                    ));
+                    let message = format!("inconsistent types deduced for parameter ${}", index + 1);
+                    return Err(fail(sqlstate::AMBIGUOUS_PARAMETER, message));
                 }
                 *inferred = to;
                 Expr::Slot(index)
@@ -304,7 +297,7 @@ impl Typed {
 }
 
 /// Parsing cannot be interrupted, so it is paid for first: a long text then leaves the site's serial thread in time.
-fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Bound<()> {
+fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
     Ok(access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?)
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
 
-use super::{Bound, Compiler, Typed, types_of};
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
+use super::{Compiler, Typed, types_of};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
 use crate::syntax::tree::{Expr as Written, Set};
 
@@ -28,7 +28,7 @@ impl Compiler<'_> {
         Ok((self.pair(vec![left, right], &function)?, function.arguments[0]))
     }
 
-    pub fn binary(&mut self, operator: &str, left: &Written, right: &Written) -> Bound<Typed> {
+    pub fn binary(&mut self, operator: &str, left: &Written, right: &Written) -> Result<Typed> {
         if let (Written::Row(left), Written::Row(right)) = (left, right) {
             return self.compare_rows(operator, left, right).map(Typed::boolean);
         }
@@ -36,17 +36,16 @@ impl Compiler<'_> {
         Ok(self.operator(operator, operands)?)
     }
 
-    pub fn quantified(&mut self, operator: &str, all: bool, left: &Written, set: &Set) -> Bound<Typed> {
+    pub fn quantified(&mut self, operator: &str, all: bool, left: &Written, set: &Set) -> Result<Typed> {
         if let (Written::Row(_), Set::List(rows)) = (left, set) {
             let tests = rows.iter().map(|row| Ok(self.binary("=", left, row)?.expr));
-            return Ok(Typed::boolean(Expr::Or(tests.collect::<Bound<_>>()?)));
+            return Ok(Typed::boolean(Expr::Or(tests.collect::<Result<_>>()?)));
         }
         let left = self.expr(left)?;
         let (function, mut array) = self.set(operator, left.of, set)?;
         if function.result != Type::Bool {
-            return Err(
-                fail(sqlstate::WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean").into()
-            );
+            let message = "op ANY/ALL (array) requires operator to yield boolean";
+            return Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into());
         }
         let [left_type, element_type] = [function.arguments[0], function.arguments[1]];
         let left = self.convert(left, left_type, CastContext::Implicit)?;
@@ -67,7 +66,7 @@ impl Compiler<'_> {
     }
 
     /// The operator between a value of type `left` and the members of `set`, and an array of those that suits it.
-    fn set(&mut self, operator: &str, left: Type, set: &Set) -> Bound<(Function, Expr)> {
+    fn set(&mut self, operator: &str, left: Type, set: &Set) -> Result<(Function, Expr)> {
         match set {
             Set::Array(array) => {
                 let array = self.expr(array)?;
@@ -101,23 +100,24 @@ impl Compiler<'_> {
     }
 
     /// `(a, b) < (c, d)` is `a < c OR a = c AND b < d`, and each arm of that is a range of keys.
-    fn compare_rows(&mut self, operator: &str, left: &[Written], right: &[Written]) -> Bound<Expr> {
+    fn compare_rows(&mut self, operator: &str, left: &[Written], right: &[Written]) -> Result<Expr> {
         if left.len() != right.len() || left.is_empty() {
             return Err(syntax_error("unequal number of entries in row expressions").into());
         }
-        let mut field = |operator, index: usize| Bound::Ok(self.binary(operator, &left[index], &right[index])?.expr);
+        let mut field =
+            |operator, index: usize| Result::<_>::Ok(self.binary(operator, &left[index], &right[index])?.expr);
         let fields = 0..left.len();
         Ok(match Comparison::named(operator) {
             None => return Err(unsupported(format!("{operator} on rows"), "Rows can only be compared.").into()),
-            Some(Comparison::Equal) => Expr::And(fields.map(|index| field("=", index)).collect::<Bound<_>>()?),
-            Some(Comparison::NotEqual) => Expr::Or(fields.map(|index| field("<>", index)).collect::<Bound<_>>()?),
+            Some(Comparison::Equal) => Expr::And(fields.map(|index| field("=", index)).collect::<Result<_>>()?),
+            Some(Comparison::NotEqual) => Expr::Or(fields.map(|index| field("<>", index)).collect::<Result<_>>()?),
             Some(_) => {
                 let arm = |decides: usize| {
                     let decisive = if decides + 1 == left.len() { operator } else { &operator[..1] };
                     let tests = (0..=decides).map(|index| field(if index < decides { "=" } else { decisive }, index));
-                    tests.collect::<Bound<_>>().map(Expr::And)
+                    tests.collect::<Result<_>>().map(Expr::And)
                 };
-                Expr::Or(fields.map(arm).collect::<Bound<_>>()?)
+                Expr::Or(fields.map(arm).collect::<Result<_>>()?)
             }
         })
     }

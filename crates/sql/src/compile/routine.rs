@@ -5,9 +5,9 @@ use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type, Value};
 
 use super::step::{Body, Returns, plain_target};
 use super::variable::{Kind, Place};
-use super::{Bound, Compiler, spend_on_parsing};
+use super::{Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, signature};
-use crate::error::{Error, fail, sqlstate, unsupported};
+use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Head, Routine, Rows, Step, Target, Unit};
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
@@ -19,7 +19,7 @@ pub fn compile_function(
     function: &Function,
     access: &mut dyn Access,
     dependencies: &mut Vec<Dependency>,
-) -> Bound<Routine> {
+) -> Result<Routine> {
     spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
     let compiled = compiler.function(function);
@@ -53,13 +53,13 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
     }
 }
 
-pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Bound<Vec<Step>> {
+pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Result<Vec<Step>> {
     Body::compile(compiler, &parse_block(source)?, Returns::Nothing, &[], false)
 }
 
 impl Compiler<'_> {
     /// The places of the results, and the steps.
-    fn function(&mut self, function: &Function) -> Bound<(Vec<Place>, Vec<Step>)> {
+    fn function(&mut self, function: &Function) -> Result<(Vec<Place>, Vec<Step>)> {
         let sql = function.language == Language::Sql;
         let mut next_input = self.allocate(function.inputs().count());
         let mut outputs = Vec::new();
@@ -97,7 +97,7 @@ impl Compiler<'_> {
     }
 
     /// Runs each statement. The rows of the last are the result, which goes to `results` unless it is void.
-    fn sql_body(&mut self, function: &Function, results: &[Place]) -> Bound<Vec<Step>> {
+    fn sql_body(&mut self, function: &Function, results: &[Place]) -> Result<Vec<Step>> {
         self.columns_win = true;
         let unused = self.allocate(1);
         let types: Vec<_> = results.iter().map(|place| place.column.of).collect();

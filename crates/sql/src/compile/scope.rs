@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tidemark_value::{Modifier, Type};
 
-use super::{Bound, Compiler, Typed};
+use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Table, VERSION};
-use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
 
@@ -70,7 +70,7 @@ impl Relation {
 }
 
 impl Compiler<'_> {
-    pub fn table_relation(&mut self, table: &Arc<Table>, name: Option<&str>) -> Bound<Relation> {
+    pub fn table_relation(&mut self, table: &Arc<Table>, name: Option<&str>) -> Result<Relation> {
         self.count_nodes(table.columns.len())?;
         let column = |name: &str, of, modifier| Column { name: name.to_owned(), of, modifier };
         let mut columns: Vec<_> = table.columns.iter().map(|one| column(&one.name, one.of, one.modifier)).collect();
@@ -89,8 +89,8 @@ impl Compiler<'_> {
         &mut self,
         relations: Vec<Relation>,
         clause: &'static str,
-        compile: impl FnOnce(&mut Self) -> Bound<T>,
-    ) -> Bound<T> {
+        compile: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         use std::mem::{replace, take};
         let scopes = replace(&mut self.scopes, vec![Scope::new(relations, clause)]);
         let restriction = replace(&mut self.restriction, super::Restriction::NoSubqueries);

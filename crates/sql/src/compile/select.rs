@@ -8,10 +8,10 @@ use tidemark_value::Type;
 use super::aggregate::require_order;
 use super::join_order::plan_join;
 use super::scope::{ColumnPath, Scope};
-use super::{Bound, Compiler, Typed};
+use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Grouping, LateOutputs, Select, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
 
@@ -32,7 +32,7 @@ pub enum Item {
 
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
-    pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Bound<(Select, Vec<Column>)> {
+    pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
         let outermost = self.memos.is_none();
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locks_rows;
@@ -46,7 +46,7 @@ impl Compiler<'_> {
         Ok((select, columns))
     }
 
-    pub fn expand(&mut self, items: &[tree::Item]) -> Bound<Vec<Output>> {
+    pub fn expand(&mut self, items: &[tree::Item]) -> Result<Vec<Output>> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
@@ -68,24 +68,21 @@ impl Compiler<'_> {
                 }
             }
             if outputs.len() > OUTPUTS_MAX {
-                return Err(fail(
-                    sqlstate::TOO_MANY_COLUMNS,
-                    format!("target lists can have at most {OUTPUTS_MAX} entries"),
-                )
-                .into());
+                let message = format!("target lists can have at most {OUTPUTS_MAX} entries");
+                return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
             }
         }
         Ok(outputs)
     }
 
-    pub fn item(&mut self, item: &Item) -> Bound<Typed> {
+    pub fn item(&mut self, item: &Item) -> Result<Typed> {
         match item {
             Item::Written(written) => self.expr(written),
             Item::Column(path) => self.count_nodes(1).map(|()| self.column(*path)),
         }
     }
 
-    pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Bound<(Vec<Expr>, Vec<Column>)> {
+    pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Result<(Vec<Expr>, Vec<Column>)> {
         let compile = |(index, output): (usize, &Output)| {
             let typed = self.item(&output.item)?;
             let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
@@ -122,7 +119,7 @@ impl Compiler<'_> {
         }
     }
 
-    fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Bound<(Select, Vec<Column>)> {
+    fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let mut count = |clause: &Option<Written>, name| {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
@@ -193,7 +190,7 @@ impl Compiler<'_> {
         listed: &[Output],
         columns: &[Column],
         outputs: &mut Vec<Expr>,
-    ) -> Bound<Vec<SortKey>> {
+    ) -> Result<Vec<SortKey>> {
         let by_all_columns = written.distinct && written.distinct_on.is_empty();
         if by_all_columns {
             columns.iter().try_for_each(|column| require_order(column.of))?;
@@ -217,7 +214,7 @@ impl Compiler<'_> {
         listed: &[Output],
         columns: &[Column],
         outputs: &mut Vec<Expr>,
-    ) -> Bound<Vec<usize>> {
+    ) -> Result<Vec<usize>> {
         let mut keys = Vec::new();
         for key in &written.distinct_on {
             let (index, of) = self.key_output(key, "DISTINCT ON", listed, columns, outputs)?;
@@ -234,7 +231,7 @@ impl Compiler<'_> {
         listed: &[Output],
         columns: &[Column],
         outputs: &mut Vec<Expr>,
-    ) -> Bound<(usize, Type)> {
+    ) -> Result<(usize, Type)> {
         let item = self.as_item(key);
         let named = self.find_output(key, listed, clause)?;
         if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
@@ -260,7 +257,7 @@ impl Compiler<'_> {
     }
 
     /// Turns `SELECT unnest(a)` into `SELECT * FROM unnest(a)`, which means the same when there is no other source.
-    fn move_set_to_from(&mut self, written: &tree::Select) -> Bound<Option<tree::Select>> {
+    fn move_set_to_from(&mut self, written: &tree::Select) -> Result<Option<tree::Select>> {
         for (index, item) in written.items.iter().enumerate().filter(|_| written.from.is_none()) {
             let tree::Item::One { expr: expr @ Written::Call(call), alias } = item else { continue };
             if self.returns_set(expr)? {

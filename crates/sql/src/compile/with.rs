@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use super::{Bound, Compiler};
+use super::Compiler;
 use crate::Column;
-use crate::error::{fail, sqlstate, unsupported};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::Select;
 use crate::syntax::tree::{Name, NamedQuery};
 
@@ -18,7 +18,7 @@ pub struct Visible {
 
 impl Compiler<'_> {
     /// Compiles something that may use the names of `queries`.
-    pub fn with<T>(&mut self, queries: &[Arc<NamedQuery>], compile: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<T> {
+    pub fn with<T>(&mut self, queries: &[Arc<NamedQuery>], compile: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let (outer, scopes) = (self.named_queries.len(), self.scopes.len());
         self.named_queries.extend(queries.iter().map(|query| Visible { query: query.clone(), scopes }));
         let compiled = compile(self);
@@ -31,7 +31,7 @@ impl Compiler<'_> {
         self.named_queries.iter().rposition(|visible| name.qualifier.is_none() && visible.query.name == name.name)
     }
 
-    pub fn named_query(&mut self, index: usize) -> Bound<(Select, Vec<Column>)> {
+    pub fn named_query(&mut self, index: usize) -> Result<(Select, Vec<Column>)> {
         // Each name may be used twice by the next, so even an empty query must count.
         self.count_nodes(16)?;
         let (hidden_queries, volatile_calls) = (self.named_queries.split_off(index), self.volatile_calls);

@@ -8,16 +8,16 @@ use tidemark_value::{CastContext, Type};
 use super::arbiter::arbiters;
 use super::scope::{Relation, Scope};
 use super::seek::plan_write;
-use super::{Bound, Compiler, Restriction, Typed};
+use super::{Compiler, Restriction, Typed};
 use crate::Column;
 use crate::catalog::{Table, TableColumn, VERSION};
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{self, Expr as Written, InsertRows};
 
 /// Checks a new table's defaults and constraints. Returns, for each constraint, the columns that it reads.
-pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec<usize>>> {
+pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Vec<usize>>> {
     let mut compiler = Compiler::new(access);
     for column in &table.columns {
         compiler.default(column).map_err(|error| match error {
@@ -35,11 +35,8 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Bound<Vec<Vec
         columns.sort_unstable();
         columns.dedup();
         if columns.contains(&table.columns.len()) {
-            return Err(fail(
-                sqlstate::INVALID_COLUMN_REFERENCE,
-                format!("system column \"{VERSION}\" reference in check constraint is invalid"),
-            )
-            .into());
+            let message = format!("system column \"{VERSION}\" reference in check constraint is invalid");
+            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
         }
         Ok(columns)
     };
@@ -52,7 +49,7 @@ pub fn compile_added_column(
     table: &Arc<Table>,
     first_check: usize,
     access: &mut dyn Access,
-) -> Bound<(Vec<Expr>, usize)> {
+) -> Result<(Vec<Expr>, usize)> {
     let mut compiler = Compiler::new(access);
     let (relation, added) = (compiler.table_relation(table, None)?, table.columns.len() - 1);
     let slot = relation.first + added;
@@ -68,16 +65,13 @@ pub fn compile_added_column(
 }
 
 impl Compiler<'_> {
-    pub fn insert(&mut self, written: &tree::Insert) -> Bound<(Write, Vec<Column>)> {
+    pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
         let table = self.catalog.existing_table(&written.target.table)?;
         let mut columns =
             written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
         if let Some(index) = (0..columns.len()).find(|&index| columns[..index].contains(&columns[index])) {
-            return Err(fail(
-                sqlstate::DUPLICATE_COLUMN,
-                format!("column \"{}\" specified more than once", written.columns[index]),
-            )
-            .into());
+            let message = format!("column \"{}\" specified more than once", written.columns[index]);
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
         if columns.is_empty() {
             columns.extend(0..table.columns.len());
@@ -111,7 +105,7 @@ impl Compiler<'_> {
         self.finish_write(table, returning(relation), WriteKind::Insert(insert), &written.target)
     }
 
-    pub fn update(&mut self, written: &tree::Update) -> Bound<(Write, Vec<Column>)> {
+    pub fn update(&mut self, written: &tree::Update) -> Result<(Write, Vec<Column>)> {
         if !written.joins.is_empty() {
             let tree::Change { assignments, filter } = &written.change;
             return self.joined_write(&written.target, &written.joins, filter.as_ref(), Some(assignments));
@@ -128,7 +122,7 @@ impl Compiler<'_> {
         )
     }
 
-    pub fn delete(&mut self, written: &tree::Delete) -> Bound<(Write, Vec<Column>)> {
+    pub fn delete(&mut self, written: &tree::Delete) -> Result<(Write, Vec<Column>)> {
         if !written.joins.is_empty() {
             return self.joined_write(&written.target, &written.joins, written.filter.as_ref(), None);
         }
@@ -142,14 +136,14 @@ impl Compiler<'_> {
     }
 
     /// Fills in the rows and the query of `insert`, and returns how many columns they give.
-    fn insert_rows(&mut self, rows: &InsertRows, targets: &[&TableColumn], insert: &mut Insert) -> Bound<usize> {
+    fn insert_rows(&mut self, rows: &InsertRows, targets: &[&TableColumn], insert: &mut Insert) -> Result<usize> {
         let types: Vec<_> = targets.iter().map(|column| column.of).collect();
         let (first, given): (Slot, Vec<Type>) = match rows {
             InsertRows::Values(rows) => {
                 self.scopes.push(Scope::new(vec![], "VALUES"));
                 for row in rows {
                     let exprs = row.iter().zip(targets).map(|(value, column)| self.column_value(value, column));
-                    insert.rows.push(exprs.collect::<Bound<_>>()?);
+                    insert.rows.push(exprs.collect::<Result<_>>()?);
                 }
                 self.scopes.pop();
                 return Ok(rows[0].len());
@@ -163,11 +157,8 @@ impl Compiler<'_> {
             InsertRows::Parameters => {
                 // The rows were decoded before now, perhaps for a table that has since been replaced.
                 if !self.parameters.is_empty() && !self.parameters.iter().map(|(_, of)| of).eq(&types) {
-                    return Err(fail(
-                        sqlstate::DATATYPE_MISMATCH,
-                        "the table changed while its rows were being copied",
-                    )
-                    .into());
+                    let message = "the table changed while its rows were being copied";
+                    return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
                 }
                 self.parameters = types.iter().copied().enumerate().collect();
                 self.unit.frame_slots = types.len();
@@ -182,7 +173,7 @@ impl Compiler<'_> {
         Ok(given.len())
     }
 
-    fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Bound<Conflict> {
+    fn conflict(&mut self, table: &Arc<Table>, relation: &Relation, written: &tree::OnConflict) -> Result<Conflict> {
         let Some(change) = &written.update else { return Ok(Conflict::Skip) };
         let mut excluded = self.table_relation(table, Some("excluded"))?;
         // A row that was never written has no version.
@@ -193,7 +184,7 @@ impl Compiler<'_> {
         Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change)?))
     }
 
-    fn change(&mut self, table: &Table, relations: Vec<Relation>, written: &tree::Change) -> Bound<Change> {
+    fn change(&mut self, table: &Table, relations: Vec<Relation>, written: &tree::Change) -> Result<Change> {
         self.scopes.push(Scope::new(relations, "UPDATE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         let change = self.assign(table, &written.assignments)?;
@@ -202,7 +193,7 @@ impl Compiler<'_> {
     }
 
     /// A change without a condition.
-    pub fn assign(&mut self, table: &Table, written: &[(String, Written)]) -> Bound<Change> {
+    pub fn assign(&mut self, table: &Table, written: &[(String, Written)]) -> Result<Change> {
         self.scope().clause = Some("UPDATE");
         let mut assignments: Vec<(usize, Expr)> = Vec::new();
         for (name, value) in written {
@@ -224,10 +215,10 @@ impl Compiler<'_> {
         scope: Scope,
         kind: WriteKind,
         target: &tree::Target,
-    ) -> Bound<(Write, Vec<Column>)> {
+    ) -> Result<(Write, Vec<Column>)> {
         let own_name = Relation { name: table.name.clone(), ..scope.relations[0].clone() };
         let (row, checks) = (own_name.first, table.checks.iter().filter(|_| !kind.deletes()));
-        let checks = checks.map(|(_, source)| self.check(&own_name, source)).collect::<Bound<_>>()?;
+        let checks = checks.map(|(_, source)| self.check(&own_name, source)).collect::<Result<_>>()?;
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
         self.restriction = Restriction::NoReadsOf(table.id);
         let listed = self.expand(&target.returning)?;
@@ -237,7 +228,7 @@ impl Compiler<'_> {
         Ok((Write { table, row, kind, checks, returning, memos: vec![] }, columns))
     }
 
-    fn column_value(&mut self, written: &Written, column: &TableColumn) -> Bound<Expr> {
+    fn column_value(&mut self, written: &Written, column: &TableColumn) -> Result<Expr> {
         if *written == Written::Default {
             return self.default(column);
         }
@@ -245,7 +236,7 @@ impl Compiler<'_> {
         Ok(self.store(typed, column)?)
     }
 
-    fn default(&mut self, column: &TableColumn) -> Bound<Expr> {
+    fn default(&mut self, column: &TableColumn) -> Result<Expr> {
         let Some(source) = &column.default else { return Ok(Expr::NULL) };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
@@ -254,7 +245,7 @@ impl Compiler<'_> {
         })
     }
 
-    fn check(&mut self, relation: &Relation, source: &str) -> Bound<Expr> {
+    fn check(&mut self, relation: &Relation, source: &str) -> Result<Expr> {
         let written = parse_expression(source)?;
         self.isolated(vec![relation.clone()], "check constraints", |compiler| {
             compiler.expr_as(&written, Type::Bool, "CHECK")

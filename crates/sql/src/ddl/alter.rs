@@ -10,17 +10,12 @@ use super::table::{column, name_checks};
 use super::{Statement, excuse, missing, unique};
 use crate::catalog::{Catalog, Table};
 use crate::compile::{check_table, compile_added_column, writable_column};
-use crate::error::{Error, fail, sqlstate, unsupported};
+use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::run::evaluate;
 use crate::syntax::COLUMNS_MAX;
 use crate::syntax::tree::{Alteration, ColumnDefinition, IndexKind};
 
-pub fn alter(
-    mut table: Table,
-    alterations: &[Alteration],
-    statement: &mut Statement,
-    catalog: &mut Catalog,
-) -> Result<(), Error> {
+pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let first_new = table.columns.len();
     for alteration in alterations {
         match alteration {
@@ -69,14 +64,11 @@ fn add_column(
     checks: &[(Option<String>, String)],
     context: &mut Context,
     catalog: &mut Catalog,
-) -> Result<(), Error> {
+) -> Result {
     let (added, first_check) = (table.columns.len(), table.checks.len());
     if added.max(first_check) >= COLUMNS_MAX {
-        return Err(fail(
-            sqlstate::TOO_MANY_COLUMNS,
-            format!("tables can have at most {COLUMNS_MAX} columns or constraints"),
-        )
-        .into());
+        let message = format!("tables can have at most {COLUMNS_MAX} columns or constraints");
+        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
     }
     table.columns.push(column(written, &table.columns)?);
     table.stored.push(added);
@@ -104,7 +96,7 @@ fn add_column(
 }
 
 /// For a constraint that any older row would break.
-fn require_no_rows(table: &Table, violation: Error, catalog: &mut Catalog) -> Result<(), Error> {
+fn require_no_rows(table: &Table, violation: Error, catalog: &mut Catalog) -> Result {
     let held = catalog.access.owners(table.id);
     for &owner in &held {
         if !catalog.access.scan(&Fragment { table: table.id, owner }.span(), Direction::Forward, 1)?.is_empty() {

@@ -5,13 +5,13 @@ use tidemark_value::Type;
 use super::own_name;
 use crate::catalog::{Argument, Catalog, Function, Language, resolve_type, signature};
 use crate::compile::compile_function;
-use crate::error::{Checked, Error, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::tree::{CreateFunction, TypeName};
 
 /// PostgreSQL's limit.
 const ARGUMENTS_MAX: usize = 100;
 
-pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result<(), Error> {
+pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
     let name = own_name(&written.name)?;
     let language = match written.language.to_ascii_lowercase().as_str() {
         "plpgsql" => Language::PlPgSql,
@@ -33,11 +33,8 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result<(), Err
             *old = function.clone();
         }
         Some(_) => {
-            return Err(fail(
-                sqlstate::DUPLICATE_FUNCTION,
-                format!("function \"{name}\" already exists with same argument types"),
-            )
-            .into());
+            let message = format!("function \"{name}\" already exists with same argument types");
+            return Err(fail(sqlstate::DUPLICATE_FUNCTION, message).into());
         }
     }
     // It is stored first, because its body may call it.
@@ -46,7 +43,7 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result<(), Err
 }
 
 /// Returns whether there was such a function.
-pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<bool, Error> {
+pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<bool> {
     let mut functions = catalog.functions(name)?;
     let before = functions.len();
     match types {
@@ -68,10 +65,8 @@ pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Re
 
 fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
     if function.arguments.len() > ARGUMENTS_MAX {
-        return Err(fail(
-            sqlstate::TOO_MANY_ARGUMENTS,
-            format!("functions cannot have more than {ARGUMENTS_MAX} arguments"),
-        ));
+        let message = format!("functions cannot have more than {ARGUMENTS_MAX} arguments");
+        return Err(fail(sqlstate::TOO_MANY_ARGUMENTS, message));
     }
     let mut arguments: Vec<Argument> = Vec::new();
     for written in &function.arguments {
@@ -80,18 +75,14 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
             let may_share =
                 |other: &Argument| function.language == "sql" && other.input != input && other.output != output;
             if arguments.iter().any(|other| other.name == written.name && !may_share(other)) {
-                return Err(fail(
-                    sqlstate::INVALID_FUNCTION_DEFINITION,
-                    format!("parameter name \"{name}\" used more than once"),
-                ));
+                let message = format!("parameter name \"{name}\" used more than once");
+                return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message));
             }
         }
         let follows_default = arguments.iter().any(|earlier| earlier.default.is_some());
         if if input { follows_default && default.is_none() } else { default.is_some() } {
-            return Err(fail(
-                sqlstate::INVALID_FUNCTION_DEFINITION,
-                "only the last input parameters can have default values",
-            ));
+            let message = "only the last input parameters can have default values";
+            return Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, message));
         }
         arguments.push(Argument {
             name: written.name.clone(),
@@ -108,7 +99,7 @@ fn results(
     returns: Option<&TypeName>,
     arguments: &[Argument],
     catalog: &mut Catalog,
-) -> Result<Vec<(Option<String>, Type)>, Error> {
+) -> Result<Vec<(Option<String>, Type)>> {
     let mut outputs: Vec<_> = arguments.iter().filter(|one| one.output).map(|one| (one.name.clone(), one.of)).collect();
     if outputs.len() > 1 {
         for ((name, _), number) in outputs.iter_mut().zip(1..) {

@@ -3,19 +3,14 @@
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, unique};
 use crate::catalog::{Catalog, Index, Table, VERSION};
-use crate::error::{Checked, Error, fail, sqlstate, unsupported};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::tree::{IndexDefinition, IndexKind};
 
 const INDEXES_MAX: usize = 64;
 
-pub fn create(
-    mut table: Table,
-    written: &IndexDefinition,
-    statement: &mut Statement,
-    catalog: &mut Catalog,
-) -> Result<(), Error> {
+pub fn create(mut table: Table, written: &IndexDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     if written.kind == IndexKind::Plain {
         add_written(&mut table, written, catalog)?;
         // The first step makes the index of a small table usable here at once.
@@ -33,17 +28,10 @@ pub fn create(
 }
 
 /// Adds an index with no entries to `table`, which the caller must then write.
-pub fn add(
-    table: &mut Table,
-    name: String,
-    columns: Vec<usize>,
-    kind: IndexKind,
-    catalog: &mut Catalog,
-) -> Result<(), Error> {
+pub fn add(table: &mut Table, name: String, columns: Vec<usize>, kind: IndexKind, catalog: &mut Catalog) -> Result {
     if table.indexes.len() == INDEXES_MAX {
-        return Err(
-            fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("a table may have at most {INDEXES_MAX} indexes")).into()
-        );
+        let message = format!("a table may have at most {INDEXES_MAX} indexes");
+        return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     let index = Index::new(name, catalog.new_table_id(&table.name)?, kind, columns, table);
     catalog.put_index(&index, table)?;
@@ -52,12 +40,12 @@ pub fn add(
 }
 
 /// The same, from its definition.
-pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<(), Error> {
+pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result {
     let (columns, name) = (columns(table, written)?, name(table, written, catalog)?);
     add(table, name, columns, written.kind, catalog)
 }
 
-pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result<(), Error> {
+pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
     for index in table.indexes.extract_if(.., |index| index.name == name) {
         if index.kind == IndexKind::Constraint {
             let message =
@@ -73,10 +61,8 @@ pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result<(), E
 
 pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
     if written.columns.len() > KEY_COLUMNS_MAX {
-        return Err(fail(
-            sqlstate::TOO_MANY_COLUMNS,
-            format!("cannot use more than {KEY_COLUMNS_MAX} columns in an index"),
-        ));
+        let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in an index");
+        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
     }
     let mut columns = Vec::new();
     for name in &written.columns {
@@ -85,10 +71,8 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
             _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         })?;
         if written.kind == IndexKind::Constraint && columns.contains(&column) {
-            return Err(fail(
-                sqlstate::DUPLICATE_COLUMN,
-                format!("column \"{name}\" appears twice in unique constraint"),
-            ));
+            let message = format!("column \"{name}\" appears twice in unique constraint");
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
         }
         if !table.columns[column].of.is_ordered() {
             return Err(unsupported(format!("an index on a column of type {}", table.columns[column].of), "Use text."));
@@ -107,7 +91,7 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
 }
 
 /// The name that was given, or the one that PostgreSQL would choose.
-pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String, Error> {
+pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String> {
     let mut is_taken =
         |name: &str| Ok::<_, Error>(name == table.name || name == table.key_name || catalog.is_taken(name)?);
     if let Some(name) = &written.name {

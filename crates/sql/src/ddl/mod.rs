@@ -14,7 +14,7 @@ use tidemark_value::{Context, SqlState};
 
 pub use self::index::{add as add_index, drop as drop_index};
 use crate::catalog::{Catalog, is_public};
-use crate::error::{Checked, Error, SqlError, fail, sqlstate};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::syntax::tree::{Name, Schema};
 use crate::{Notice, Severity, Tag, Trial};
 
@@ -25,7 +25,7 @@ pub struct Statement<'run> {
     pub untried: &'run mut Vec<Trial>,
 }
 
-pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag, Error> {
+pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
     let (catalog, notices) = (&mut Catalog::new(access), &mut *statement.notices);
     match written {
         Schema::CreateTable(written) => {

@@ -7,13 +7,13 @@ use tidemark_value::{Type, key};
 use super::index;
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
-use crate::error::{Checked, Error, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::tree::{ColumnDefinition, CreateTable};
 
 pub const KEY_COLUMNS_MAX: usize = 32;
 const OWNER_HINT: &str = "Every table needs a primary key whose first column is text, and names a site or a group.";
 
-pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error> {
+pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result {
     let name = written.name.name.clone();
     let mut columns = Vec::new();
     for written in &written.columns {
@@ -44,10 +44,8 @@ pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result<(), Error>
 pub fn column(written: &ColumnDefinition, earlier: &[TableColumn]) -> Checked<TableColumn> {
     let name = written.name.clone();
     if name == VERSION {
-        return Err(fail(
-            sqlstate::DUPLICATE_COLUMN,
-            format!("column name \"{name}\" conflicts with a system column name"),
-        ));
+        let message = format!("column name \"{name}\" conflicts with a system column name");
+        return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
     }
     if earlier.iter().any(|earlier| earlier.name == name) {
         return Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
@@ -64,17 +62,13 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
         [] => return Err(unsupported("a table without a primary key", OWNER_HINT)),
         [only] => only,
         _ => {
-            return Err(fail(
-                sqlstate::INVALID_TABLE_DEFINITION,
-                format!("multiple primary keys for table \"{}\" are not allowed", written.name),
-            ));
+            let message = format!("multiple primary keys for table \"{}\" are not allowed", written.name);
+            return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message));
         }
     };
     if names.len() > KEY_COLUMNS_MAX {
-        return Err(fail(
-            sqlstate::TOO_MANY_COLUMNS,
-            format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key"),
-        ));
+        let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key");
+        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
     }
     let mut key = Vec::new();
     for name in names {
@@ -83,10 +77,8 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
             fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" named in key does not exist"))
         })?;
         if key.contains(&column) {
-            return Err(fail(
-                sqlstate::DUPLICATE_COLUMN,
-                format!("column \"{name}\" appears twice in primary key constraint"),
-            ));
+            let message = format!("column \"{name}\" appears twice in primary key constraint");
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
         }
         if !columns[column].of.is_ordered() {
             return Err(unsupported(format!("a key column of type {}", columns[column].of), "Use text."));

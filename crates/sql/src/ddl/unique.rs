@@ -8,7 +8,7 @@ use tidemark_value::Value;
 
 use super::{Statement, index};
 use crate::catalog::{Catalog, Index, Table};
-use crate::error::{Error, unsupported};
+use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::syntax::tree::IndexDefinition;
 use crate::trial::{Finding, Trial, duplicated};
@@ -24,7 +24,7 @@ pub fn add(
     first_new: usize,
     statement: &mut Statement,
     catalog: &mut Catalog,
-) -> Result<(), Error> {
+) -> Result {
     let (columns, name) = (index::columns(table, written)?, index::name(table, written, catalog)?);
     let index = Index::new(name.clone(), table.id, written.kind, columns.clone(), table);
     // A NULL equals nothing, so rows that are older than such a column have no rivals.
@@ -74,7 +74,7 @@ fn written_here(access: &dyn Access) -> Vec<OwnerId> {
 }
 
 /// Fails if two of an owner's rows have the same values. Returns whether it saw all the rows.
-fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<bool, Error> {
+fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<bool> {
     let (mut seen, mut rows, mut bytes, mut complete) = (HashSet::new(), 0, 0, true);
     indexing::entries_by_scan(table, index, owner, access, |entry, _, row| {
         (rows, bytes) = (rows + 1, bytes + entry.key.len());
@@ -88,7 +88,7 @@ fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn A
 }
 
 /// Builds every part that this site writes, to its end.
-fn build_here(table: &Table, index: &Index, access: &mut dyn Access) -> Result<(), Error> {
+fn build_here(table: &Table, index: &Index, access: &mut dyn Access) -> Result {
     for owner in written_here(access) {
         let mut progress = Progress::default();
         while progress.stage == Stage::Building {

@@ -15,11 +15,11 @@ use super::records::{Record, argument, quoted};
 use super::{Field, Introspection, topics};
 use crate::catalog::{Catalog, Function, Index, Language, Table, TableColumn};
 use crate::compile::Compiled;
-use crate::error::{fail, sqlstate};
+use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Unit};
 use crate::role::Role;
 use crate::syntax::tree::IndexKind;
-use crate::{Column, Description, Error};
+use crate::{Column, Description};
 
 pub const QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
 
@@ -33,7 +33,7 @@ pub fn compile() -> Compiled {
     Compiled { action, description, unit: Unit::default() }
 }
 
-pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>, Error> {
+pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>> {
     if !access.may_see_verifiers() {
         let error = fail(sqlstate::INSUFFICIENT_PRIVILEGE, "permission denied to dump the schema");
         return Err(error.with_hint("That takes a role in tidemark_admin.").into());

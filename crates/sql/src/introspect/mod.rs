@@ -17,9 +17,10 @@ use tidemark_value::{Modifier, Type, Value};
 use topics::{TOPICS, Topic};
 
 use crate::compile::Compiled;
+use crate::error::Result;
 use crate::plan::{Action, Unit};
 use crate::syntax::Cursor;
-use crate::{Column, Description, Error};
+use crate::{Column, Description};
 
 /// psql's longest has under 2,000.
 const QUERY_BYTES_MAX: usize = 8192;
@@ -75,7 +76,7 @@ pub fn compile(text: &str) -> Option<Compiled> {
 }
 
 impl Introspection {
-    pub fn answer(&self, founder: &str, access: &mut dyn Access) -> Result<Vec<Vec<Value>>, Error> {
+    pub fn answer(&self, founder: &str, access: &mut dyn Access) -> Result<Vec<Vec<Value>>> {
         let mut rows = Vec::new();
         for record in (self.topic.records)(founder, access)? {
             access.spend(COST_OF_A_TEST * (1 + self.conditions.len() as u32))?;

@@ -3,14 +3,14 @@
 use tidemark_base::{Access, TableId};
 use tidemark_value::quote_identifier;
 
-use crate::Error;
 use crate::catalog::{Argument, Catalog, Function, Language, Table};
+use crate::error::Result;
 use crate::role::{Rights, Role};
 use crate::syntax::tree::IndexKind;
 
 pub type Record = Vec<Option<String>>;
 
-type Records = Result<Vec<Record>, Error>;
+type Records = Result<Vec<Record>>;
 
 /// A primary key or an index.
 struct Index<'table> {

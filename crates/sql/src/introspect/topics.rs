@@ -6,7 +6,7 @@ use tidemark_base::Access;
 
 use super::Field;
 use super::records::{self, Record};
-use crate::Error;
+use crate::error::Result;
 
 pub struct Topic {
     /// The FROM clause, less any of `joins`.
@@ -17,7 +17,7 @@ pub struct Topic {
     pub truths: &'static [&'static str],
     /// The ways of asking for the order that the records are in.
     pub orders: &'static [&'static str],
-    pub records: fn(&str, &mut dyn Access) -> Result<Vec<Record>, Error>,
+    pub records: fn(&str, &mut dyn Access) -> Result<Vec<Record>>,
     /// The names of each field of a record, with `|` between.
     varying: &'static [&'static str],
     /// The fields that are the same for every object here, with `|` between those of one value.

@@ -5,7 +5,7 @@ use tidemark_value::Context;
 
 use super::syntax::{Attribute, Password, RoleStatement};
 use super::{Rights, Role, Verifier};
-use crate::error::{Checked, Error, SqlError, fail, sqlstate};
+use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate};
 use crate::{Notice, Severity, Tag};
 
 pub fn run(
@@ -14,7 +14,7 @@ pub fn run(
     context: &mut Context,
     access: &mut dyn Access,
     notices: &mut Vec<Notice>,
-) -> Result<Tag, Error> {
+) -> Result<Tag> {
     let find = |name: &str, access: &mut dyn Access| {
         check_name(name, founder)?;
         Role::find(name, access)
@@ -62,12 +62,7 @@ pub fn run(
     }
 }
 
-fn apply(
-    mut role: Role,
-    attributes: &[Attribute],
-    context: &mut Context,
-    access: &mut dyn Access,
-) -> Result<(), Error> {
+fn apply(mut role: Role, attributes: &[Attribute], context: &mut Context, access: &mut dyn Access) -> Result {
     for attribute in attributes {
         match attribute {
             Attribute::Login(on) => role.can_log_in = *on,

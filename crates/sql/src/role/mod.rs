@@ -17,7 +17,7 @@ use tidemark_base::{Access, Stop};
 pub use verifier::Verifier;
 
 use crate::catalog::{LAST_ROLE_SERIAL, ROLE, key, scan, unreadable};
-use crate::error::{Checked, Error, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Role {
@@ -47,7 +47,7 @@ enum Entry {
 }
 
 impl Role {
-    pub fn find(name: &str, access: &mut dyn Access) -> Result<Option<Self>, Error> {
+    pub fn find(name: &str, access: &mut dyn Access) -> Result<Option<Self>> {
         Ok(access.get(&key(ROLE, name))?.map(|row| Self::decode(&row.value)).transpose()?)
     }
 
@@ -57,11 +57,11 @@ impl Role {
     }
 
     /// By name.
-    pub(crate) fn all(access: &mut dyn Access) -> Result<Vec<Self>, Error> {
+    pub(crate) fn all(access: &mut dyn Access) -> Result<Vec<Self>> {
         scan(ROLE, access)?.iter().map(|value| Ok(Self::decode(value)?)).collect()
     }
 
-    fn new(name: &str, access: &mut dyn Access) -> Result<Self, Error> {
+    fn new(name: &str, access: &mut dyn Access) -> Result<Self> {
         let last = match access.get(&key(LAST_ROLE_SERIAL, ""))?.map(|row| postcard::from_bytes(&row.value)) {
             None => 0,
             Some(Ok(Entry::LastSerialV1(last))) => last,

@@ -203,11 +203,8 @@ impl Machine<'_> {
                     Ok(())
                 })?;
                 if rows > 1 {
-                    return Err(fail(
-                        sqlstate::CARDINALITY_VIOLATION,
-                        "more than one row returned by a subquery used as an expression",
-                    )
-                    .into());
+                    let message = "more than one row returned by a subquery used as an expression";
+                    return Err(fail(sqlstate::CARDINALITY_VIOLATION, message).into());
                 }
                 Ok(value)
             }

@@ -118,11 +118,8 @@ impl<'run> Machine<'run> {
             (Some((key, _)), Conflict::Update(..))
                 if written.as_ref().is_some_and(|written| written.contains(&key)) =>
             {
-                return Err(fail(
-                    sqlstate::CARDINALITY_VIOLATION,
-                    "ON CONFLICT DO UPDATE command cannot affect row a second time",
-                )
-                .into());
+                let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                return Err(fail(sqlstate::CARDINALITY_VIOLATION, message).into());
             }
             (Some((key, old)), Conflict::Update(excluded, change)) => {
                 for column in 0..write.table.columns.len() {

@@ -119,10 +119,8 @@ fn check(given: &[(String, String)]) -> Checked<CopyOptions> {
         delimiter => matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9'),
     };
     if clash || options.null.bytes().any(|byte| [options.delimiter, b'\n', b'\r'].contains(&byte)) {
-        return Err(fail(
-            sqlstate::INVALID_PARAMETER_VALUE,
-            "the COPY delimiter could not be told from the data, the quote or the null",
-        ));
+        let message = "the COPY delimiter could not be told from the data, the quote or the null";
+        return Err(fail(sqlstate::INVALID_PARAMETER_VALUE, message));
     }
     Ok(options)
 }

@@ -84,10 +84,8 @@ fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
     cursor.refuse_any(&["as", "of", "partition"], "List the columns.")?;
     cursor.bracketed(|cursor| {
         if table.columns.len().max(table.checks.len()) >= COLUMNS_MAX {
-            return Err(fail(
-                sqlstate::TOO_MANY_COLUMNS,
-                format!("tables can have at most {COLUMNS_MAX} columns or constraints"),
-            ));
+            let message = format!("tables can have at most {COLUMNS_MAX} columns or constraints");
+            return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
         }
         let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
         cursor.refuse_any(&["foreign key", "exclude using", "like"], CONSTRAINTS_HINT)?;

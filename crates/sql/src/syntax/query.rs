@@ -68,10 +68,8 @@ impl Lowering {
                 return Err(unsupported("FOR UPDATE or another unusual clause in WITH", "Use a subquery."));
             }
             if queries.iter().any(|earlier| earlier.name == name) {
-                return Err(fail(
-                    sqlstate::DUPLICATE_ALIAS,
-                    format!("WITH query name \"{name}\" specified more than once"),
-                ));
+                let message = format!("WITH query name \"{name}\" specified more than once");
+                return Err(fail(sqlstate::DUPLICATE_ALIAS, message));
             }
             queries.push(Arc::new(NamedQuery { name, columns, select }));
         }

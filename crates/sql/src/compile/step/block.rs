@@ -4,15 +4,14 @@ use tidemark_value::{Modifier, Type};
 
 use super::{Body, plain_target, target};
 use crate::catalog::resolve_type;
-use crate::compile::Bound;
 use crate::compile::variable::{Kind, Place};
-use crate::error::{fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Head, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
 use crate::syntax::tree::{Expr as Written, Name};
 
 impl Body<'_, '_> {
-    pub(super) fn block(&mut self, block: &Block) -> Bound<Step> {
+    pub(super) fn block(&mut self, block: &Block) -> Result<Step> {
         let (outer_variables, mut body) = (self.compiler.variables.len(), Vec::new());
         for declaration in &block.declarations {
             self.compiler.count_nodes(1 + self.compiler.variables.len() / 64)?;
@@ -28,7 +27,7 @@ impl Body<'_, '_> {
         Ok(Step::Block { label: self.enclosing.len(), body })
     }
 
-    pub(super) fn repeat(&mut self, label: &Option<String>, head: &LoopHead, body: &[tree::Step]) -> Bound<Step> {
+    pub(super) fn repeat(&mut self, label: &Option<String>, head: &LoopHead, body: &[tree::Step]) -> Result<Step> {
         match head {
             LoopHead::Rows { targets, .. } => self.require_variables(targets)?,
             LoopHead::Elements { target, .. } => self.require_variables(std::slice::from_ref(target))?,
@@ -43,7 +42,7 @@ impl Body<'_, '_> {
         Ok(head.map_or_else(Step::Fail, |head| Step::Loop { label: self.enclosing.len(), head: Box::new(head), body }))
     }
 
-    pub(super) fn leave(&self, again: bool, label: Option<&String>) -> Bound<Step> {
+    pub(super) fn leave(&self, again: bool, label: Option<&String>) -> Result<Step> {
         let matches = |(name, is_loop): &(Option<String>, bool)| label.map_or(*is_loop, |_| name.as_ref() == label);
         match self.enclosing.iter().rposition(matches) {
             Some(index) if !again => Ok(Step::Exit(index)),
@@ -52,7 +51,7 @@ impl Body<'_, '_> {
         }
     }
 
-    fn head(&mut self, label: Option<&str>, written: &LoopHead) -> Bound<Head> {
+    fn head(&mut self, label: Option<&str>, written: &LoopHead) -> Result<Head> {
         Ok(match written {
             LoopHead::While(condition) => Head::While(self.value(condition, Type::Bool)?),
             LoopHead::Rows { targets, statement } => Head::Rows(Box::new(self.rows(statement, targets)?.0)),
@@ -69,11 +68,8 @@ impl Body<'_, '_> {
                 let message = || format!("FOREACH expression must yield an array, not type {}", array.of);
                 let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
                 if place.column.of.element().is_some() {
-                    return Err(fail(
-                        sqlstate::DATATYPE_MISMATCH,
-                        "FOREACH loop variable must not be of an array type",
-                    )
-                    .into());
+                    let message = "FOREACH loop variable must not be of an array type";
+                    return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
                 }
                 Head::Elements { target: target(&place, element), array: array.expr, found: self.found }
             }
@@ -81,7 +77,7 @@ impl Body<'_, '_> {
     }
 
     /// Adds to `steps` what gives the variable its first value.
-    fn declare(&mut self, declaration: &Declaration, label: Option<&str>, steps: &mut Vec<Step>) -> Bound<()> {
+    fn declare(&mut self, declaration: &Declaration, label: Option<&str>, steps: &mut Vec<Step>) -> Result {
         let Declaration { name, initial, not_null, .. } = declaration;
         let mut kind = self.kind(name, &declaration.kind)?;
         if *not_null && initial.is_none() {
@@ -109,7 +105,7 @@ impl Body<'_, '_> {
         Ok(())
     }
 
-    fn kind(&mut self, name: &str, declared: &Declared) -> Bound<Kind> {
+    fn kind(&mut self, name: &str, declared: &Declared) -> Result<Kind> {
         let (of, modifier) = match declared {
             Declared::Record => {
                 return Ok(Kind::Record { slot: self.compiler.allocate(1), shapes: vec![], current: None });
@@ -141,7 +137,7 @@ impl Body<'_, '_> {
         Ok(Kind::Scalar(self.compiler.place(name, of, modifier)))
     }
 
-    fn row_of(&mut self, table: &Name) -> Bound<Kind> {
+    fn row_of(&mut self, table: &Name) -> Result<Kind> {
         let table = self.compiler.catalog.existing_table(table)?;
         self.compiler.count_nodes(table.columns.len())?;
         let fields = table.columns.iter().map(|column| self.compiler.place(&column.name, column.of, column.modifier));

@@ -7,11 +7,11 @@
 mod block;
 mod result;
 
-use tidemark_value::{Cast, CastContext, Modifier, SqlError, Type};
+use tidemark_value::{Cast, CastContext, Modifier, Type};
 
 use super::variable::{Kind, Place, RowPlaces};
-use super::{Bound, Compiler, Restriction, Typed};
-use crate::error::{Error, fail, sqlstate, syntax_error};
+use super::{Compiler, Restriction, Typed};
+use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error};
 use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
 use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
@@ -45,7 +45,7 @@ impl<'body, 'run> Body<'body, 'run> {
         returns: Returns,
         results: &'body [Place],
         returns_set: bool,
-    ) -> Bound<Vec<Step>> {
+    ) -> Result<Vec<Step>> {
         let found = compiler.place("found", Type::Bool, Modifier::None);
         let (found_slot, row_count) = (found.slot, compiler.allocate(1));
         compiler.declare("found", None, Kind::Scalar(found));
@@ -61,7 +61,7 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(steps)
     }
 
-    fn steps(&mut self, written: &[tree::Step]) -> Bound<Vec<Step>> {
+    fn steps(&mut self, written: &[tree::Step]) -> Result<Vec<Step>> {
         let mut steps = Vec::new();
         for step in written {
             self.compiler.count_nodes(1)?;
@@ -70,7 +70,7 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(steps)
     }
 
-    fn step(&mut self, written: &tree::Step, steps: &mut Vec<Step>) -> Bound<()> {
+    fn step(&mut self, written: &tree::Step, steps: &mut Vec<Step>) -> Result {
         let step = match written {
             tree::Step::Nothing => return Ok(()),
             tree::Step::Return(value) => return self.return_value(value.as_ref(), steps),
@@ -117,7 +117,7 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(())
     }
 
-    fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Bound<Step> {
+    fn assignment(&mut self, name: &Name, index: Option<&Written>, value: &Written) -> Result<Step> {
         if index.is_none() && self.compiler.is_record(name) {
             return self
                 .assign_row(value, |compiler, columns| compiler.row_places(std::slice::from_ref(name), columns));
@@ -136,7 +136,7 @@ impl<'body, 'run> Body<'body, 'run> {
         ))
     }
 
-    fn assign(&mut self, place: &Place, value: &Written) -> Bound<Step> {
+    fn assign(&mut self, place: &Place, value: &Written) -> Result<Step> {
         Ok(Step::Assign(target(place, place.column.of), self.value(value, place.column.of)?))
     }
 
@@ -144,8 +144,8 @@ impl<'body, 'run> Body<'body, 'run> {
     fn assign_row(
         &mut self,
         value: &Written,
-        places: impl FnOnce(&mut Compiler, &[Column]) -> Result<RowPlaces, SqlError>,
-    ) -> Bound<Step> {
+        places: impl FnOnce(&mut Compiler, &[Column]) -> Checked<RowPlaces>,
+    ) -> Result<Step> {
         let items = match value {
             Written::Name(name) if self.compiler.is_record(name) => vec![Item::All(Some(name.name.clone()))],
             Written::Row(fields) => {
@@ -166,7 +166,7 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
     }
 
-    fn run(&mut self, statement: &Data, into: Option<&tree::Into>) -> Bound<Step> {
+    fn run(&mut self, statement: &Data, into: Option<&tree::Into>) -> Result<Step> {
         let names = into.map_or(&[][..], |into| &into.targets);
         self.require_variables(names)?;
         self.lazy_step(|body| {
@@ -184,7 +184,7 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     /// A statement whose rows go to the variables `names`, and its columns.
-    fn rows(&mut self, statement: &Data, names: &[Name]) -> Bound<(Rows, Option<Vec<Column>>)> {
+    fn rows(&mut self, statement: &Data, names: &[Name]) -> Result<(Rows, Option<Vec<Column>>)> {
         let (statement, columns) = self.compiler.data(statement, &[])?;
         let mut rows = Rows { statement, targets: vec![], shape: None, found: self.found, row_count: self.row_count };
         if !names.is_empty() {
@@ -202,7 +202,7 @@ impl<'body, 'run> Body<'body, 'run> {
         written: &[(Vec<Written>, Vec<tree::Step>)],
         otherwise: Option<&[tree::Step]>,
         steps: &mut Vec<Step>,
-    ) -> Bound<()> {
+    ) -> Result {
         let operand = match operand.map(|operand| self.lazily(|body| body.typed(operand))).transpose()? {
             None => None,
             Some(typed) => {
@@ -221,7 +221,7 @@ impl<'body, 'run> Body<'body, 'run> {
                     Ok(body.compiler.operator("=", vec![operand.value(), choice])?.expr)
                 }),
             };
-            let mut tests = choices.iter().map(test).collect::<Bound<Vec<_>>>()?;
+            let mut tests = choices.iter().map(test).collect::<Result<Vec<_>>>()?;
             arms.push((if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) }, self.steps(body)?));
         }
         let otherwise = otherwise.map_or_else(
@@ -232,9 +232,9 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(())
     }
 
-    fn raise(&mut self, written: &tree::Raise) -> Bound<Step> {
+    fn raise(&mut self, written: &tree::Raise) -> Result<Step> {
         let arguments = written.arguments.iter().map(|argument| self.lazy_expr(|body| Ok(body.typed(argument)?.expr)));
-        let arguments = arguments.collect::<Bound<Vec<_>>>()?;
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
         let severity = match written.level.as_str() {
             "exception" => None,
             "warning" => Some(Severity::Warning),
@@ -263,7 +263,7 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     /// What PostgreSQL checks of a target when the function is created.
-    fn require_variables(&self, names: &[Name]) -> Result<(), SqlError> {
+    fn require_variables(&self, names: &[Name]) -> Checked<()> {
         for name in names {
             if let Kind::Scalar(_) = self.compiler.variables[self.compiler.known_variable(name)?.0].kind {
                 self.compiler.assignable(name)?;
@@ -272,29 +272,29 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(())
     }
 
-    fn typed(&mut self, written: &Written) -> Bound<Typed> {
+    fn typed(&mut self, written: &Written) -> Result<Typed> {
         let typed = self.compiler.expr(written)?;
         Ok(self.compiler.settle(typed, None)?)
     }
 
     /// An expression as a value of type `to`.
-    fn value(&mut self, written: &Written, to: Type) -> Bound<Expr> {
+    fn value(&mut self, written: &Written, to: Type) -> Result<Expr> {
         self.lazy_expr(|body| {
             let typed = body.compiler.expr(written)?;
             Ok(body.compiler.convert(typed, to, CastContext::Procedural)?)
         })
     }
 
-    fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Bound<Expr>) -> Bound<Expr> {
+    fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         Ok(self.lazily(compile)?.unwrap_or_else(Expr::Fail))
     }
 
-    fn lazy_step(&mut self, compile: impl FnOnce(&mut Self) -> Bound<Step>) -> Bound<Step> {
+    fn lazy_step(&mut self, compile: impl FnOnce(&mut Self) -> Result<Step>) -> Result<Step> {
         Ok(self.lazily(compile)?.unwrap_or_else(Step::Fail))
     }
 
     /// Hands back an error that should wait until run time, and forgets the statement that it interrupted.
-    fn lazily<T>(&mut self, compile: impl FnOnce(&mut Self) -> Bound<T>) -> Bound<Result<T, SqlError>> {
+    fn lazily<T>(&mut self, compile: impl FnOnce(&mut Self) -> Result<T>) -> Result<Checked<T>> {
         match compile(self) {
             Err(Error::Sql(error)) => {
                 self.compiler.scopes.clear();

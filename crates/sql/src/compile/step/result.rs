@@ -1,35 +1,31 @@
 //! The three forms of `RETURN`.
 
 use super::{Body, Returns, plain_target};
-use crate::compile::Bound;
-use crate::error::{fail, sqlstate, syntax_error};
+use crate::error::{Result, fail, sqlstate, syntax_error};
 use crate::plan::{Head, Step};
 use crate::syntax::tree::{Data, Expr as Written};
 
 impl Body<'_, '_> {
-    pub(super) fn return_value(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Bound<()> {
+    pub(super) fn return_value(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Result {
         self.set_result(value, self.returns == Returns::Value && !self.returns_set, steps)?;
         steps.push(Step::Return);
         Ok(())
     }
 
-    pub(super) fn return_next(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Bound<()> {
+    pub(super) fn return_next(&mut self, value: Option<&Written>, steps: &mut Vec<Step>) -> Result {
         self.require_set("RETURN NEXT")?;
         self.set_result(value, self.returns == Returns::Value, steps)?;
         steps.push(Step::Emit(self.results.iter().map(|place| place.slot).collect()));
         Ok(())
     }
 
-    pub(super) fn return_query(&mut self, statement: &Data) -> Bound<Step> {
+    pub(super) fn return_query(&mut self, statement: &Data) -> Result<Step> {
         self.require_set("RETURN QUERY")?;
         self.lazy_step(|body| {
             let (mut rows, columns) = body.rows(statement, &[])?;
             if !columns.iter().flatten().map(|column| column.of).eq(body.results.iter().map(|place| place.column.of)) {
-                return Err(fail(
-                    sqlstate::DATATYPE_MISMATCH,
-                    "structure of query does not match function result type",
-                )
-                .into());
+                let message = "structure of query does not match function result type";
+                return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
             }
             // The output arguments are variables, and must keep their values.
             let slots: Vec<_> = body.results.iter().map(|_| body.compiler.allocate(1)).collect();
@@ -42,7 +38,7 @@ impl Body<'_, '_> {
         })
     }
 
-    fn set_result(&mut self, value: Option<&Written>, expected: bool, steps: &mut Vec<Step>) -> Bound<()> {
+    fn set_result(&mut self, value: Option<&Written>, expected: bool, steps: &mut Vec<Step>) -> Result {
         let results = self.results;
         steps.push(match (value, results) {
             (None, _) if expected => return Err(syntax_error("missing expression after RETURN").into()),
@@ -64,7 +60,7 @@ impl Body<'_, '_> {
         Ok(())
     }
 
-    fn require_set(&self, statement: &str) -> Bound<()> {
+    fn require_set(&self, statement: &str) -> Result {
         match self.returns_set {
             true => Ok(()),
             false => {
