@@ -20,8 +20,6 @@ pub struct Description {
     pub can_write: bool,
     /// Whether it, or any function that it may call, contains `FOR UPDATE`.
     pub locks_rows: bool,
-    /// Whether it is DDL.
-    pub changes_schema: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,7 +80,18 @@ pub enum Severity {
     Warning,
 }
 
+impl Description {
+    /// Of a statement that takes nothing, and only reads.
+    pub(crate) fn of_query(columns: Vec<Column>) -> Self {
+        Self { columns: Some(columns), ..Self::default() }
+    }
+}
+
 impl Column {
+    pub fn new(name: impl Into<String>, of: Type) -> Self {
+        Self { name: name.into(), of, modifier: Modifier::None }
+    }
+
     /// Roughly the memory that it takes.
     pub fn footprint(&self) -> usize {
         size_of::<Self>() + self.name.len()

@@ -117,11 +117,6 @@ impl Accumulator {
         })
     }
 
-    /// Roughly the memory that this holds, for enforcing limits over many groups.
-    pub fn footprint(&self) -> usize {
-        size_of::<Self>() + self.so_far.footprint() + self.collected_bytes
-    }
-
     fn sum(&self) -> Result<Value> {
         if !self.so_far.is_null() {
             return Ok(self.so_far.clone());

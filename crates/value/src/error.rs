@@ -61,11 +61,6 @@ impl SqlError {
         self
     }
 
-    pub fn with_position(mut self, position: u32) -> Self {
-        self.position = Some(position);
-        self
-    }
-
     /// Adds an outer line to the context.
     pub fn with_context(mut self, line: impl fmt::Display) -> Self {
         self.context = Some(self.context.take().map_or_else(|| line.to_string(), |inner| format!("{inner}\n{line}")));

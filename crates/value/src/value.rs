@@ -59,12 +59,6 @@ impl Value {
         matches!(self, Self::Null)
     }
 
-    /// Whether a WHERE clause with this value passes.
-    #[inline]
-    pub fn is_true(&self) -> bool {
-        matches!(self, Self::Bool(true))
-    }
-
     #[inline]
     pub fn as_bool(&self) -> Option<bool> {
         if let Self::Bool(value) = self { Some(*value) } else { None }

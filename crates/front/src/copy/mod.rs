@@ -20,8 +20,7 @@ mod tests {
         let awkward = ["", "\\N", "\\.", "a,b", "tab\there", "line\r\nbreak", "\"quoted\"", "back\\slash", " é "];
         let mut rows: Vec<_> = awkward.iter().map(|text| vec![Value::text(text), Value::Int(-7)]).collect();
         rows.push(vec![Value::Null, Value::Null]);
-        let columns =
-            [Type::Text, Type::Int4].map(|of| Column { name: of.to_string(), of, modifier: Default::default() });
+        let columns = [Type::Text, Type::Int4].map(|of| Column::new(of.to_string(), of));
         for format in [CopyFormat::Text, CopyFormat::Csv, CopyFormat::Binary] {
             let options = CopyOptions { header: format != CopyFormat::Binary, ..defaults(format) };
             let mut messages = Vec::new();

@@ -1,14 +1,14 @@
 //! `set_config()` and `current_setting()`: SET and SHOW with parameters. Like those, they are not transactions.
 
 use tidemark_sql::{Argument, Column, SettingCall};
-use tidemark_value::{Modifier, Result, SqlError, Type, Value, sqlstate};
+use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
 use super::{Protocol, Session};
 use crate::protocol::reply;
 use crate::settings;
 
 pub fn columns(call: &SettingCall) -> Vec<Column> {
-    vec![Column { name: call.label.clone(), of: Type::Text, modifier: Modifier::default() }]
+    vec![Column::new(&call.label, Type::Text)]
 }
 
 /// The types of the call's parameters, given those that the client has declared.

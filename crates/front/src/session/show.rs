@@ -1,7 +1,7 @@
 //! SHOW, and the settings that a client is told of unasked.
 
 use tidemark_sql::Column;
-use tidemark_value::{Modifier, Result, Type, Value};
+use tidemark_value::{Result, Type, Value};
 
 use super::pending::Pending;
 use super::{Block, Protocol, Session};
@@ -14,7 +14,7 @@ const STANDING: [&str; 3] = ["tidemark.position", "tidemark.lag_ms", "tidemark.w
 
 /// No name means `ALL`.
 pub fn columns(name: Option<&str>) -> Vec<Column> {
-    let column = |name: &str| Column { name: name.to_owned(), of: Type::Text, modifier: Modifier::default() };
+    let column = |name: &str| Column::new(name, Type::Text);
     match name {
         Some(name) => vec![column(settings::known(name).map_or(name, |known| known.name))],
         None => ["name", "setting", "description"].map(column).into(),

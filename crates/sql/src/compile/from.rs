@@ -1,6 +1,6 @@
 //! What may follow `FROM`.
 
-use tidemark_value::{Cast, CastContext, Modifier, Type, common_type, resolve_operator};
+use tidemark_value::{Cast, CastContext, Type, common_type, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
@@ -76,7 +76,7 @@ impl Compiler<'_> {
                 let arguments = self.exprs(arguments)?;
                 let (generator, arguments, mut columns) =
                     self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
-                columns.extend(ordinality.then(|| column("ordinality", Type::Int8)));
+                columns.extend(ordinality.then(|| Column::new("ordinality", Type::Int8)));
                 (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
             }
             tree::Source::Select(select) => {
@@ -109,7 +109,7 @@ impl Compiler<'_> {
         let common = |index: usize| common_type("VALUES", &rows.iter().map(|row| row[index].of).collect::<Vec<_>>());
         let types = (0..written[0].len()).map(common).collect::<Checked<Vec<_>>>()?;
         let rows = rows.into_iter().map(|row| self.convert_all(row, &types)).collect::<Checked<_>>()?;
-        let columns = types.iter().zip(1..).map(|(&of, number)| column(&format!("column{number}"), of)).collect();
+        let columns = types.iter().zip(1..).map(|(&of, number)| Column::new(format!("column{number}"), of)).collect();
         Ok((Source::Values(rows), self.relation("", columns)))
     }
 
@@ -118,7 +118,8 @@ impl Compiler<'_> {
         let arguments = match self.resolve(name, arguments)? {
             Resolved::Other(arguments) => arguments,
             Resolved::User(Invocation { function, callee, arguments }) => {
-                let columns = function.results.iter().map(|(name, of)| column(name.as_deref().unwrap_or(label), *of));
+                let columns =
+                    function.results.iter().map(|(name, of)| Column::new(name.as_deref().unwrap_or(label), *of));
                 return Ok((Generator::Routine(callee), arguments, columns.collect()));
             }
         };
@@ -142,13 +143,13 @@ impl Compiler<'_> {
             "generate_series" if is_builtin_schema(name) => Ok(self.series(label, arguments, missing)?),
             "unnest" if is_builtin_schema(name) && !types.is_empty() => {
                 let label = if types.len() == 1 { label } else { "unnest" };
-                let columns = types.iter().map(|of| Some(column(label, of.element()?))).collect::<Option<_>>();
+                let columns = types.iter().map(|of| Some(Column::new(label, of.element()?))).collect::<Option<_>>();
                 let arrays = arguments.into_iter().map(|array| array.expr).collect();
                 Ok((Generator::Unnest, arrays, columns.ok_or_else(missing)?))
             }
             _ => {
                 let Typed { expr, of, .. } = self.builtin_call(name, arguments)?;
-                Ok((Generator::Single, vec![expr], vec![column(label, of)]))
+                Ok((Generator::Single, vec![expr], vec![Column::new(label, of)]))
             }
         }
     }
@@ -172,7 +173,7 @@ impl Compiler<'_> {
             arguments.push(Typed::constant(1, Type::Int4));
         }
         let arguments = self.convert_arguments(arguments, &[of, of, step], missing)?;
-        Ok((Generator::Series(resolve_operator("+", &[of, step])?), arguments, vec![column(label, of)]))
+        Ok((Generator::Series(resolve_operator("+", &[of, step])?), arguments, vec![Column::new(label, of)]))
     }
 
     fn convert_arguments(
@@ -203,10 +204,6 @@ fn is_ours(name: &Name, expected: &str) -> bool {
     name.qualifier.as_deref() == Some("tidemark") && name.name == expected
 }
 
-fn column(name: &str, of: Type) -> Column {
-    Column { name: name.to_owned(), of, modifier: Modifier::None }
-}
-
 fn columns(all: &[(&str, Type)]) -> Vec<Column> {
-    all.iter().map(|&(name, of)| column(name, of)).collect()
+    all.iter().map(|&(name, of)| Column::new(name, of)).collect()
 }

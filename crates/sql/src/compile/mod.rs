@@ -112,8 +112,7 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
     }
     let (action, columns) = match statement {
         Statement::Explain(data) => {
-            let column = Column { name: "QUERY PLAN".to_owned(), of: Type::Text, modifier: Modifier::None };
-            (Action::Explain(compiler.data(&data, &[])?.0), Some(vec![column]))
+            (Action::Explain(compiler.data(&data, &[])?.0), Some(vec![Column::new("QUERY PLAN", Type::Text)]))
         }
         Statement::Data(data) => {
             let (plan, columns) = compiler.data(&data, &[])?;
@@ -138,8 +137,8 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         return Err(fail(sqlstate::INDETERMINATE_DATATYPE, message).into());
     }
     let unit = compiler.finish(text);
-    let changes_schema = matches!(action, Action::Schema(_) | Action::Role(_));
-    let description = Description { parameters, columns, can_write: false, locks_rows: false, changes_schema };
+    // What it may do is known only once its functions are linked in.
+    let description = Description { parameters, columns, ..Description::default() };
     Ok(Compiled { action, description, unit })
 }
 

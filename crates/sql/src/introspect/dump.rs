@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use tidemark_base::Access;
-use tidemark_value::{Modifier, Type};
+use tidemark_value::Type;
 
 use super::records::{Record, argument, quoted};
 use super::{Field, Introspection, topics};
@@ -24,10 +24,7 @@ use crate::{Column, Description};
 pub const QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
 
 pub fn compile() -> Compiled {
-    let column = |name: &str| Column { name: name.into(), of: Type::Text, modifier: Modifier::None };
-    let columns = Some(["kind", "name", "text"].map(column).into_iter().collect());
-    let description =
-        Description { parameters: Vec::new(), columns, can_write: false, locks_rows: false, changes_schema: false };
+    let description = Description::of_query(["kind", "name", "text"].map(|name| Column::new(name, Type::Text)).into());
     let outputs = (0..3).map(Field::Varying).collect();
     let action = Action::Introspect(Introspection { topic: &topics::DUMP, outputs, conditions: Vec::new() });
     Compiled { action, description, unit: Unit::default() }

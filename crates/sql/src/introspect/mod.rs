@@ -13,7 +13,7 @@ mod topics;
 use clauses::{Clauses, Output};
 use regex_lite::{Regex, RegexBuilder};
 use tidemark_base::Access;
-use tidemark_value::{Modifier, Type, Value};
+use tidemark_value::{Type, Value};
 use topics::{TOPICS, Topic};
 
 use crate::compile::Compiled;
@@ -67,10 +67,8 @@ pub fn compile(text: &str) -> Option<Compiled> {
     let nothing = Introspection { topic: &topics::NOTHING, outputs: Vec::new(), conditions: Vec::new() };
     let known = TOPICS.iter().find_map(|topic| Introspection::about(topic, &clauses));
     let introspection = known.or((offers_nothing || topics::ABSENT.iter().any(asks_for)).then_some(nothing))?;
-    let column = |output: &Output| Column { name: output.name(), of: Type::Text, modifier: Modifier::None };
-    let columns = Some(clauses.outputs.iter().map(column).collect());
     let description =
-        Description { parameters: Vec::new(), columns, can_write: false, locks_rows: false, changes_schema: false };
+        Description::of_query(clauses.outputs.iter().map(|output| Column::new(output.name(), Type::Text)).collect());
     let unit = Unit { bytes: 2 * text.len() + introspection.conditions.len() * PATTERN_BYTES_MAX, ..Unit::default() };
     Some(Compiled { action: Action::Introspect(introspection), description, unit })
 }

@@ -3,7 +3,7 @@
 use sqlparser::tokenizer::Token;
 
 use super::cursor::Cursor;
-use super::quoted;
+
 use super::session::plain_value;
 use super::tree::{Insert, InsertRows, Target};
 use crate::command::{Command, CopyFormat, CopyOptions};
@@ -35,6 +35,11 @@ pub fn insert(cursor: &mut Cursor) -> Checked<Insert> {
     let columns = columns(cursor)?;
     cursor.expect("from stdin")?;
     Ok(Insert { target, columns, rows: InsertRows::Parameters, on_conflict: None })
+}
+
+/// So that it means itself when it is read again, whatever it is.
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn columns(cursor: &mut Cursor) -> Checked<Vec<String>> {

@@ -28,8 +28,3 @@ pub use session::split;
 pub use statement::{parse_expression, parse_statement};
 
 pub const DEPTH_MAX: usize = 256;
-
-/// A name as it must be written to mean itself.
-pub fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
