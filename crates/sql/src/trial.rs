@@ -20,7 +20,7 @@ use crate::catalog::{self, Catalog, Index, LEASE, Table, VERDICT};
 use crate::ddl;
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::indexing::{Progress, Stage};
-use crate::syntax::tree::IndexKind;
+use crate::syntax::schema_tree::IndexKind;
 
 /// The trial that a statement needs. It is also the value of the lease, and so a disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

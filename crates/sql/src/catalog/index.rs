@@ -14,7 +14,7 @@ use tidemark_value::{SqlError, Value, key};
 use super::Table;
 use super::layout::KEY_BYTES_MAX;
 use crate::error::{fail, sqlstate};
-use crate::syntax::tree::IndexKind;
+use crate::syntax::schema_tree::IndexKind;
 
 /// Sorts after every entry of a fragment, as no column's encoding starts with it.
 const PROGRESS_KEY: [u8; 1] = [u8::MAX];

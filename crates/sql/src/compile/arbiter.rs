@@ -4,7 +4,8 @@ use super::write::writable_column;
 use crate::catalog::{Index, Table};
 use crate::error::{Checked, fail, sqlstate};
 use crate::plan::Arbiters;
-use crate::syntax::tree::{Arbiter, IndexKind};
+use crate::syntax::schema_tree::IndexKind;
+use crate::syntax::tree::Arbiter;
 
 pub fn arbiters(table: &Table, written: Option<&Arbiter>) -> Checked<Arbiters> {
     let choose = |primary_key, chosen: &dyn Fn(&Index) -> bool| {

@@ -13,7 +13,7 @@ use crate::compile::{check_table, compile_added_column, writable_column};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::run::evaluate;
 use crate::syntax::COLUMNS_MAX;
-use crate::syntax::tree::{Alteration, ColumnDefinition, IndexKind};
+use crate::syntax::schema_tree::{Alteration, ColumnDefinition, IndexKind};
 
 pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let first_new = table.columns.len();

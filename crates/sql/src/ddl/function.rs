@@ -6,7 +6,8 @@ use super::own_name;
 use crate::catalog::{Argument, Catalog, Function, Language, resolve_type, signature};
 use crate::compile::compile_function;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::syntax::tree::{CreateFunction, TypeName};
+use crate::syntax::schema_tree::CreateFunction;
+use crate::syntax::tree::TypeName;
 
 /// PostgreSQL's limit.
 const ARGUMENTS_MAX: usize = 100;

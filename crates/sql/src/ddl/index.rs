@@ -6,7 +6,7 @@ use crate::catalog::{Catalog, Index, Table, VERSION};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::syntax::NAME_BYTES_MAX;
-use crate::syntax::tree::{IndexDefinition, IndexKind};
+use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
 
 const INDEXES_MAX: usize = 64;
 

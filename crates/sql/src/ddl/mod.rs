@@ -15,7 +15,8 @@ use tidemark_value::{Context, SqlState};
 pub use self::index::{add as add_index, drop as drop_index};
 use crate::catalog::{Catalog, is_public};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
-use crate::syntax::tree::{Name, Schema};
+use crate::syntax::schema_tree::Schema;
+use crate::syntax::tree::Name;
 use crate::{Notice, Severity, Tag, Trial};
 
 /// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.

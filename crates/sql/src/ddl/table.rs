@@ -8,7 +8,7 @@ use super::index;
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::syntax::tree::{ColumnDefinition, CreateTable};
+use crate::syntax::schema_tree::{ColumnDefinition, CreateTable};
 
 pub const KEY_COLUMNS_MAX: usize = 32;
 const OWNER_HINT: &str = "Every table needs a primary key whose first column is text, and names a site or a group.";

@@ -10,7 +10,7 @@ use super::{Statement, index};
 use crate::catalog::{Catalog, Index, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
-use crate::syntax::tree::IndexDefinition;
+use crate::syntax::schema_tree::IndexDefinition;
 use crate::trial::{Finding, Trial, duplicated};
 
 /// How much of one owner's keys the statement itself compares.

@@ -18,7 +18,7 @@ use crate::compile::Compiled;
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Unit};
 use crate::role::Role;
-use crate::syntax::tree::IndexKind;
+use crate::syntax::schema_tree::IndexKind;
 use crate::{Column, Description};
 
 pub const QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";

@@ -6,7 +6,7 @@ use tidemark_value::quote_identifier;
 use crate::catalog::{Argument, Catalog, Function, Language, Table};
 use crate::error::Result;
 use crate::role::{Rights, Role};
-use crate::syntax::tree::IndexKind;
+use crate::syntax::schema_tree::IndexKind;
 
 pub type Record = Vec<Option<String>>;
 

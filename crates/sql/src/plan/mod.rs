@@ -23,7 +23,7 @@ use crate::Description;
 use crate::catalog::Dependency;
 use crate::introspect::Introspection;
 use crate::role::RoleStatement;
-use crate::syntax::tree::Schema;
+use crate::syntax::schema_tree::Schema;
 
 pub type Slot = usize;
 

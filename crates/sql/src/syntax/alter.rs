@@ -5,7 +5,8 @@ use sqlparser::tokenizer::Token;
 use super::cursor::Cursor;
 use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, column, default};
 use super::refused;
-use super::tree::{Alteration, CreateTable, IndexDefinition, IndexKind, Name, Schema};
+use super::schema_tree::{Alteration, CreateTable, IndexDefinition, IndexKind, Schema};
+use super::tree::Name;
 use crate::error::{Checked, unsupported};
 
 const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE, DROP CONSTRAINT, and SET DEFAULT, DROP DEFAULT or DROP NOT NULL on a column.";

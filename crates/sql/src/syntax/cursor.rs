@@ -1,17 +1,16 @@
 //! The small steps that the hand-written grammars take over tokens.
 
-use sqlparser::ast::Ident;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+use super::names::{fold, qualified};
 use super::scan;
 use super::tokens::{NESTING_MAX, longest_path, tokenize};
 use super::tree::{Name, TypeName};
 use crate::error::{Checked, SqlError, syntax_error, too_complex, unsupported};
 use crate::stack;
 
-pub const NAME_BYTES_MAX: usize = 63;
 /// What `sqlparser` needs to build, print or drop a tree, for each token on its longest path.
 const STACK_BYTES_PER_TOKEN: usize = 2048;
 
@@ -136,7 +135,7 @@ impl<'text> Cursor<'text> {
     }
 
     pub fn type_name(&mut self) -> Checked<TypeName> {
-        super::expression::type_name(&self.parse(Parser::parse_data_type)?)
+        super::names::type_name(&self.parse(Parser::parse_data_type)?)
     }
 
     /// One or more items between commas.
@@ -196,32 +195,4 @@ impl<'text> Cursor<'text> {
 
 pub fn is_word(token: &Token, expected: &str) -> bool {
     matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
-}
-
-pub fn identifier(ident: Ident) -> Checked<String> {
-    if ident.quote_style == Some('\'') {
-        return Err(syntax_error(format!("syntax error at or near \"{ident}\"")));
-    }
-    fold(ident.value, ident.quote_style.is_some())
-}
-
-pub fn qualified(mut parts: Vec<String>) -> Checked<Name> {
-    if parts.len() == 3 && parts[0] == "public" {
-        parts.remove(0);
-    }
-    match (parts.pop(), parts.pop(), parts.is_empty()) {
-        (Some(name), qualifier, true) => Ok(Name { qualifier, name }),
-        _ => Err(unsupported("a name with more than two parts", "Leave out the database and the schema.")),
-    }
-}
-
-fn fold(mut name: String, quoted: bool) -> Checked<String> {
-    if name.is_empty() || name.contains('\0') {
-        return Err(syntax_error("invalid delimited identifier"));
-    }
-    if !quoted {
-        name.make_ascii_lowercase();
-    }
-    name.truncate(name.floor_char_boundary(NAME_BYTES_MAX));
-    Ok(name)
 }

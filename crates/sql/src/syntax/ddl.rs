@@ -5,9 +5,10 @@ use sqlparser::tokenizer::Token;
 use super::alter::{create_index, unique};
 use super::cursor::{Cursor, is_word};
 use super::refused;
+use super::schema_tree::{Argument, ColumnDefinition, CreateFunction, CreateTable, IndexKind, Schema};
 use super::session::plain_value;
 use super::statement::expression;
-use super::tree::{Argument, ColumnDefinition, CreateFunction, CreateTable, IndexKind, Schema, TypeName};
+use super::tree::TypeName;
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 
 pub const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, UNIQUE, NOT NULL, DEFAULT and CHECK.";

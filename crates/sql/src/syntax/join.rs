@@ -5,7 +5,8 @@
 
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
-use super::expression::{Lowering, name, refuse_foreign};
+use super::expression::{Lowering, refuse_foreign};
+use super::names::name;
 use super::tree::{From, Join, JoinKind, Matching, Source};
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
 
@@ -53,7 +54,7 @@ impl Lowering {
         let (relation, said_lateral) = match relation {
             TableFactor::Function { lateral: true, name, args, with_ordinality, alias } => {
                 let source = Source::Function {
-                    name: super::expression::name(name)?,
+                    name: super::names::name(name)?,
                     arguments: self.arguments(args)?,
                     ordinality: with_ordinality,
                 };

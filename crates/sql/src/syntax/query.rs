@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use sqlparser::ast;
 
-use super::cursor::identifier;
-use super::expression::{Lowering, name, refuse_foreign};
+use super::expression::{Lowering, refuse_foreign};
+use super::names::{identifier, name};
 use super::tree::{Combination, Expr, From, Item, Name, NamedQuery, Order, Select, SetOperator, Source};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::stack;

@@ -4,8 +4,9 @@ use sqlparser::ast;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
-use super::cursor::{Cursor, identifier, is_word};
-use super::expression::{Lowering, name, refuse_foreign};
+use super::cursor::{Cursor, is_word};
+use super::expression::{Lowering, refuse_foreign};
+use super::names::{identifier, name};
 use super::session::plain_value;
 use super::tree::{Arbiter, Change, Data, Delete, Expr, From, Insert, InsertRows, OnConflict, Source, Statement};
 use super::tree::{Target, Update};
