@@ -3,16 +3,20 @@
 //! A key is a byte for the kind of object, the name, and a zero byte, which no name contains. A statement's plan is
 //! valid exactly as long as each key that it looked up, found or not, is unchanged.
 
+mod function;
 mod index;
 mod layout;
+mod table;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use function::{Argument, Function, Language, signature};
 pub use index::{Index, IndexEntry};
 use serde::{Deserialize, Serialize};
+pub use table::{Check, Table, TableColumn, VERSION};
 use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
-use tidemark_value::{Modifier, Type, Value, row};
+use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::tree::{Name, TypeName};
@@ -27,68 +31,6 @@ pub const LAST_ROLE_SERIAL: u8 = b'U';
 /// And of these, [`crate::trial`]'s.
 pub const LEASE: u8 = b'l';
 pub const VERDICT: u8 = b'v';
-
-/// The name of the hidden column.
-pub const VERSION: &str = "_version";
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Table {
-    pub name: String,
-    pub id: TableId,
-    pub columns: Vec<TableColumn>,
-    /// The primary key, as indexes into `columns`. The first is the owner.
-    pub key: Vec<usize>,
-    pub key_name: String,
-    /// The columns that a row's value holds, in order: all that cannot be read back from its key.
-    pub stored: Vec<usize>,
-    /// Each constraint's name and source, by name, which is the order in which PostgreSQL checks them.
-    pub checks: Vec<(String, String)>,
-    #[serde(skip)]
-    pub indexes: Vec<Index>,
-    /// For each column, its value in the rows that were written before it was added. NULL past the end.
-    #[serde(skip)]
-    pub absent: Vec<Value>,
-    /// How many columns it had before this transaction: none, if it is new.
-    #[serde(skip)]
-    pub older_columns: usize,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TableColumn {
-    pub name: String,
-    pub of: Type,
-    pub modifier: Modifier,
-    pub not_null: bool,
-    pub default: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Function {
-    pub name: String,
-    pub arguments: Vec<Argument>,
-    /// The columns of the result. A function that returns a plain value has one, with no name.
-    pub results: Vec<(Option<String>, Type)>,
-    pub returns_set: bool,
-    pub language: Language,
-    pub strict: bool,
-    pub volatile: bool,
-    pub body: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Argument {
-    pub name: Option<String>,
-    pub of: Type,
-    pub input: bool,
-    pub output: bool,
-    pub default: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Language {
-    Sql,
-    PlPgSql,
-}
 
 /// A key that a plan looked up, with where its row was written, if it had one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -272,27 +214,6 @@ impl Dependency {
     pub fn is_uncommitted(&self) -> bool {
         self.position == Some(Position::MAX)
     }
-}
-
-impl Table {
-    pub fn column(&self, name: &str) -> Option<usize> {
-        self.columns.iter().position(|column| column.name == name)
-    }
-}
-
-impl Function {
-    pub fn inputs(&self) -> impl Iterator<Item = &Argument> {
-        self.arguments.iter().filter(|argument| argument.input)
-    }
-
-    pub fn input_types(&self) -> Vec<Type> {
-        self.inputs().map(|argument| argument.of).collect()
-    }
-}
-
-/// A function as messages name it: `book(text, integer)`.
-pub fn signature(name: &str, types: &[Type]) -> String {
-    format!("{name}({})", types.iter().map(Type::to_string).collect::<Vec<_>>().join(", "))
 }
 
 /// Whether a name is in the one schema that users' objects live in.

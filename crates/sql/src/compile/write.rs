@@ -10,7 +10,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Restriction, Typed};
 use crate::Column;
-use crate::catalog::{Table, TableColumn, VERSION};
+use crate::catalog::{Check, Table, TableColumn, VERSION};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -28,9 +28,9 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Ve
         })?;
     }
     let relation = compiler.table_relation(table, None)?;
-    let read = |(_, source): &(String, String)| {
+    let read = |check: &Check| {
         compiler.references.clear();
-        compiler.check(&relation, source)?;
+        compiler.check(&relation, check)?;
         let mut columns: Vec<_> = compiler.references.iter().map(|slot| slot - relation.first).collect();
         columns.sort_unstable();
         columns.dedup();
@@ -54,8 +54,8 @@ pub fn compile_added_column(
     let (relation, added) = (compiler.table_relation(table, None)?, table.columns.len() - 1);
     let slot = relation.first + added;
     let mut exprs = vec![Expr::Let(slot, Box::new([compiler.default(&table.columns[added])?, Expr::Slot(slot)]))];
-    for (_, source) in &table.checks[first_check..] {
-        exprs.push(compiler.check(&relation, source)?);
+    for check in &table.checks[first_check..] {
+        exprs.push(compiler.check(&relation, check)?);
     }
     if compiler.volatile_calls > 0 || !compiler.unit.callees.is_empty() {
         let what = "a volatile or user's function in the DEFAULT or CHECK of a new column";
@@ -218,7 +218,7 @@ impl Compiler<'_> {
     ) -> Result<(Write, Vec<Column>)> {
         let own_name = Relation { name: table.name.clone(), ..scope.relations[0].clone() };
         let (row, checks) = (own_name.first, table.checks.iter().filter(|_| !kind.deletes()));
-        let checks = checks.map(|(_, source)| self.check(&own_name, source)).collect::<Result<_>>()?;
+        let checks = checks.map(|check| self.check(&own_name, check)).collect::<Result<_>>()?;
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
         self.restriction = Restriction::NoReadsOf(table.id);
         let listed = self.expand(&target.returning)?;
@@ -245,8 +245,8 @@ impl Compiler<'_> {
         })
     }
 
-    fn check(&mut self, relation: &Relation, source: &str) -> Result<Expr> {
-        let written = parse_expression(source)?;
+    fn check(&mut self, relation: &Relation, check: &Check) -> Result<Expr> {
+        let written = parse_expression(&check.source)?;
         self.isolated(vec![relation.clone()], "check constraints", |compiler| {
             compiler.expr_as(&written, Type::Bool, "CHECK")
         })

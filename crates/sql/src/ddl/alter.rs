@@ -8,7 +8,7 @@ use tidemark_value::{Context, Value};
 
 use super::table::{column, name_checks};
 use super::{Statement, excuse, missing, unique};
-use crate::catalog::{Catalog, Table};
+use crate::catalog::{Catalog, Check, Table};
 use crate::compile::{check_table, compile_added_column, writable_column};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
 use crate::run::evaluate;
@@ -45,7 +45,7 @@ pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut State
             Alteration::DropConstraint { name, if_exists } => {
                 let unique =
                     table.indexes.iter().position(|index| index.name == *name && index.kind == IndexKind::Constraint);
-                match (unique, table.checks.iter().position(|(check, _)| check == name)) {
+                match (unique, table.checks.iter().position(|check| check.name == *name)) {
                     (Some(at), _) => catalog.drop_index(&table.indexes.remove(at))?,
                     (None, Some(at)) => drop(table.checks.remove(at)),
                     (None, None) => {
@@ -61,7 +61,7 @@ pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut State
 fn add_column(
     table: &mut Table,
     written: &ColumnDefinition,
-    checks: &[(Option<String>, String)],
+    checks: &[Check],
     context: &mut Context,
     catalog: &mut Catalog,
 ) -> Result {
@@ -72,7 +72,7 @@ fn add_column(
     }
     table.columns.push(column(written, &table.columns)?);
     table.stored.push(added);
-    table.checks.extend(checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())));
+    table.checks.extend_from_slice(checks);
     let altered = Arc::new(table.clone());
     let checked_columns = check_table(&altered, catalog.access)?;
     if checked_columns[first_check..].iter().flatten().any(|&column| column != added) {

@@ -23,8 +23,7 @@ pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result {
     key.iter().for_each(|&column| columns[column].not_null = true);
     let stored =
         (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
-    let checks =
-        written.checks.iter().map(|(name, source)| (name.clone().unwrap_or_default(), source.clone())).collect();
+    let checks = written.checks.clone();
     let id = catalog.new_table_id(&name)?;
     let mut table =
         Table { id, name, columns, key, key_name, stored, checks, indexes: vec![], absent: vec![], older_columns: 0 };
@@ -94,8 +93,8 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
 /// Names the nameless constraints as PostgreSQL does, and puts them all in order.
 pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
     for (index, columns) in checked_columns.iter().enumerate() {
-        let is_taken = |name: &String| table.checks[..index].iter().any(|(taken, _)| taken == name);
-        let given = &table.checks[index].0;
+        let is_taken = |name: &String| table.checks[..index].iter().any(|check| check.name == *name);
+        let given = &table.checks[index].name;
         if is_taken(given) {
             return Err(fail(sqlstate::DUPLICATE_OBJECT, format!("check constraint \"{given}\" already exists")));
         }
@@ -105,7 +104,7 @@ pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked
                 _ => format!("{}_check", table.name),
             };
             let mut names = std::iter::once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
-            table.checks[index].0 = names.find(|name| !is_taken(name)).unwrap_or_default();
+            table.checks[index].name = names.find(|name| !is_taken(name)).unwrap_or_default();
         }
     }
     table.checks.sort();

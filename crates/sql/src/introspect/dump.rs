@@ -13,7 +13,7 @@ use tidemark_value::Type;
 
 use super::records::{Record, argument, quoted};
 use super::{Field, Introspection, topics};
-use crate::catalog::{Catalog, Function, Index, Language, Table, TableColumn};
+use crate::catalog::{Catalog, Check, Function, Index, Language, Table, TableColumn};
 use crate::compile::Compiled;
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Unit};
@@ -68,7 +68,9 @@ fn create_table(table: &Table) -> String {
     };
     let mut parts: Vec<_> = table.columns.iter().map(column).collect();
     parts.push(format!("CONSTRAINT {} PRIMARY KEY ({})", quoted(&table.key_name), list(table, &table.key)));
-    parts.extend(table.checks.iter().map(|(name, source)| format!("CONSTRAINT {} CHECK ({source})", quoted(name))));
+    parts.extend(
+        table.checks.iter().map(|Check { name, source }| format!("CONSTRAINT {} CHECK ({source})", quoted(name))),
+    );
     format!("CREATE TABLE {} ({})", quoted(&table.name), parts.join(", "))
 }
 

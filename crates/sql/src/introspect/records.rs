@@ -3,7 +3,7 @@
 use tidemark_base::{Access, TableId};
 use tidemark_value::quote_identifier;
 
-use crate::catalog::{Argument, Catalog, Function, Language, Table};
+use crate::catalog::{Argument, Catalog, Check, Function, Language, Table};
 use crate::error::Result;
 use crate::role::{Rights, Role};
 use crate::syntax::schema_tree::IndexKind;
@@ -82,7 +82,7 @@ pub fn checks(_: &str, access: &mut dyn Access) -> Records {
     let mut records = Vec::new();
     for table in Catalog::new(access).tables()? {
         records.extend(
-            table.checks.iter().map(|(name, source)| record![oid(table.id), name, format!("CHECK ({source})")]),
+            table.checks.iter().map(|Check { name, source }| record![oid(table.id), name, format!("CHECK ({source})")]),
         );
     }
     Ok(records)

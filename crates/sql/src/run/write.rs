@@ -14,7 +14,7 @@ use super::expr::Values;
 use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Ran, Sink};
-use crate::catalog::Table;
+use crate::catalog::{Check, Table};
 use crate::error::{Checked, Error, fail, sqlstate, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
@@ -279,7 +279,7 @@ impl<'run> Machine<'run> {
                 format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
             return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
         }
-        for (check, (name, _)) in write.checks.iter().zip(&table.checks) {
+        for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
             if self.truth(check)? == Some(false) {
                 let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
                 return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));

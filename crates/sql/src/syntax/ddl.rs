@@ -9,6 +9,7 @@ use super::schema_tree::{Argument, ColumnDefinition, CreateFunction, CreateTable
 use super::session::plain_value;
 use super::statement::expression;
 use super::tree::TypeName;
+use crate::catalog::Check;
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 
 pub const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, UNIQUE, NOT NULL, DEFAULT and CHECK.";
@@ -95,7 +96,7 @@ fn table(cursor: &mut Cursor) -> Checked<CreateTable> {
         } else if cursor.eat("unique") {
             table.uniques.push(unique(cursor, name, None)?);
         } else if cursor.eat("check") {
-            table.checks.push((name, check(cursor)?));
+            table.checks.push(check(cursor, name)?);
         } else if name.is_some() {
             return Err(cursor.unexpected());
         } else {
@@ -118,7 +119,7 @@ pub fn column(cursor: &mut Cursor, table: &mut CreateTable) -> Checked<()> {
             Some("null") => nullable = true,
             Some("primary key") => table.primary_keys.push((name, vec![column.name.clone()])),
             Some("unique") => table.uniques.push(unique(cursor, name, Some(&column.name))?),
-            Some("check") if table.checks.len() < COLUMNS_MAX => table.checks.push((name, check(cursor)?)),
+            Some("check") if table.checks.len() < COLUMNS_MAX => table.checks.push(check(cursor, name)?),
             Some("default") if column.default.is_none() => column.default = Some(default(cursor)?),
             Some(_) => return Err(syntax_error(format!("too many constraints on column \"{}\"", column.name))),
             None => break,
@@ -131,11 +132,11 @@ pub fn column(cursor: &mut Cursor, table: &mut CreateTable) -> Checked<()> {
     Ok(())
 }
 
-fn check(cursor: &mut Cursor) -> Checked<String> {
+fn check(cursor: &mut Cursor, name: Option<String>) -> Checked<Check> {
     cursor.expect_token(Token::LParen)?;
     let source = cursor.source_of(expression)?.to_owned();
     cursor.expect_token(Token::RParen)?;
-    Ok(source)
+    Ok(Check { name: name.unwrap_or_default(), source })
 }
 
 /// An expression that ends before the next constraint, which the expression parser might take for more of it.

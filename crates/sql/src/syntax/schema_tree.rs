@@ -1,6 +1,7 @@
 //! The DDL that we support.
 
 use super::tree::{Name, TypeName};
+use crate::catalog::Check;
 
 /// A statement on the catalog.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,13 +41,13 @@ pub struct CreateTable {
     pub columns: Vec<ColumnDefinition>,
     /// Each with its constraint's name, if it was given one. More than one is an error.
     pub primary_keys: Vec<(Option<String>, Vec<String>)>,
-    pub checks: Vec<(Option<String>, String)>,
+    pub checks: Vec<Check>,
     pub uniques: Vec<IndexDefinition>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Alteration {
-    AddColumn { column: ColumnDefinition, if_not_exists: bool, checks: Vec<(Option<String>, String)> },
+    AddColumn { column: ColumnDefinition, if_not_exists: bool, checks: Vec<Check> },
     AddUnique(IndexDefinition),
     SetDefault { column: String, default: Option<String> },
     DropNotNull { column: String },
