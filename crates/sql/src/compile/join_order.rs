@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::join::Joined;
-use super::seek::{Precision, conjunction, plan_input, precision, split_terms};
+use super::seek::{Precision, plan_input, precision};
+use super::terms::{conjunction, split_terms};
 use crate::plan::{Comparison, Expr, Hashing, Input, Slot, Source};
 
 /// A set of sources, by the order in which they were written.
@@ -27,6 +28,15 @@ struct Waiting {
     on: Vec<Term>,
     /// The sources whose columns it reads itself.
     lateral: Sources,
+}
+
+/// Higher goes first. After a single row, what matters most is not to multiply rows that nothing yet relates.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_one_row: bool,
+    related: bool,
+    required: bool,
+    precision: Precision,
 }
 
 /// The row of each source.
@@ -69,8 +79,7 @@ impl Waiting {
         needs & (self.bit - 1) & !placed == 0 && (placed != 0 || !self.joined.optional)
     }
 
-    /// Higher goes first. After a single row, what matters most is not to multiply rows that nothing yet relates.
-    fn rank(&self, pool: &[Term], placed: Sources) -> (bool, bool, bool, Precision) {
+    fn rank(&self, pool: &[Term], placed: Sources) -> Rank {
         let terms = if self.joined.optional { &self.on } else { pool };
         let usable = || terms.iter().filter(|term| term.needs & !placed == self.bit);
         let related = self.lateral != 0 || usable().any(|term| term.needs != self.bit);
@@ -79,7 +88,7 @@ impl Waiting {
             _ => Precision::COMPUTED,
         };
         let required = !self.joined.optional;
-        (required && precision.is_one_row(), related, required, precision)
+        Rank { is_one_row: required && precision.is_one_row(), related, required, precision }
     }
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.

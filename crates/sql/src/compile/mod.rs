@@ -2,6 +2,16 @@
 //!
 //! A statement or a function is compiled by itself, as a [`Unit`]. It needs the signatures of the functions that it
 //! calls, but not their bodies, which the engine links in afterwards. So recursion needs no care here.
+//!
+//! One [`Compiler`] has a part in each module:
+//!
+//! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
+//! - Expressions: `expr`, `operator`, `call` and `aggregate`.
+//! - Statements: `select` with `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
+//! - Functions: `routine`, and `step` for PL/pgSQL.
+//!
+//! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
+//! its condition, `seek_order` its direction, and `join_order` the order of a join.
 
 mod aggregate;
 mod arbiter;
@@ -16,8 +26,10 @@ mod operator;
 mod routine;
 mod scope;
 mod seek;
+mod seek_order;
 mod select;
 mod step;
+mod terms;
 mod variable;
 mod with;
 mod write;

@@ -5,13 +5,15 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Direction;
-
+use super::seek_order::{Following, Freedom, follow_all, wanted_orders};
+use super::terms::{conjunction, split_terms, terms_of};
 use crate::catalog::Table;
 use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan, Select, Slot, Source};
 
 /// The most probes that multiplying out `(a OR b) AND (c OR d)` may give. One long `OR` may give more.
 const PROBES_MAX: usize = 256;
+/// Each arm of such a long `OR` gets a copy of the other terms, so those must be few.
+const REPEATED_TERMS_MAX: usize = 16;
 
 /// What one term of a condition says about one key column.
 #[derive(Clone, Copy)]
@@ -19,15 +21,6 @@ enum Constraint<'expr> {
     Compare(Comparison, &'expr Expr),
     AnyOf(&'expr Expr),
     Like(&'expr Expr),
-}
-
-/// How many values the condition leaves a key column.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Freedom {
-    One,
-    /// One in each range that is read.
-    OnePerRange,
-    Many,
 }
 
 /// How closely a condition pins down the rows of a scan. More is better.
@@ -40,51 +33,40 @@ pub struct Precision {
     bounded: bool,
 }
 
-/// A key to sort by, with whether it descends and whether its NULLs come first.
-type Ordered<'expr> = (&'expr Expr, bool, bool);
+/// What narrowing a scan has found.
+struct Narrowed {
+    /// For each key column.
+    freedom: Vec<Freedom>,
+    /// A column for each term that the keys now stand for.
+    absorbed: Vec<Slot>,
+}
 
 /// `references` are the query's uses of columns.
 pub fn plan_select(select: &mut Select, references: &[Slot]) {
-    let Source::Table(scan) = &mut select.source else { return };
-    // The orders that would each let it stop early: that of the result, or one for each `min` and `max`.
-    let orders: Vec<Vec<Ordered>> = match &select.grouping {
-        None if !select.sort.is_empty() && !select.distinct => {
-            vec![select.sort.iter().map(|key| (&select.outputs[key.index], key.descending, key.nulls_first)).collect()]
-        }
-        Some(grouping) if grouping.keys.is_empty() => {
-            let ends =
-                grouping.aggregates.iter().map(|call| match (call.name.as_str(), &call.arguments[..], &call.filter) {
-                    (name @ ("min" | "max"), [argument], None) => Some(vec![(argument, name == "max", false)]),
-                    _ => None,
-                });
-            ends.collect::<Option<_>>().unwrap_or_default()
-        }
-        _ => vec![],
-    };
-    let follow = |scan: &Scan, freedom: &[Freedom]| {
-        orders.iter().map(|keys| plan_order(scan, freedom, keys)).collect::<Option<Vec<_>>>().unwrap_or_default()
-    };
+    let Source::Table(whole) = &select.source else { return };
+    let (mut scan, orders) = (whole.clone(), wanted_orders(select));
     let may_stop = !orders.is_empty() && (select.limit.is_some() || select.grouping.is_some());
-    choose_index(scan, select.filter.as_ref(), |scan| {
-        may_stop && {
-            let mut trial = scan.clone();
-            let (freedom, _) = plan_keys(&mut trial, &mut select.filter.clone());
-            !follow(&trial, &freedom).is_empty()
-        }
-    });
-    let (freedom, absorbed) = plan_keys(scan, &mut select.filter);
+    let follows = |way: &Scan| {
+        let mut way = way.clone();
+        let Narrowed { freedom, .. } = plan_keys(&mut way, &mut select.filter.clone());
+        !follow_all(&way, &freedom, &orders).is_empty()
+    };
+    choose_index(&mut scan, select.filter.as_ref(), |way| may_stop && follows(way));
+    let mut filter = select.filter.clone();
+    let Narrowed { freedom, absorbed } = plan_keys(&mut scan, &mut filter);
     scan.decode_only(references, &absorbed);
-    for (direction, each_range) in follow(scan, &freedom) {
-        scan.limits_each_range |= each_range;
+    for Following { direction, only_by_range } in follow_all(&scan, &freedom, &orders) {
+        scan.limits_each_range |= only_by_range;
         match &mut select.grouping {
             None => {
                 (select.direction, select.stops_early) = (direction, true);
-                select.sort.retain(|_| each_range);
+                select.sort.retain(|_| only_by_range);
             }
             Some(grouping) if !grouping.ends.contains(&direction) => grouping.ends.push(direction),
             Some(_) => {}
         }
     }
+    (select.source, select.filter) = (Source::Table(scan), filter);
 }
 
 /// A scan of whole rows for a statement that writes them, and what is left of its condition.
@@ -178,7 +160,7 @@ impl Scan {
     }
 
     /// Which key column `expr` is.
-    fn key_position(&self, expr: &Expr) -> Option<usize> {
+    pub fn key_position(&self, expr: &Expr) -> Option<usize> {
         let slot = expr.as_slot()?;
         self.key().iter().position(|column| self.row + column == slot)
     }
@@ -219,9 +201,8 @@ fn choose_index(scan: &mut Scan, filter: Option<&Expr>, stops_early: impl Fn(&Sc
     }
 }
 
-/// Narrows the scan, and takes out of the filter what it then need not test. Returns each key column's freedom, and
-/// the columns that the terms taken out referred to.
-fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<Slot>) {
+/// Narrows the scan, and takes out of the filter what it then need not test.
+fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Narrowed {
     let mut terms = Vec::new();
     filter.take().into_iter().for_each(|filter| split_terms(filter, &mut terms));
     let (guard, terms): (Vec<_>, Vec<_>) = terms.into_iter().partition(|term| term.is_steady(&|slot| scan.holds(slot)));
@@ -251,7 +232,7 @@ fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> (Vec<Freedom>, Vec<S
     }
     scan.owner_filter = owner_filter.filter(|_| probes.iter().any(|probe| probe.owner.is_none()));
     (scan.guard, scan.probes, *filter) = (conjunction(guard), probes, conjunction(rest));
-    (freedom, absorbed)
+    Narrowed { freedom, absorbed }
 }
 
 /// Multiplies out the `OR`s that help: every row that passes all of `terms` passes all the terms of one alternative.
@@ -262,8 +243,8 @@ fn alternatives<'expr>(scan: &Scan, terms: Vec<&'expr Expr>) -> Vec<Vec<&'expr E
         let factor: Vec<_> = arms.iter().flat_map(|arm| alternatives(scan, terms_of(arm))).collect();
         let helps = factor.iter().all(|arm| arm.iter().any(|term| scan.constraint(term).is_some()));
         let size = product.len() * factor.len();
-        let affordable =
-            size <= PROBES_MAX || product.len() == 1 && product[0].len() <= 16 && factor.len() == arms.len();
+        let affordable = size <= PROBES_MAX
+            || product.len() == 1 && product[0].len() <= REPEATED_TERMS_MAX && factor.len() == arms.len();
         if helps && factor.len() > 1 && affordable {
             product =
                 product.iter().flat_map(|left| factor.iter().map(move |right| [&left[..], right].concat())).collect();
@@ -306,50 +287,4 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
         }
     }
     (Probe { owner, columns, bounds }, exact)
-}
-
-/// The direction in which the scan gives its rows sorted by `keys`, and whether that is so only
-/// within each range.
-fn plan_order(scan: &Scan, freedom: &[Freedom], keys: &[Ordered]) -> Option<(Direction, bool)> {
-    let follows = |fixed: &[Freedom]| {
-        let is_fixed = |position: usize| fixed.contains(&freedom[position]);
-        let mut free = (0..freedom.len()).filter(|&position| !is_fixed(position)).peekable();
-        let mut direction = None;
-        for &(expr, descending, nulls_first) in keys {
-            // Once the whole key is used, there are no ties left to break.
-            let Some(&next) = free.peek() else { break };
-            let position = scan.key_position(expr)?;
-            if is_fixed(position) {
-                continue;
-            }
-            // Keys put NULL last.
-            let nulls_fit = nulls_first == descending || scan.table.columns[scan.key()[position]].not_null;
-            if position != next || !nulls_fit || *direction.get_or_insert(descending) != descending {
-                return None;
-            }
-            free.next();
-        }
-        Some(if direction == Some(true) { Direction::Backward } else { Direction::Forward })
-    };
-    let whole = follows(&[Freedom::One]).map(|direction| (direction, false));
-    whole.or_else(|| Some((follows(&[Freedom::One, Freedom::OnePerRange])?, true)))
-}
-
-pub fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
-    match condition {
-        Expr::And(operands) => operands.into_iter().for_each(|operand| split_terms(operand, terms)),
-        Expr::Or(mut arms) if arms.len() == 1 => split_terms(arms.remove(0), terms),
-        term => terms.push(term),
-    }
-}
-
-fn terms_of(condition: &Expr) -> Vec<&Expr> {
-    match condition {
-        Expr::And(operands) => operands.iter().flat_map(terms_of).collect(),
-        term => vec![term],
-    }
-}
-
-pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
-    if terms.len() > 1 { Some(Expr::And(terms)) } else { terms.pop() }
 }
