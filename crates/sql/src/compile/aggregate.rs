@@ -2,10 +2,11 @@
 
 use tidemark_value::{Type, resolve_aggregate};
 
-use super::select::{Item, Output, sort_key};
+use super::output::{Item, Output};
+use super::select::sort_key;
 use super::{Compiler, Typed, types_of};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{AggregateCall, Expr, Slot};
+use crate::plan::{AggregateCall, Expr, Slot, SortKey};
 use crate::syntax::tree::{Call, Expr as Written};
 
 impl Compiler<'_> {
@@ -23,24 +24,7 @@ impl Compiler<'_> {
         let arguments = self.exprs(&call.arguments)?;
         let aggregate = resolve_aggregate(&call.name.name, &types_of(&arguments))?;
         let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
-        let mut sort = Vec::new();
-        for order in &call.order_by {
-            let known = call.arguments.iter().position(|argument| *argument == order.expr);
-            if known.is_none() && call.distinct {
-                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
-                return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
-            }
-            let (index, of) = match known {
-                Some(index) => (index, aggregate.arguments[index]),
-                None => {
-                    let key = self.expr(&order.expr)?;
-                    let key = self.settle(key, None)?;
-                    arguments.push(key.expr);
-                    (arguments.len() - 1, key.of)
-                }
-            };
-            sort.push(sort_key(index, of, order)?);
-        }
+        let sort = self.aggregate_order(call, &aggregate.arguments, &mut arguments)?;
         if call.distinct {
             aggregate.arguments.iter().try_for_each(|&of| require_order(of))?;
         }
@@ -96,6 +80,27 @@ impl Compiler<'_> {
             }
         }
         Ok(keys)
+    }
+
+    /// The `ORDER BY` inside a call. It adds to `arguments`, whose own `types` are given, the keys that are not among them.
+    fn aggregate_order(&mut self, call: &Call, types: &[Type], arguments: &mut Vec<Expr>) -> Result<Vec<SortKey>> {
+        let mut sort = Vec::new();
+        for order in &call.order_by {
+            let (index, of) = match call.arguments.iter().position(|argument| *argument == order.expr) {
+                Some(index) => (index, types[index]),
+                None if call.distinct => {
+                    let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                    return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
+                }
+                None => {
+                    let key = self.settled(&order.expr)?;
+                    arguments.push(key.expr);
+                    (arguments.len() - 1, key.of)
+                }
+            };
+            sort.push(sort_key(index, of, order)?);
+        }
+        Ok(sort)
     }
 }
 

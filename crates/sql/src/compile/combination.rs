@@ -10,7 +10,7 @@ use crate::plan::{Branch, Combination, Expr, Select};
 use crate::syntax::tree::{self, SetOperator};
 
 /// As hints, these leave a literal's or a parameter's type open, for the other branch to settle.
-static OPEN: [Type; super::select::OUTPUTS_MAX] = [Type::Unknown; _];
+static OPEN: [Type; super::output::OUTPUTS_MAX] = [Type::Unknown; _];
 
 impl Compiler<'_> {
     pub fn combination(&mut self, written: &tree::Combination) -> Result<(Combination, Vec<Column>)> {

@@ -22,6 +22,12 @@ impl Compiler<'_> {
         self.deeper(1, |compiler| compiler.any_expr(written))
     }
 
+    /// An expression whose context gives it no type.
+    pub fn settled(&mut self, written: &Written) -> Result<Typed> {
+        let typed = self.expr(written)?;
+        Ok(self.settle(typed, None)?)
+    }
+
     pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Result<Vec<Typed>> {
         written.into_iter().map(|written| self.expr(written)).collect()
     }

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use tidemark_value::common_type;
 
+use super::join_order::plan_join;
 use super::scope::{Relation, Scope, locate};
 use super::{Compiler, Typed};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{Comparison, Expr, Slot, Source};
+use crate::plan::{Comparison, Expr, Input, Slot, Source};
 use crate::syntax::tree::{self, Join, JoinKind, Matching};
 
 /// A source as it was written, before the order of the join is chosen.
@@ -27,8 +28,9 @@ struct Names {
     relations: Vec<Relation>,
     merged: Vec<Slot>,
     listed: Vec<Slot>,
-    /// Where the relations and the listed columns since the last comma start.
-    since_comma: (usize, usize),
+    /// How many of `relations`, and of `listed`, came before the last comma. A join's condition cannot see those.
+    relations_before_comma: usize,
+    listed_before_comma: usize,
 }
 
 impl Compiler<'_> {
@@ -60,21 +62,34 @@ impl Compiler<'_> {
         Ok(sources)
     }
 
+    /// Plans a join, whose query has `nodes` expressions and the references from `first_reference` on.
+    pub fn join_order(
+        &mut self,
+        sources: Vec<Joined>,
+        filter: Option<Expr>,
+        first_reference: usize,
+        nodes: usize,
+    ) -> Result<Vec<Input>> {
+        // Each source may be weighed at each step.
+        self.catalog.access.spend(u32::try_from(sources.len().pow(2) * nodes / 4).unwrap_or(u32::MAX))?;
+        Ok(plan_join(sources, filter, &self.references[first_reference..]))
+    }
+
     fn joined(&mut self, join: &Join, for_update: bool, names: &mut Names) -> Result<Joined> {
         *self.scope() = names.scope(if join.lateral { 0 } else { names.relations.len() }, "FROM");
         let first_reference = self.references.len();
         let (source, relation) = self.from(&join.from)?;
         let (row, reads) = (relation.slots(), self.references[first_reference..].to_vec());
         if join.kind == JoinKind::Comma {
-            names.since_comma = (names.relations.len(), names.listed.len());
+            (names.relations_before_comma, names.listed_before_comma) = (names.relations.len(), names.listed.len());
         }
-        let left = names.listed[names.since_comma.1..].to_vec();
+        let left = names.listed[names.listed_before_comma..].to_vec();
         let right: Vec<_> = relation.visible().collect();
         names.add(relation)?;
         let on = match &join.matching {
             Matching::All => None,
             Matching::On(condition) => {
-                *self.scope() = names.scope(names.since_comma.0, "JOIN conditions");
+                *self.scope() = names.scope(names.relations_before_comma, "JOIN conditions");
                 self.condition(Some(condition), "JOIN/ON")?
             }
             Matching::Using(columns) => Some(self.using(columns, [&left, &right], join.kind, names)?),
@@ -116,7 +131,7 @@ impl Compiler<'_> {
             self.references.extend(pair);
             names.merged.push(merged);
             names.listed.retain(|slot| !pair.contains(slot));
-            names.listed.insert(names.since_comma.1 + index, kept);
+            names.listed.insert(names.listed_before_comma + index, kept);
         }
         Ok(Expr::And(terms))
     }

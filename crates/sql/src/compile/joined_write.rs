@@ -1,7 +1,6 @@
 //! `UPDATE ... FROM` and `DELETE ... USING`: the table to be written is one input of a join, planned like any other.
 
 use super::Compiler;
-use super::join_order::plan_join;
 use super::scope::Scope;
 use crate::Column;
 use crate::error::Result;
@@ -31,8 +30,7 @@ impl Compiler<'_> {
         // The row is written whole, and RETURNING may use any column of any source.
         let slots: Vec<_> = sources.iter().flat_map(|source| source.row.clone()).collect();
         self.references.extend(&slots);
-        self.catalog.access.spend(u32::try_from(sources.len().pow(2) * self.nodes / 4).unwrap_or(u32::MAX))?;
-        let inputs = plan_join(sources, filter, &self.references[first_reference..]);
+        let inputs = self.join_order(sources, filter, first_reference, self.nodes)?;
         self.finish_write(table, scope, WriteKind::Joined(Box::new(JoinedWrite { inputs, slots, change })), target)
     }
 }

@@ -7,7 +7,7 @@
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
 //! - Expressions: `expr`, `operator`, `call` and `aggregate`.
-//! - Statements: `select` with `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
+//! - Statements: `select` with `output`, `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //!
 //! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
@@ -23,6 +23,7 @@ mod join;
 mod join_order;
 mod joined_write;
 mod operator;
+mod output;
 mod routine;
 mod scope;
 mod seek;

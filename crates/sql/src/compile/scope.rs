@@ -38,9 +38,13 @@ pub struct Relation {
     pub table: Option<Arc<Table>>,
 }
 
-/// Where a column is: the indexes of its scope, of its relation in that, and of the column in that.
+/// Where a column is. Each index is into what the one before it names.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct ColumnPath(usize, usize, usize);
+pub struct ColumnPath {
+    level: usize,
+    relation: usize,
+    column: usize,
+}
 
 impl Scope {
     pub fn new(relations: Vec<Relation>, clause: &'static str) -> Self {
@@ -129,7 +133,7 @@ impl Compiler<'_> {
                     column.name == name.name
                         && (name.qualifier.is_some() || !scope.merged.contains(&(relation.first + index)))
                 });
-                matching.map(move |(index, _)| ColumnPath(level, at, index))
+                matching.map(move |(index, _)| ColumnPath { level, relation: at, column: index })
             });
             match (paths.next(), paths.next()) {
                 (Some(_), Some(_)) => return Err(ambiguous(name)),
@@ -140,10 +144,10 @@ impl Compiler<'_> {
         Ok(None)
     }
 
-    pub fn column(&mut self, ColumnPath(level, at, index): ColumnPath) -> Typed {
-        let scope = &mut self.scopes[level];
-        let relation = &scope.relations[at];
-        let (slot, column) = (relation.first + index, &relation.columns[index]);
+    pub fn column(&mut self, path: ColumnPath) -> Typed {
+        let scope = &mut self.scopes[path.level];
+        let relation = &scope.relations[path.relation];
+        let (slot, column) = (relation.first + path.column, &relation.columns[path.column]);
         if scope.clause.is_none() && !scope.grouped_columns.contains(&slot) {
             scope.ungrouped.get_or_insert_with(|| format!("{}.{}", relation.name, column.name));
         }
@@ -163,7 +167,7 @@ impl Compiler<'_> {
         };
         let named = |slot| {
             let (at, index, column) = locate(&self.scopes[level].relations, slot);
-            (column.name.clone(), ColumnPath(level, at, index))
+            (column.name.clone(), ColumnPath { level, relation: at, column: index })
         };
         Ok(slots.into_iter().map(named).collect())
     }

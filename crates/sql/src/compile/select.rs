@@ -1,34 +1,20 @@
 //! Compiles a query, clause by clause in the order in which they run.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tidemark_base::Direction;
 use tidemark_value::Type;
 
+use super::Compiler;
 use super::aggregate::require_order;
-use super::join_order::plan_join;
-use super::scope::{ColumnPath, Scope};
-use super::{Compiler, Typed};
+use super::join::Joined;
+use super::output::{Output, default_name};
+use super::scope::Scope;
 use crate::Column;
-use crate::catalog::resolve_type;
-use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Expr, Grouping, LateOutputs, Select, SortKey, Source};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+use crate::plan::{Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
-
-/// PostgreSQL's limit.
-pub const OUTPUTS_MAX: usize = 1664;
-
-/// A column of a select list, after `*` is expanded.
-pub struct Output {
-    pub name: String,
-    pub item: Item,
-}
-
-#[derive(PartialEq)]
-pub enum Item {
-    Written(Written),
-    Column(ColumnPath),
-}
 
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
@@ -46,79 +32,6 @@ impl Compiler<'_> {
         Ok((select, columns))
     }
 
-    pub fn expand(&mut self, items: &[tree::Item]) -> Result<Vec<Output>> {
-        let mut outputs = Vec::new();
-        for item in items {
-            match item {
-                tree::Item::All(Some(record))
-                    if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) =>
-                {
-                    outputs.extend(self.field_names(record)?.into_iter().map(|name| {
-                        let field = Name { qualifier: Some(record.clone()), name: name.clone() };
-                        Output { name, item: Item::Written(Written::Name(field)) }
-                    }));
-                }
-                tree::Item::All(table) => {
-                    let columns = self.all_columns(table.as_deref())?.into_iter();
-                    outputs.extend(columns.map(|(name, path)| Output { name, item: Item::Column(path) }));
-                }
-                tree::Item::One { expr, alias } => {
-                    let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
-                    outputs.push(Output { name, item: self.as_item(expr) });
-                }
-            }
-            if outputs.len() > OUTPUTS_MAX {
-                let message = format!("target lists can have at most {OUTPUTS_MAX} entries");
-                return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
-            }
-        }
-        Ok(outputs)
-    }
-
-    pub fn item(&mut self, item: &Item) -> Result<Typed> {
-        match item {
-            Item::Written(written) => self.expr(written),
-            Item::Column(path) => self.count_nodes(1).map(|()| self.column(*path)),
-        }
-    }
-
-    pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Result<(Vec<Expr>, Vec<Column>)> {
-        let compile = |(index, output): (usize, &Output)| {
-            let typed = self.item(&output.item)?;
-            let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
-            Ok((expr, Column { name: output.name.clone(), of, modifier }))
-        };
-        outputs.iter().enumerate().map(compile).collect()
-    }
-
-    /// The output that `ORDER BY` or `GROUP BY` means by a number or by a bare name.
-    pub fn find_output(&self, key: &Written, outputs: &[Output], clause: &str) -> Checked<Option<usize>> {
-        match key {
-            Written::Number(digits) if let Ok(position) = digits.parse::<i32>() => {
-                let index = usize::try_from(position).ok().and_then(|position| position.checked_sub(1));
-                let missing = || {
-                    fail(
-                        sqlstate::INVALID_COLUMN_REFERENCE,
-                        format!("{clause} position {position} is not in select list"),
-                    )
-                };
-                index.filter(|&index| index < outputs.len()).map(Some).ok_or_else(missing)
-            }
-            Written::Number(_) | Written::String(_) | Written::Null | Written::Boolean(_) => {
-                Err(syntax_error(format!("non-integer constant in {clause}")))
-            }
-            Written::Name(Name { qualifier: None, name }) => {
-                let mut named = (0..outputs.len()).filter(|&index| outputs[index].name == *name);
-                let first = named.next();
-                match named.any(|other| first.is_some_and(|first| outputs[first].item != outputs[other].item)) {
-                    true => Err(fail(sqlstate::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous"))),
-                    false => Ok(first),
-                }
-            }
-            _ => Ok(None),
-        }
-    }
-
     fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let mut count = |clause: &Option<Written>, name| {
@@ -126,7 +39,7 @@ impl Compiler<'_> {
         };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
         let (first_reference, first_node, writing_calls) = (self.references.len(), self.nodes, self.writing_calls);
-        let mut sources = self.sources(written)?;
+        let sources = self.sources(written)?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         let listed = self.expand(&written.items)?;
@@ -147,17 +60,7 @@ impl Compiler<'_> {
         if written.locks_rows && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
-        let (source, row, filter) = match sources.len() {
-            0 => (Source::Nothing, 0..0, filter),
-            1 => sources.pop().map(|only| (only.source, only.row, filter)).expect("there is one"),
-            count => {
-                // Each source may be weighed at each step.
-                self.catalog
-                    .access
-                    .spend(u32::try_from(count * count * (self.nodes - first_node) / 4).unwrap_or(u32::MAX))?;
-                (Source::Join(plan_join(sources, filter, &self.references[first_reference..])), 0..0, None)
-            }
-        };
+        let (source, row, filter) = self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
             buffered: self.writing_calls > writing_calls
                 && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_) | Source::Combination(_)),
@@ -181,6 +84,21 @@ impl Compiler<'_> {
         super::seek::plan_select(&mut select, &self.references[first_reference..]);
         postpone_volatile_outputs(&mut select);
         Ok((select, columns))
+    }
+
+    /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`.
+    fn one_source(
+        &mut self,
+        mut sources: Vec<Joined>,
+        filter: Option<Expr>,
+        first_reference: usize,
+        nodes: usize,
+    ) -> Result<(Source, Range<Slot>, Option<Expr>)> {
+        if sources.len() > 1 {
+            return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
+        }
+        let (source, row) = sources.pop().map_or((Source::Nothing, 0..0), |only| (only.source, only.row));
+        Ok((source, row, filter))
     }
 
     /// Adds to `outputs` the keys that are not there yet.
@@ -243,19 +161,6 @@ impl Compiler<'_> {
         Ok((outputs.len() - 1, typed.of))
     }
 
-    /// Makes all the ways of naming one column equal.
-    fn as_item(&self, written: &Written) -> Item {
-        match written {
-            Written::Name(name)
-                if self.variable_value(name).is_none()
-                    && let Ok(Some(path)) = self.find_column(name) =>
-            {
-                Item::Column(path)
-            }
-            _ => Item::Written(written.clone()),
-        }
-    }
-
     /// Turns `SELECT unnest(a)` into `SELECT * FROM unnest(a)`, which means the same when there is no other source.
     fn move_set_to_from(&mut self, written: &tree::Select) -> Result<Option<tree::Select>> {
         for (index, item) in written.items.iter().enumerate().filter(|_| written.from.is_none()) {
@@ -298,38 +203,5 @@ fn postpone_volatile_outputs(select: &mut Select) {
     if !outputs.is_empty() {
         select.outputs.extend(carried.iter().copied().map(Expr::Slot));
         select.late = Some(Box::new(LateOutputs { carried: carried.into_iter().collect(), outputs }));
-    }
-}
-
-/// The name that PostgreSQL gives a column that has no alias.
-fn default_name(written: &Written) -> Option<String> {
-    firm_name(written).or_else(|| fallback_name(written))
-}
-
-/// The name of an expression that has no firm one.
-fn fallback_name(written: &Written) -> Option<String> {
-    match written {
-        Written::Cast(_, to) if to.name.contains("char") => Some("varchar".to_owned()),
-        Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
-        Written::Case { .. } => Some("case".to_owned()),
-        Written::Element { array, .. } | Written::Slice { array, .. } => fallback_name(array),
-        _ => None,
-    }
-}
-
-/// A name that a cast or a `CASE` around the expression keeps.
-fn firm_name(written: &Written) -> Option<String> {
-    match written {
-        Written::Name(name) => Some(name.name.clone()),
-        Written::Call(call) => Some(call.name.name.clone()),
-        Written::Cast(inner, _) | Written::Case { otherwise: Some(inner), .. } => firm_name(inner),
-        Written::Element { array, .. } | Written::Slice { array, .. } => firm_name(array),
-        Written::Array(_) | Written::ArrayOf(_) => Some("array".to_owned()),
-        Written::Exists(_) => Some("exists".to_owned()),
-        Written::Scalar(select) => match select.items.first()? {
-            tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
-            tree::Item::All(_) => None,
-        },
-        _ => None,
     }
 }

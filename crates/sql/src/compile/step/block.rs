@@ -64,7 +64,7 @@ impl Body<'_, '_> {
                 head
             }
             LoopHead::Elements { target: name, array } => {
-                let (array, place) = (self.typed(array)?, self.compiler.assignable(name)?);
+                let (array, place) = (self.compiler.settled(array)?, self.compiler.assignable(name)?);
                 let message = || format!("FOREACH expression must yield an array, not type {}", array.of);
                 let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
                 if place.column.of.element().is_some() {

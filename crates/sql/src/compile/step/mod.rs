@@ -203,7 +203,7 @@ impl<'body, 'run> Body<'body, 'run> {
         otherwise: Option<&[tree::Step]>,
         steps: &mut Vec<Step>,
     ) -> Result {
-        let operand = match operand.map(|operand| self.lazily(|body| body.typed(operand))).transpose()? {
+        let operand = match operand.map(|operand| self.lazily(|body| body.compiler.settled(operand))).transpose()? {
             None => None,
             Some(typed) => {
                 let typed = typed.unwrap_or_else(|error| Typed::new(Expr::Fail(error), Type::Text));
@@ -233,7 +233,8 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     fn raise(&mut self, written: &tree::Raise) -> Result<Step> {
-        let arguments = written.arguments.iter().map(|argument| self.lazy_expr(|body| Ok(body.typed(argument)?.expr)));
+        let arguments =
+            written.arguments.iter().map(|argument| self.lazy_expr(|body| Ok(body.compiler.settled(argument)?.expr)));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
         let severity = match written.level.as_str() {
             "exception" => None,
@@ -270,11 +271,6 @@ impl<'body, 'run> Body<'body, 'run> {
             }
         }
         Ok(())
-    }
-
-    fn typed(&mut self, written: &Written) -> Result<Typed> {
-        let typed = self.compiler.expr(written)?;
-        Ok(self.compiler.settle(typed, None)?)
     }
 
     /// An expression as a value of type `to`.

@@ -1,0 +1,147 @@
+//! The columns of a select list or of `RETURNING`: what `*` stands for, and what each is called.
+
+use tidemark_value::Type;
+
+use super::scope::ColumnPath;
+use super::{Compiler, Typed};
+use crate::Column;
+use crate::catalog::resolve_type;
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
+use crate::plan::Expr;
+use crate::syntax::tree::{self, Expr as Written, Name};
+
+/// PostgreSQL's limit.
+pub const OUTPUTS_MAX: usize = 1664;
+
+/// A column of a select list, after `*` is expanded.
+pub struct Output {
+    pub name: String,
+    pub item: Item,
+}
+
+#[derive(PartialEq)]
+pub enum Item {
+    Written(Written),
+    Column(ColumnPath),
+}
+
+impl Compiler<'_> {
+    pub fn expand(&mut self, items: &[tree::Item]) -> Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                tree::Item::All(Some(record))
+                    if self.find_relation(record).is_none() && self.is_record(&Name::bare(record)) =>
+                {
+                    outputs.extend(self.field_names(record)?.into_iter().map(|name| {
+                        let field = Name { qualifier: Some(record.clone()), name: name.clone() };
+                        Output { name, item: Item::Written(Written::Name(field)) }
+                    }));
+                }
+                tree::Item::All(table) => {
+                    let columns = self.all_columns(table.as_deref())?.into_iter();
+                    outputs.extend(columns.map(|(name, path)| Output { name, item: Item::Column(path) }));
+                }
+                tree::Item::One { expr, alias } => {
+                    let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
+                    outputs.push(Output { name, item: self.as_item(expr) });
+                }
+            }
+            if outputs.len() > OUTPUTS_MAX {
+                let message = format!("target lists can have at most {OUTPUTS_MAX} entries");
+                return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
+            }
+        }
+        Ok(outputs)
+    }
+
+    pub fn item(&mut self, item: &Item) -> Result<Typed> {
+        match item {
+            Item::Written(written) => self.expr(written),
+            Item::Column(path) => self.count_nodes(1).map(|()| self.column(*path)),
+        }
+    }
+
+    pub fn outputs(&mut self, outputs: &[Output], hints: &[Type]) -> Result<(Vec<Expr>, Vec<Column>)> {
+        let compile = |(index, output): (usize, &Output)| {
+            let typed = self.item(&output.item)?;
+            let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
+            Ok((expr, Column { name: output.name.clone(), of, modifier }))
+        };
+        outputs.iter().enumerate().map(compile).collect()
+    }
+
+    /// The output that `ORDER BY` or `GROUP BY` means by a number or by a bare name.
+    pub fn find_output(&self, key: &Written, outputs: &[Output], clause: &str) -> Checked<Option<usize>> {
+        match key {
+            Written::Number(digits) if let Ok(position) = digits.parse::<i32>() => {
+                let index = usize::try_from(position).ok().and_then(|position| position.checked_sub(1));
+                let missing = || {
+                    fail(
+                        sqlstate::INVALID_COLUMN_REFERENCE,
+                        format!("{clause} position {position} is not in select list"),
+                    )
+                };
+                index.filter(|&index| index < outputs.len()).map(Some).ok_or_else(missing)
+            }
+            Written::Number(_) | Written::String(_) | Written::Null | Written::Boolean(_) => {
+                Err(syntax_error(format!("non-integer constant in {clause}")))
+            }
+            Written::Name(Name { qualifier: None, name }) => {
+                let mut named = (0..outputs.len()).filter(|&index| outputs[index].name == *name);
+                let first = named.next();
+                match named.any(|other| first.is_some_and(|first| outputs[first].item != outputs[other].item)) {
+                    true => Err(fail(sqlstate::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous"))),
+                    false => Ok(first),
+                }
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Makes all the ways of naming one column equal.
+    pub fn as_item(&self, written: &Written) -> Item {
+        match written {
+            Written::Name(name)
+                if self.variable_value(name).is_none()
+                    && let Ok(Some(path)) = self.find_column(name) =>
+            {
+                Item::Column(path)
+            }
+            _ => Item::Written(written.clone()),
+        }
+    }
+}
+
+/// The name that PostgreSQL gives a column that has no alias.
+pub fn default_name(written: &Written) -> Option<String> {
+    firm_name(written).or_else(|| fallback_name(written))
+}
+
+/// The name of an expression that has no firm one.
+fn fallback_name(written: &Written) -> Option<String> {
+    match written {
+        Written::Cast(_, to) if to.name.contains("char") => Some("varchar".to_owned()),
+        Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
+        Written::Case { .. } => Some("case".to_owned()),
+        Written::Element { array, .. } | Written::Slice { array, .. } => fallback_name(array),
+        _ => None,
+    }
+}
+
+/// A name that a cast or a `CASE` around the expression keeps.
+fn firm_name(written: &Written) -> Option<String> {
+    match written {
+        Written::Name(name) => Some(name.name.clone()),
+        Written::Call(call) => Some(call.name.name.clone()),
+        Written::Cast(inner, _) | Written::Case { otherwise: Some(inner), .. } => firm_name(inner),
+        Written::Element { array, .. } | Written::Slice { array, .. } => firm_name(array),
+        Written::Array(_) | Written::ArrayOf(_) => Some("array".to_owned()),
+        Written::Exists(_) => Some("exists".to_owned()),
+        Written::Scalar(select) => match select.items.first()? {
+            tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
+            tree::Item::All(_) => None,
+        },
+        _ => None,
+    }
+}
