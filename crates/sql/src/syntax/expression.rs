@@ -210,7 +210,7 @@ impl Lowering {
         let ast::Interval {
             value, leading_field: None, leading_precision: None, last_field: None, fractional_seconds_precision: None,
         } = interval else { return Err(unsupported("an interval with fields", "Write INTERVAL '1 day'.")) };
-        Ok(Expr::Cast(self.boxed(*value)?, TypeName { name: "interval".to_owned(), modifiers: vec![], array: false }))
+        Ok(Expr::Cast(self.boxed(*value)?, TypeName::plain("interval")))
     }
 }
 

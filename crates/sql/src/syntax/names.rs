@@ -30,7 +30,7 @@ pub fn type_name(written: &ast::DataType) -> Checked<TypeName> {
     let Some((head, (modifiers, tail))) =
         text.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?)))
     else {
-        return Ok(TypeName { name: text.to_owned(), modifiers: vec![], array: false });
+        return Ok(TypeName::plain(text));
     };
     let modifiers = modifiers.split(',').map(|modifier| modifier.trim().parse()).collect::<Result<_, _>>();
     let modifiers = modifiers.map_err(|_| syntax_error("invalid type modifier"))?;

@@ -3,10 +3,11 @@
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::cursor::{Cursor, is_word};
-use super::procedure_tree::{Block, Declaration, Declared, Into, LoopHead, Raise, Step};
+use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step};
 use super::statement::{data, expression};
 use super::tokens::RANGE;
 use super::tree::{Data, Expr, Item, Name};
+use crate::Severity;
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
 use crate::stack;
 
@@ -225,7 +226,7 @@ fn run(cursor: &mut Cursor) -> Checked<Step> {
     let mut into = None;
     if cursor.eat("into") {
         let strict = cursor.eat("strict");
-        into = Some(Into { targets: cursor.list(Cursor::name)?, strict });
+        into = Some(Destination { targets: cursor.list(Cursor::name)?, strict });
     }
     tokens.extend(cursor.tokens_until(|_| false));
     Ok(Step::Run { statement: cursor.read_part(tokens, data)?, into })
@@ -245,8 +246,14 @@ fn raise(cursor: &mut Cursor) -> Checked<Raise> {
     if cursor.peek(0) == &Token::SemiColon {
         return Err(unsupported("RAISE without parameters", "Give it a message."));
     }
-    let level = cursor.eat_any(&["debug", "log", "info", "notice", "warning", "exception"]).unwrap_or("exception");
-    let mut raise = Raise { level: level.to_owned(), ..Raise::default() };
+    let level = match cursor.eat_any(&["debug", "log", "info", "notice", "warning", "exception"]) {
+        Some("debug" | "log") => Level::Unseen,
+        Some("info") => Level::Notice(Severity::Info),
+        Some("notice") => Level::Notice(Severity::Notice),
+        Some("warning") => Level::Notice(Severity::Warning),
+        _ => Level::Exception,
+    };
+    let mut raise = Raise { level, ..Raise::default() };
     if let Some(format) = cursor.string() {
         raise.format = format_parts(&format);
         while cursor.eat_token(Token::Comma) {

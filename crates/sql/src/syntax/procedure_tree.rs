@@ -1,6 +1,7 @@
 //! The PL/pgSQL that we support.
 
 use super::tree::{Data, Expr, Name, Select, TypeName};
+use crate::Severity;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
@@ -40,7 +41,7 @@ pub enum Step {
     },
     Run {
         statement: Data,
-        into: Option<Into>,
+        into: Option<Destination>,
     },
     Perform(Box<Select>),
     /// `IF`, and `CASE`, which fails without an `ELSE`.
@@ -72,8 +73,9 @@ pub enum Step {
     Nothing,
 }
 
+/// What follows `INTO`.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Into {
+pub struct Destination {
     pub targets: Vec<Name>,
     pub strict: bool,
 }
@@ -86,9 +88,18 @@ pub enum LoopHead {
     Elements { target: Name, array: Expr },
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Level {
+    #[default]
+    Exception,
+    Notice(Severity),
+    /// `DEBUG` and `LOG`, which no client is sent.
+    Unseen,
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Raise {
-    pub level: String,
+    pub level: Level,
     /// The parts of the format between its `%` signs: one more than there are arguments, or none without a format.
     pub format: Vec<String>,
     pub arguments: Vec<Expr>,

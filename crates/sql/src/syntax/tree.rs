@@ -298,6 +298,12 @@ impl std::fmt::Display for Name {
     }
 }
 
+impl TypeName {
+    pub fn plain(name: &str) -> Self {
+        Self { name: name.to_owned(), modifiers: vec![], array: false }
+    }
+}
+
 impl SetOperator {
     pub fn word(self) -> &'static str {
         match self {

@@ -2,7 +2,7 @@
 
 use tidemark_value::{Modifier, Type};
 
-use super::{Body, plain_target, target};
+use super::{Body, Enclosing, plain_target, target};
 use crate::catalog::resolve_type;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
@@ -20,7 +20,7 @@ impl Body<'_, '_> {
             }
             self.declare(declaration, block.label.as_deref(), &mut body)?;
         }
-        self.enclosing.push((block.label.clone(), false));
+        self.enclosing.push(Enclosing { label: block.label.clone(), is_loop: false });
         body.extend(self.steps(&block.body)?);
         self.enclosing.pop();
         self.compiler.variables.truncate(outer_variables);
@@ -35,7 +35,7 @@ impl Body<'_, '_> {
         }
         let outer_variables = self.compiler.variables.len();
         let head = self.lazily(|body| body.head(label.as_deref(), head))?;
-        self.enclosing.push((label.clone(), true));
+        self.enclosing.push(Enclosing { label: label.clone(), is_loop: true });
         let body = self.steps(body)?;
         self.enclosing.pop();
         self.compiler.variables.truncate(outer_variables);
@@ -43,10 +43,11 @@ impl Body<'_, '_> {
     }
 
     pub(super) fn leave(&self, again: bool, label: Option<&String>) -> Result<Step> {
-        let matches = |(name, is_loop): &(Option<String>, bool)| label.map_or(*is_loop, |_| name.as_ref() == label);
+        let matches =
+            |around: &Enclosing| if label.is_some() { around.label.as_ref() == label } else { around.is_loop };
         match self.enclosing.iter().rposition(matches) {
             Some(index) if !again => Ok(Step::Exit(index)),
-            Some(index) if self.enclosing[index].1 => Ok(Step::Continue(index)),
+            Some(index) if self.enclosing[index].is_loop => Ok(Step::Continue(index)),
             _ => Err(syntax_error("EXIT or CONTINUE is outside any loop that it could mean").into()),
         }
     }
@@ -98,7 +99,7 @@ impl Body<'_, '_> {
             Kind::Record { slot, .. } => vec![*slot],
         };
         // A new frame is all NULL, so only a block that may run again has anything to clear.
-        if self.enclosing.iter().any(|&(_, is_loop)| is_loop) {
+        if self.enclosing.iter().any(|around| around.is_loop) {
             steps.extend(slots.into_iter().map(|slot| Step::Assign(plain_target(slot), Expr::NULL)));
         }
         self.compiler.declare(name, label, kind);

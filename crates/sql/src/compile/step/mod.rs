@@ -5,18 +5,19 @@
 //! one that fails with the same error. The plan depends on the names that were missing, so it is not kept once they exist.
 
 mod block;
+mod raise;
 mod result;
 
 use tidemark_value::{Cast, CastContext, Modifier, Type};
 
 use super::variable::{Kind, Place, RowPlaces};
 use super::{Compiler, Restriction, Typed};
+use crate::Column;
 use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error};
-use crate::plan::{Expr, Raise, Rows, Slot, Step, Target};
+use crate::plan::{Expr, Rows, Slot, Step, Target};
 use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
-use crate::{Column, Severity};
 
 /// What `RETURN` does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,10 +33,16 @@ pub struct Body<'body, 'run> {
     returns: Returns,
     returns_set: bool,
     results: &'body [Place],
-    /// The blocks and loops around this point, each with its label and whether it is a loop.
-    enclosing: Vec<(Option<String>, bool)>,
+    /// Innermost last.
+    enclosing: Vec<Enclosing>,
     found: Slot,
     row_count: Slot,
+}
+
+/// A block or a loop around the step being compiled.
+struct Enclosing {
+    label: Option<String>,
+    is_loop: bool,
 }
 
 impl<'body, 'run> Body<'body, 'run> {
@@ -100,14 +107,7 @@ impl<'body, 'run> Body<'body, 'run> {
                 }
             }
             tree::Step::Raise(raise) => self.raise(raise)?,
-            tree::Step::Assert { condition, message } => {
-                let text = |text: &str| Written::String(text.to_owned());
-                let messages = message.iter().cloned().map(as_text).chain([text("assertion failed")]).collect();
-                let (code, message) = (Some(text("P0004")), Some(Written::call("coalesce", messages)));
-                let raise =
-                    self.raise(&tree::Raise { level: "exception".to_owned(), code, message, ..Default::default() })?;
-                Step::If { arms: vec![(self.value(condition, Type::Bool)?, vec![])], otherwise: vec![raise] }
-            }
+            tree::Step::Assert { condition, message } => self.assert(condition, message.as_ref())?,
             tree::Step::RowCount(name) => {
                 let count = Expr::Coalesce(vec![Expr::Slot(self.row_count), Expr::Constant(0.into())]);
                 Step::Assign(target(&self.compiler.assignable(name)?, Type::Int8), count)
@@ -166,7 +166,7 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
     }
 
-    fn run(&mut self, statement: &Data, into: Option<&tree::Into>) -> Result<Step> {
+    fn run(&mut self, statement: &Data, into: Option<&tree::Destination>) -> Result<Step> {
         let names = into.map_or(&[][..], |into| &into.targets);
         self.require_variables(names)?;
         self.lazy_step(|body| {
@@ -232,37 +232,6 @@ impl<'body, 'run> Body<'body, 'run> {
         Ok(())
     }
 
-    fn raise(&mut self, written: &tree::Raise) -> Result<Step> {
-        let arguments =
-            written.arguments.iter().map(|argument| self.lazy_expr(|body| Ok(body.compiler.settled(argument)?.expr)));
-        let arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let severity = match written.level.as_str() {
-            "exception" => None,
-            "warning" => Some(Severity::Warning),
-            "notice" => Some(Severity::Notice),
-            "info" => Some(Severity::Info),
-            // No client is sent these, but their arguments are still evaluated.
-            _ => {
-                let (unused, label) = (self.compiler.allocate(1), self.enclosing.len());
-                let body = arguments.into_iter().map(|argument| Step::Assign(plain_target(unused), argument)).collect();
-                return Ok(Step::Block { label, body });
-            }
-        };
-        let mut option =
-            |option: &Option<Written>| option.as_ref().map(|option| self.value(option, Type::Text)).transpose();
-        let (code, message) = (option(&written.code)?, option(&written.message)?);
-        let (detail, hint) = (option(&written.detail)?, option(&written.hint)?);
-        Ok(Step::Raise(Box::new(Raise {
-            severity,
-            format: written.format.clone(),
-            arguments,
-            code,
-            message,
-            detail,
-            hint,
-        })))
-    }
-
     /// What PostgreSQL checks of a target when the function is created.
     fn require_variables(&self, names: &[Name]) -> Checked<()> {
         for name in names {
@@ -316,9 +285,4 @@ fn target(place: &Place, from: Type) -> Target {
 fn targets(places: &[Place], columns: &[Column]) -> Vec<Target> {
     let source = |index: usize| columns.get(index).unwrap_or(&places[index].column).of;
     places.iter().enumerate().map(|(index, place)| target(place, source(index))).collect()
-}
-
-fn as_text(written: Written) -> Written {
-    let text = crate::syntax::tree::TypeName { name: "text".to_owned(), modifiers: vec![], array: false };
-    Written::Cast(Box::new(written), text)
 }
