@@ -3,6 +3,8 @@
 //!
 //! The notes only serve to queue for rows, and to name the row in a `40001`. Whether a transaction commits never depends on them.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
@@ -13,6 +15,7 @@ use tidemark_value::SqlError;
 
 use super::Call;
 use super::rights::denied;
+use super::stopwatch::Stopwatch;
 use crate::errors;
 use crate::panics::in_storage;
 
@@ -33,6 +36,7 @@ pub struct Guard<'a> {
     /// Set once it has stopped a write to the schema for lack of rights.
     has_denied_schema: bool,
     notes: Option<Notes>,
+    stopwatch: Stopwatch,
 }
 
 /// Which rows one call came upon, as far as there is room.
@@ -60,7 +64,14 @@ impl<'a> Guard<'a> {
 
     /// It lets nothing be written.
     pub fn reading(inner: &'a mut dyn Access) -> Self {
-        Self { inner, read_only: true, rights: Rights::Reader, has_denied_schema: false, notes: None }
+        Self {
+            inner,
+            read_only: true,
+            rights: Rights::Reader,
+            has_denied_schema: false,
+            notes: None,
+            stopwatch: Stopwatch::default(),
+        }
     }
 
     pub fn keep_notes(&mut self) {
@@ -169,6 +180,7 @@ impl Access for Guard<'_> {
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {
+        let units = self.stopwatch.charge(units, Instant::now);
         in_storage(|| self.inner.spend(units))
     }
 }

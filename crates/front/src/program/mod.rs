@@ -8,6 +8,7 @@ mod executor;
 mod guard;
 mod rights;
 mod run;
+mod stopwatch;
 
 use std::sync::Arc;
 
