@@ -38,9 +38,16 @@ pub struct Answer {
     pub tag: Tag,
     pub notices: Vec<Notice>,
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
-    pub won: Option<(Bytes, u64)>,
+    pub won: Option<RowVersion>,
     /// If there are any, **the transaction must not commit**. Run it again once they have passed.
     pub untried: Vec<Trial>,
+}
+
+/// A row's key, and a value of its `_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowVersion {
+    pub key: Bytes,
+    pub version: u64,
 }
 
 /// `Display` gives PostgreSQL's command tag.

@@ -30,7 +30,7 @@ mod stack;
 mod syntax;
 mod trial;
 
-pub use answer::{Answer, Column, Description, Notice, Severity, Tag};
+pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use engine::Engine;
 pub use error::Error;

@@ -57,6 +57,11 @@ pub fn resolve_aggregate(name: &str, types: &[Type]) -> Result<Aggregate> {
 }
 
 impl Aggregate {
+    /// Whether its memory grows with every row, as that of `array_agg` does.
+    pub fn keeps_its_input(&self) -> bool {
+        matches!(self.kind, Kind::Collect | Kind::Join)
+    }
+
     pub fn start(&self) -> Accumulator {
         Accumulator {
             kind: self.kind,

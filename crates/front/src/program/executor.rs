@@ -5,7 +5,7 @@
 //! that race are put in order like any two writers of one row.
 
 use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
-use tidemark_sql::{Engine, Error, Rights};
+use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
 use super::rights::rights_of;
 use super::{End, Program, Read, Report, Run, encode};
@@ -73,7 +73,7 @@ impl Executor for SqlExecutor {
 /// since the calls before it may read the same row, and would wait for its fences only to fail.
 fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
     for (call, won) in program.calls.iter().enumerate().filter_map(|(index, call)| Some((index, call.won.as_ref()?))) {
-        let (key, version) = &**won;
+        let RowVersion { key, version } = &**won;
         if access.is_past_version(key, *version)? {
             return Ok(Report {
                 answers: Vec::new(),

@@ -20,7 +20,7 @@ pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
 use tidemark_core::{Freshness, Request};
-use tidemark_sql::{Column, CopyOptions, Notice, Tag, Trial, TrialStep};
+use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub struct Call {
     /// The answer that the client has been given, which every later run must give too.
     pub seen: Option<Digest>,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
-    pub won: Option<Box<(Bytes, u64)>>,
+    pub won: Option<Box<RowVersion>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,7 +114,7 @@ pub struct Answer {
     #[serde(skip)]
     pub notes: Notes,
     #[serde(skip)]
-    pub won: Option<(Bytes, u64)>,
+    pub won: Option<RowVersion>,
     #[serde(skip)]
     pub untried: Vec<Trial>,
 }

@@ -8,7 +8,7 @@ use super::variable::{Kind, Place};
 use super::{Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
-use crate::plan::{Expr, Head, Routine, Rows, Step, Target, Unit};
+use crate::plan::{Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
 
@@ -111,7 +111,7 @@ impl Compiler<'_> {
             all.push(Rows { statement, targets: vec![], shape: None, found: unused, row_count: unused });
             last_columns = columns;
         }
-        let run = |rows| Step::Run { rows: Box::new(rows), least: 0, most: None };
+        let run = |rows| Step::Run(Box::new(rows), RowsAllowed::Any);
         if results.is_empty() {
             return Ok(all.into_iter().map(run).collect());
         }

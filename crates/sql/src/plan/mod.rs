@@ -16,7 +16,7 @@ pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Generator, Grouping, Hashing, Input, LateOutputs, Probe, Scan,
     Select, SortKey, Source,
 };
-pub use routine::{Head, Raise, Routine, Rows, Step, Target};
+pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::Description;

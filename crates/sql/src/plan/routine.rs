@@ -21,12 +21,8 @@ pub enum Step {
     Assign(Target, Expr),
     /// `array[index] := element`, with the index first.
     AssignElement(Slot, [Expr; 2]),
-    /// Runs a statement, and assigns its first row, or NULLs. It fails with fewer or more rows than `least` or `most`.
-    Run {
-        rows: Box<Rows>,
-        least: u64,
-        most: Option<u64>,
-    },
+    /// Runs a statement, and assigns its first row, or NULLs.
+    Run(Box<Rows>, RowsAllowed),
     If {
         arms: Vec<(Expr, Vec<Step>)>,
         otherwise: Vec<Step>,
@@ -48,6 +44,16 @@ pub enum Step {
     Emit(Vec<Slot>),
     Raise(Box<Raise>),
     Fail(SqlError),
+}
+
+/// How many rows a statement in a function may give without failing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RowsAllowed {
+    Any,
+    /// `RETURNING ... INTO`
+    AtMostOne,
+    /// `INTO STRICT`
+    ExactlyOne,
 }
 
 /// A variable, with what must be done to a value on its way in.

@@ -75,7 +75,7 @@ impl<'run> Machine<'run> {
                 held.add_row(&arguments)?;
                 state.waiting.push(arguments.to_vec());
             } else {
-                if keeps_its_input(call) {
+                if call.aggregate.keeps_its_input() {
                     held.add_row(&arguments)?;
                 }
                 state.accumulator.add(&arguments)?;
@@ -105,9 +105,4 @@ fn start(grouping: &Grouping) -> States {
         waiting: Vec::new(),
     };
     grouping.aggregates.iter().map(state).collect()
-}
-
-/// As `array_agg` and `string_agg` do.
-fn keeps_its_input(call: &AggregateCall) -> bool {
-    call.name.ends_with("_agg")
 }

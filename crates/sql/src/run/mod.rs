@@ -22,7 +22,6 @@ mod write;
 use std::cell::Cell;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Access, Stop, TableId};
 use tidemark_value::{Context, Value};
@@ -33,7 +32,7 @@ use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use crate::error::{Error, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
-use crate::{Answer, Description, Notice, Tag, Trial, ddl, role};
+use crate::{Answer, Description, Notice, RowVersion, Tag, Trial, ddl, role};
 
 type Ran<T = ()> = Result<T, Error>;
 
@@ -76,7 +75,7 @@ struct Machine<'run> {
     notices_held: Held<'run>,
     untried: Vec<Trial>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
-    compared: Option<(Bytes, u64)>,
+    compared: Option<RowVersion>,
 }
 
 /// Runs `plan` once for each set of parameters.

@@ -7,7 +7,7 @@ use tidemark_value::{CastContext, Modifier, SqlError, SqlState, VALUE_BYTES_MAX,
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, Ran, effort};
 use crate::error::{Error, fail, sqlstate};
-use crate::plan::{Expr, Head, Raise, Routine, Rows, Step, Target};
+use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::stack;
 use crate::{Notice, Severity};
 
@@ -109,7 +109,7 @@ impl<'run> Machine<'run> {
                 let array = self.made(array)?;
                 self.set(*slot, array);
             }
-            Step::Run { rows, least, most } => self.run_into(rows, *least, *most)?,
+            Step::Run(rows, allowed) => self.run_into(rows, *allowed)?,
             Step::If { arms, otherwise } => {
                 for (condition, steps) in arms {
                     if self.passes(Some(condition))? {
@@ -162,8 +162,13 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn run_into(&mut self, rows: &Rows, least: u64, most: Option<u64>) -> Ran {
-        let wanted = if rows.targets.is_empty() { ALL } else { most.map_or(1, |most| most + 1) };
+    fn run_into(&mut self, rows: &Rows, allowed: RowsAllowed) -> Ran {
+        let wanted = match allowed {
+            _ if rows.targets.is_empty() => ALL,
+            RowsAllowed::Any => 1,
+            // A second row is looked for only to refuse it.
+            RowsAllowed::AtMostOne | RowsAllowed::ExactlyOne => 2,
+        };
         // The statement may still read the variables, so they are assigned only at its end.
         let mut first = Values::new();
         let count = self.data(&rows.statement, wanted, &mut |_, row| {
@@ -172,10 +177,10 @@ impl<'run> Machine<'run> {
             }
             Ok(())
         })?;
-        if count < least {
+        if count == 0 && allowed == RowsAllowed::ExactlyOne {
             return Err(fail(sqlstate::NO_DATA_FOUND, "query returned no rows").into());
         }
-        if most.is_some_and(|most| count > most) {
+        if count > 1 && allowed != RowsAllowed::Any {
             return Err(fail(sqlstate::TOO_MANY_ROWS, "query returned more than one row").into());
         }
         self.set(rows.found, count > 0);

@@ -5,6 +5,7 @@ use tidemark_base::{Direction, Row, Span, Stop};
 
 use super::seek::Pieces;
 use super::{Held, Machine, Ran};
+use crate::RowVersion;
 use crate::error::Error;
 use crate::plan::{Expr, Scan};
 
@@ -54,7 +55,7 @@ impl<'run> Machine<'run> {
         };
         let Some(version) = version else { return Ok(false) };
         if scan.compares_fixed_version() && self.call_depth == 0 {
-            self.compared = Some((Bytes::copy_from_slice(key), version));
+            self.compared = Some(RowVersion { key: Bytes::copy_from_slice(key), version });
         }
         Ok(self.access.is_past_version(key, version).map_err(|stop| refusal(stop, true))?)
     }

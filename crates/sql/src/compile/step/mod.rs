@@ -14,7 +14,7 @@ use super::variable::{Kind, Place, RowPlaces};
 use super::{Compiler, Restriction, Typed};
 use crate::Column;
 use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error};
-use crate::plan::{Expr, Rows, Slot, Step, Target};
+use crate::plan::{Expr, Rows, RowsAllowed, Slot, Step, Target};
 use crate::stack;
 use crate::syntax::procedure_tree::{self as tree, Block};
 use crate::syntax::tree::{Data, Expr as Written, Item, Name, Select};
@@ -91,7 +91,7 @@ impl<'body, 'run> Body<'body, 'run> {
             tree::Step::Run { statement, into } => self.run(statement, into.as_ref())?,
             tree::Step::Perform(select) => self.lazy_step(|body| {
                 let (rows, _) = body.rows(&Data::Select(select.clone()), &[])?;
-                Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
+                Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
             })?,
             tree::Step::If { operand, arms, otherwise } => {
                 return self.choice(operand.as_ref(), arms, otherwise.as_deref(), steps);
@@ -163,7 +163,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let (places, shape) = places(self.compiler, &columns)?;
         let unused = self.compiler.allocate(1);
         (rows.targets, rows.shape, rows.found, rows.row_count) = (targets(&places, &columns), shape, unused, unused);
-        Ok(Step::Run { rows: Box::new(rows), least: 0, most: None })
+        Ok(Step::Run(Box::new(rows), RowsAllowed::Any))
     }
 
     fn run(&mut self, statement: &Data, into: Option<&tree::Destination>) -> Result<Step> {
@@ -177,9 +177,12 @@ impl<'body, 'run> Body<'body, 'run> {
                     .with_hint("If you want to discard the results of a SELECT, use PERFORM instead.")
                     .into());
             }
-            let strict = into.is_some_and(|into| into.strict);
-            let at_most_one = strict || into.is_some() && !matches!(statement, Data::Select(_));
-            Ok(Step::Run { rows: Box::new(rows), least: strict.into(), most: at_most_one.then_some(1) })
+            let allowed = match into {
+                Some(into) if into.strict => RowsAllowed::ExactlyOne,
+                Some(_) if !matches!(statement, Data::Select(_)) => RowsAllowed::AtMostOne,
+                _ => RowsAllowed::Any,
+            };
+            Ok(Step::Run(Box::new(rows), allowed))
         })
     }
 

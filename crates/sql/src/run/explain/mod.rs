@@ -205,7 +205,7 @@ impl Explainer<'_, '_, '_> {
         steps.iter().try_for_each(|step| match step {
             Step::Assign(_, expr) => self.expr(expr),
             Step::AssignElement(_, exprs) => self.exprs(exprs),
-            Step::Run { rows, .. } => self.data(&rows.statement),
+            Step::Run(rows, _) => self.data(&rows.statement),
             Step::If { arms, otherwise } => {
                 arms.iter().try_for_each(|(condition, body)| self.expr(condition).and_then(|()| self.steps(body)))?;
                 self.steps(otherwise)
