@@ -93,14 +93,6 @@ pub fn decode(input: &mut &[u8]) -> Result<Value> {
     read(input, true).ok_or_else(|| SqlError::corrupt("key"))
 }
 
-/// Passes one column.
-pub fn skip(input: &mut &[u8]) -> Result<()> {
-    if let [TEXT | BYTEA, ..] = input {
-        return until(END, input).map(drop).ok_or_else(|| SqlError::corrupt("key"));
-    }
-    decode(input).map(drop)
-}
-
 /// Whether [`decode`] gives back an identical value. Equal values must share a key, so `1.0` and `1.00`, `0` and `-0`,
 /// or `1 day` and `24 hours` come back alike. Columns of those types must be stored in the row too.
 pub fn round_trips(of: Type) -> bool {

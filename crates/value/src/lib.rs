@@ -7,6 +7,10 @@
 //! [`resolve_aggregate`] and [`Cast::resolve`] return plain function pointers. Those trust that each argument is NULL
 //! or of the type that resolution asked for. Nothing here reads a clock or a random source, and no single call can take
 //! more than a bounded amount of time or memory.
+//!
+//! A [`Value`] has three encodings: [`key`] sorts as bytes, [`row`] is compact, and [`wire`] is PostgreSQL's own. The
+//! first two are disk formats. To add a function, register it in one of the files of `builtin`; to check it, add a line
+//! to `tests/expressions`, whose outcomes `examples/differential.rs` records from a real PostgreSQL.
 
 mod aggregate;
 pub mod array;
@@ -18,6 +22,7 @@ pub mod json;
 pub mod key;
 mod modifier;
 mod numeric;
+mod oid;
 mod overload;
 mod resolve;
 pub mod row;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Modifier, Result, SqlError, Value, sqlstate};
+use crate::{Modifier, Result, SqlError, Value, oid, sqlstate};
 
 /// The catalog stores these, so add variants only at the end. `Display` gives the name that messages use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -96,19 +96,14 @@ impl Type {
     /// lack (varchar, name, oid, real) map to a wider one; `wire::read_parameter` reads their values.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
-            0 | 705 => Some(Self::Unknown),
-            2278 => Some(Self::Void),
-            18 | 19 | 1042 | 1043 => Some(Self::Text),
-            1002 | 1003 | 1014 | 1015 => Some(Self::Array(Element::Text)),
-            26 => Some(Self::Int8),
-            1028 => Some(Self::Array(Element::Int8)),
-            700 => Some(Self::Float8),
-            1021 => Some(Self::Array(Element::Float8)),
-            _ => FACTS.iter().find_map(|facts| {
-                (facts.oid == oid)
-                    .then_some(facts.of)
-                    .or((facts.array_oid == oid).then_some(Self::Array(facts.element)))
-            }),
+            oid::UNSPECIFIED | oid::UNKNOWN => Some(Self::Unknown),
+            oid::VOID => Some(Self::Void),
+            _ => {
+                let own = FACTS.iter().map(|facts| (facts.oid, facts.array_oid, facts.element));
+                let (scalar_oid, _, element) =
+                    own.chain(oid::WIDENED).find(|&(scalar, array, _)| oid == scalar || oid == array)?;
+                Some(if oid == scalar_oid { element.into() } else { Self::Array(element) })
+            }
         }
     }
 
@@ -116,8 +111,8 @@ impl Type {
         match (self, self.facts()) {
             (Self::Array(_), Some(facts)) => facts.array_oid,
             (_, Some(facts)) => facts.oid,
-            (Self::Void, None) => 2278,
-            (_, None) => 705,
+            (Self::Void, None) => oid::VOID,
+            (_, None) => oid::UNKNOWN,
         }
     }
 

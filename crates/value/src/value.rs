@@ -79,21 +79,6 @@ impl Value {
         if let Self::Array(value) = self { Some(value) } else { None }
     }
 
-    /// Whether a client could not tell the two apart. Stricter than `==`: `1.0` is not identical to `1.00`.
-    pub fn is_identical(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Numeric(left), Self::Numeric(right)) => left == right && left.scale() == right.scale(),
-            (Self::Float(left), Self::Float(right)) => left.to_bits() == right.to_bits(),
-            (Self::Interval(left), Self::Interval(right)) => {
-                (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
-            }
-            (Self::Array(left), Self::Array(right)) => {
-                left.len() == right.len() && left.iter().zip(right.iter()).all(|(left, right)| left.is_identical(right))
-            }
-            _ => self == other,
-        }
-    }
-
     /// Roughly the memory that this value takes if it shares none, for enforcing limits.
     pub fn footprint(&self) -> usize {
         size_of::<Self>()

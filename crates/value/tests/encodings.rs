@@ -80,13 +80,11 @@ proptest! {
     #[test]
     fn keys_decode_to_equal_values(columns in columns()) {
         let bytes = encoded(key::encode, columns.iter().map(|column| &column.1));
-        let (mut reading, mut skipping) = (&bytes[..], &bytes[..]);
+        let mut reading = &bytes[..];
         for (of, value, _) in &columns {
             let decoded = key::decode(&mut reading).unwrap();
-            key::skip(&mut skipping).unwrap();
-            prop_assert_eq!(reading, skipping);
             prop_assert_eq!(&decoded, value);
-            prop_assert!(decoded.is_identical(value) || !key::round_trips(*of));
+            prop_assert!(are_identical(&decoded, value) || !key::round_trips(*of));
             let hasher = std::hash::RandomState::new();
             prop_assert_eq!(hasher.hash_one(&decoded), hasher.hash_one(value));
         }
@@ -98,7 +96,7 @@ proptest! {
         let bytes = encoded(row::encode, columns.iter().map(|column| &column.1));
         let (mut reading, mut skipping) = (row::Reader::new(&bytes), row::Reader::new(&bytes));
         for value in columns.iter().map(|column| &column.1).chain([&Value::Null]) {
-            prop_assert!(reading.read().unwrap().is_identical(value));
+            prop_assert!(are_identical(&reading.read().unwrap(), value));
             prop_assert_eq!(skipping.skip().unwrap(), encoded(row::encode, [value]));
         }
     }
@@ -109,10 +107,10 @@ proptest! {
             let (mut text, mut binary) = (Vec::new(), Vec::new());
             wire::write_text(value, &mut text);
             wire::write_binary(value, *of, &mut binary);
-            prop_assert!(wire::read_parameter(of.oid(), false, &text).unwrap().is_identical(value));
-            prop_assert!(wire::read_parameter(of.oid(), true, &binary).unwrap().is_identical(value));
+            prop_assert!(are_identical(&wire::read_parameter(of.oid(), false, &text).unwrap(), value));
+            prop_assert!(are_identical(&wire::read_parameter(of.oid(), true, &binary).unwrap(), value));
             let copy: Value = postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap();
-            prop_assert!(copy.is_identical(value));
+            prop_assert!(are_identical(&copy, value));
         }
     }
 
@@ -151,4 +149,19 @@ fn the_disk_formats_do_not_change() {
     let each = |encode| values.iter().map(|value| hex::encode(encoded(encode, [value]))).collect::<Vec<_>>().join(" ");
     assert_eq!(each(key::encode), "31616200 1905 16fed3 03 297ffeefff 350101ff00 3380000000000f4240 361901fe00");
     assert_eq!(each(row::encode), "426162 85 11d4fe 02 0a0402006aff 090200ff 0440420f0000000000 0b028100");
+}
+
+/// Whether a client could not tell the two apart. Stricter than `==`: `1.0` is not identical to `1.00`.
+fn are_identical(one: &Value, other: &Value) -> bool {
+    match (one, other) {
+        (Value::Numeric(left), Value::Numeric(right)) => left == right && left.scale() == right.scale(),
+        (Value::Float(left), Value::Float(right)) => left.to_bits() == right.to_bits(),
+        (Value::Interval(left), Value::Interval(right)) => {
+            (left.months, left.days, left.micros) == (right.months, right.days, right.micros)
+        }
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len() && left.iter().zip(right.iter()).all(|(left, right)| are_identical(left, right))
+        }
+        _ => one == other,
+    }
 }

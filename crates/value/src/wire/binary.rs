@@ -2,10 +2,8 @@
 
 use super::{parameter_type, read_text, read_utf8};
 use crate::numeric::{DIGITS_MAX, Rounding};
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, sqlstate};
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, oid, sqlstate};
 
-const OID: u32 = 26;
-const REAL: u32 = 700;
 const JSONB_VERSION: u8 = 1;
 
 const POSITIVE: u16 = 0;
@@ -61,8 +59,8 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
 /// Reads a value of the type `oid`, which may be one that only maps onto ours.
 pub(super) fn read(oid: u32, bytes: &[u8]) -> Result<Value> {
     Ok(match oid {
-        OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
-        REAL => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
+        oid::OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
+        oid::REAL => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
         _ => read_binary(parameter_type(oid)?, bytes)?,
     })
 }
