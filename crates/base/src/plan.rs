@@ -1,6 +1,6 @@
 //! The planner's result, as far as running nodes need it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,18 @@ impl Plan {
 
     pub fn relays(&self, writer: SiteId, holder: SiteId) -> &[SiteId] {
         self.relays.get(&(writer, holder)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The other sites that `site` always has business with: its holders, its writers, and the next hops of what it relays.
+    pub fn neighbours(&self, site: SiteId) -> BTreeSet<SiteId> {
+        let mut neighbours = self.placement.audience(site);
+        neighbours.extend(self.placement.holdings(site).flat_map(|(_, owner, _)| self.placement.writers(owner)));
+        for (&(writer, holder), relays) in &self.relays {
+            let path: Vec<_> = [writer].into_iter().chain(relays.iter().copied()).chain([holder]).collect();
+            neighbours.extend(path.windows(2).filter(|hop| hop[0] == site).map(|hop| hop[1]));
+        }
+        neighbours.remove(&site);
+        neighbours
     }
 
     /// How long a write waits for a fence at `holder` when nothing else is in its way: for the request to get there,

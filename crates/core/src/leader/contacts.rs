@@ -15,6 +15,9 @@ use crate::context::Context;
 use crate::message::{Body, Ping, Progress, Reply};
 use crate::site::{Frontier, SiteState};
 
+/// One for TCP, one for TLS and two for the nodes' own handshake.
+const CONNECTING_ROUND_TRIPS: u32 = 4;
+
 pub(super) struct Contacts {
     context: Arc<Context>,
     term: Term,
@@ -54,18 +57,14 @@ struct Heard {
 
 impl Contacts {
     pub fn new(context: Arc<Context>, term: Term, now: Moment) -> Self {
-        let (placement, own) = (context.placement(), context.site);
-        let mut neighbours = placement.audience(own);
-        neighbours.extend(placement.holdings(own).flat_map(|(_, owner, _)| placement.writers(owner)));
-        for (&(writer, holder), relays) in &context.plan.relays {
-            let path: Vec<_> = [writer].into_iter().chain(relays.iter().copied()).chain([holder]).collect();
-            neighbours.extend(path.windows(2).filter(|hop| hop[0] == own).map(|hop| hop[1]));
-        }
-        neighbours.remove(&own);
+        let neighbours = context.plan.neighbours(context.site);
         let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default() };
         for site in neighbours {
+            let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
-            contacts.contact(site).needed_until = Moment::MAX;
+            let contact = contacts.contact(site);
+            // Every node keeps connections to its site's neighbours, so these need no time to connect.
+            (contact.answered_at, contact.needed_until) = (answered_at, Moment::MAX);
         }
         contacts
     }
@@ -74,10 +73,13 @@ impl Contacts {
     pub fn need(&mut self, now: Moment, site: SiteId) {
         let until = now + 2 * self.context.tuning.wait_max;
         let round_trip = self.context.plan.round_trip(self.context.site, site);
+        // A change of schema calls every site at once, so the handshakes also wait for each other.
+        let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.silence;
         let contact = self.contact(site);
         if now >= contact.needed_until {
             // It has had no chance to answer yet.
-            (contact.answered_at, contact.is_ping_due) = (now + round_trip, true);
+            let connected_at = if contact.heard.is_some() { now } else { now + time_to_connect };
+            (contact.answered_at, contact.is_ping_due) = (connected_at + round_trip, true);
         }
         (contact.needed_until, contact.busy_until) = (contact.needed_until.max(until), until);
     }

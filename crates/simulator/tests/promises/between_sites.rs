@@ -1,8 +1,9 @@
 //! What is promised when sites are slow, lost or cut off.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::SiteId;
+use tidemark_base::{LayoutId, Placement, PlacementSpec, Plan, SiteId};
 use tidemark_core::{Freshness, Outcome, Refusal};
 use tidemark_simulator::{Fault, Observation, Op, Path, Return, Simulation, Violation};
 
@@ -218,4 +219,29 @@ fn a_block_waits_for_a_healthy_copy_rather_than_change_an_earlier_answer() -> Sc
     assert_eq!((count(Path::SnapshotAnswered), count(Path::SnapshotConflicted)), (40, 0));
     assert!(count(Path::ReadWaited) > 0);
     cluster.finish().map(drop)
+}
+
+#[test]
+fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> Script {
+    for (silence, commits) in [(millis(700), true), (millis(1900), false)] {
+        let mut mix = mix();
+        let spec = PlacementSpec { copies: Default::default(), ..mix.plan.placement.spec().clone() };
+        mix.plan = Arc::new(Plan {
+            placement: Placement::new(spec),
+            round_trips: mix.plan.round_trips.clone(),
+            relays: Default::default(),
+            lags: vec![millis(0); 3],
+            settings: Default::default(),
+        });
+        let mut cluster = start_with(mix)?;
+        cluster.inject(Fault::Cut(members(TOP), members(LOW)))?;
+        let create = Op::CreateOrDrop { name: 1, layout: LayoutId::PRIVATE };
+        let id = cluster.submit(members(TOP)[0], vec![create])?;
+        cluster.run_for(silence)?;
+        assert_eq!(cluster.outcome(id).cloned(), (!commits).then_some(Outcome::Refused(Refusal::Unreachable(LOW))));
+        cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
+        assert_eq!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), commits);
+        cluster.finish()?;
+    }
+    Ok(())
 }
