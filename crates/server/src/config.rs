@@ -86,7 +86,11 @@ impl Config {
     pub fn example(name: &str) -> Self {
         use std::time::Duration;
 
-        let spec = tidemark_base::PlacementSpec { sites: vec![("A".into(), 2), ("B".into(), 2)], ..Default::default() };
+        let spec = tidemark_base::PlacementSpec {
+            sites: vec![("A".into(), 2), ("B".into(), 2)],
+            groups: [("BOTH".into(), ["A".into(), "B".into()].into())].into(),
+            ..Default::default()
+        };
         let (near, far) = (Duration::ZERO, Duration::from_millis(100));
         let plan = Plan {
             placement: Placement::new(spec),

@@ -69,7 +69,9 @@ impl Driver {
                 self.around.disk.expect(polled);
                 outputs.drain(..).for_each(|output| self.carry_out(output));
             }
-            self.around.network.flush(clock::now(), |peer| self.around.switchboard.dial(peer));
+            let dial = |peer| self.around.switchboard.dial(peer);
+            self.around.network.flush(clock::now(), dial);
+            self.around.network.keep_in_touch(now, dial);
 
             let now = clock::now();
             let wake_at = self.node.wake_at().min(self.around.network.wake_at()).min(now + SLEEP_MAX);

@@ -67,7 +67,7 @@ impl Link {
 
     /// Whether the caller must dial now.
     pub fn start_dialing(&mut self, now: Moment) -> bool {
-        let start = self.sending.is_none() && !self.is_dialing && !self.held.is_empty() && now >= self.redial_at;
+        let start = self.sending.is_none() && !self.is_dialing && now >= self.redial_at;
         self.is_dialing |= start;
         start
     }

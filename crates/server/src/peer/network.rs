@@ -28,6 +28,7 @@ use crate::{PeerStatus, clock};
 
 /// What a peer's queue may hold however full the others are, so that a stuck peer silences nobody else.
 const QUEUE_BYTES_ASSURED: usize = 256 << 10;
+const NEIGHBOURS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq)]
 pub enum Arrival<M> {
@@ -53,11 +54,17 @@ pub struct Network {
     ready: Vec<Token>,
     /// Peers yet to be reported as [`Arrival::Closed`].
     closed: Vec<NodeId>,
+    /// The nodes of neighbouring sites, and when next to dial those that have no connection.
+    neighbours: Vec<NodeId>,
+    neighbours_due: Moment,
 }
 
 impl Network {
     pub fn new(config: Arc<Config>, poller: Poller, faults: Arc<LinkFaults>) -> Self {
+        let sites = config.plan.neighbours(config.node.site);
         Self {
+            neighbours: sites.into_iter().flat_map(|site| config.plan.placement.nodes(site)).collect(),
+            neighbours_due: Moment(0),
             config,
             poller,
             faults,
@@ -121,6 +128,20 @@ impl Network {
         broken.into_iter().for_each(|(token, error)| self.close(now, token, &error));
         let unsent = self.connections.values().map(Connection::unsent_bytes);
         self.queued_bytes = unsent.chain(self.links.values().map(Link::held_bytes)).sum();
+    }
+
+    /// Keeps a connection to every node of the neighbouring sites, although only leaders use them. Making one takes four
+    /// round trips, and a new leader that was silent for so long would be taken for lost. `dial` is as for `flush`.
+    pub fn keep_in_touch(&mut self, now: Moment, mut dial: impl FnMut(NodeId)) {
+        if now < self.neighbours_due {
+            return;
+        }
+        self.neighbours_due = now + NEIGHBOURS_INTERVAL;
+        for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
+            if self.links.entry(peer).or_default().start_dialing(now) {
+                dial(peer);
+            }
+        }
     }
 
     /// When to flush again if nothing else happens.

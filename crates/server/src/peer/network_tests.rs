@@ -104,6 +104,22 @@ fn a_message_waits_half_the_round_trip_and_the_slowness_in_force() {
 }
 
 #[test]
+fn every_node_of_a_neighbouring_site_is_dialed_before_there_is_anything_to_send() {
+    let (mut near, mut far) = (End::new("A-2"), End::new("B-1"));
+    let dialed = |near: &mut End, now| {
+        let mut dialed = Vec::new();
+        near.network.keep_in_touch(now, |peer| dialed.push(peer));
+        dialed
+    };
+    let other = NodeId { member: 1, ..far.node };
+    assert_eq!(dialed(&mut near, at(0)), [far.node, other]);
+    join(&mut near, &mut far);
+    near.network.dial_failed(at(1), other);
+    assert_eq!(dialed(&mut near, at(1000)), []);
+    assert_eq!(dialed(&mut near, at(2000)), [other]);
+}
+
+#[test]
 fn jitter_keeps_the_order() {
     let (mut near, mut far) = joined("A-1", "B-1");
     near.inject(&Faults { jitter_ms: 500.0, ..Faults::default() });
