@@ -1,11 +1,13 @@
 //! Finds what a user's password must be checked against.
 //!
 //! Nothing that a stranger sees tells a name that exists from one that does not: an unknown name waits as long, and
-//! gets a salt that, like a real one, is the same at every node and every time. Only the founder, whose name is no
-//! secret, is told apart, by not waiting.
+//! gets a salt that, like a real one, is the same at every node and every time. The founder needs nothing from the
+//! catalog, and is spared the wait at this machine and wherever its password has been proved before.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ring::hmac;
 use tidemark_base::Position;
 use tidemark_core::{Attempt, Freshness, ReadRequest};
@@ -14,16 +16,19 @@ use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::program::Identity;
+use crate::strangers::Origin;
 use crate::{Backend, FrontConfig, errors};
 
 /// How long a login waits for the present, so as to see a role that was changed a moment ago at another node or site.
 /// After that it makes do with what this node has, since reads must go on in a partition.
 const PRESENT_WAIT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const FOUNDER_ORIGINS_MAX: usize = 65_536;
 
 pub struct Accounts {
     founder: String,
     founder_verifier: Verifier,
+    founder_origins: Mutex<BTreeSet<Origin>>,
     salts: hmac::Key,
 }
 
@@ -41,18 +46,29 @@ impl Accounts {
         let shared = hmac::Key::new(hmac::HMAC_SHA256, &config.shared_secret);
         let salts = hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&shared, b"tidemark login salts").as_ref());
         let founder_verifier = Verifier::new(&config.password, salt(&salts, &config.user));
-        Self { founder: config.user.clone(), founder_verifier, salts }
+        Self { founder: config.user.clone(), founder_verifier, founder_origins: Mutex::default(), salts }
     }
 
-    pub async fn find(&self, user: &str, backend: &dyn Backend) -> Result<Account> {
+    pub async fn find(&self, user: &str, origin: Origin, backend: &dyn Backend) -> Result<Account> {
+        let in_catalog = look_up(&user[..user.floor_char_boundary(NAME_BYTES_MAX)], backend);
         if user == self.founder {
+            if !origin.is_loopback() && !self.founder_origins.lock().contains(&origin) {
+                let _ = in_catalog.await;
+            }
             return Ok(Account { verifier: self.founder_verifier.clone(), identity: None, position: Position::MIN });
         }
-        let (role, position) = look_up(&user[..user.floor_char_boundary(NAME_BYTES_MAX)], backend).await?;
+        let (role, position) = in_catalog.await?;
         // No role has the serial 0, so even a proof for a decoy would give no rights.
         let Role { name, serial, verifier, .. } = role.filter(|role| role.can_log_in).unwrap_or_default();
         let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
         Ok(Account { verifier, identity: Some(Identity { name, serial }), position })
+    }
+
+    pub fn note_proved(&self, user: &str, origin: Origin) {
+        let mut origins = self.founder_origins.lock();
+        if user == self.founder && origins.len() < FOUNDER_ORIGINS_MAX {
+            origins.insert(origin);
+        }
     }
 }
 
@@ -72,4 +88,50 @@ async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Pos
 
 fn salt(key: &hmac::Key, user: &str) -> [u8; 16] {
     *hmac::sign(key, user.as_bytes()).as_ref().first_chunk().expect("a tag has 32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use tidemark_base::Moment;
+    use tidemark_core::{Request, Ticket, View};
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::Submitted;
+    use crate::strangers::origin;
+
+    struct CountingLooks(watch::Receiver<Option<Arc<View>>>, AtomicUsize);
+
+    impl Backend for CountingLooks {
+        fn views(&self) -> &watch::Receiver<Option<Arc<View>>> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            &self.0
+        }
+
+        fn submit(&self, _: Request) -> Submitted {
+            unreachable!("a login writes nothing")
+        }
+
+        fn cancel(&self, _: Ticket) {}
+
+        fn now(&self) -> Moment {
+            Moment(0)
+        }
+    }
+
+    #[tokio::test]
+    async fn the_founder_is_looked_up_like_anyone_until_it_has_logged_in_from_there() {
+        let accounts = Accounts::new(&FrontConfig::new("founder", "secret"));
+        let looks = async |from| {
+            let backend = CountingLooks(watch::channel(None).1, AtomicUsize::new(0));
+            accounts.find("founder", origin(from), &backend).await.unwrap();
+            backend.1.into_inner()
+        };
+        accounts.note_proved("founder", origin("10.0.0.1"));
+        accounts.note_proved("desk", origin("10.0.0.2"));
+        assert_eq!([looks("10.0.0.1").await, looks("10.0.0.2").await, looks("127.0.0.1").await], [0, 1, 0]);
+    }
 }

@@ -15,12 +15,19 @@ pub struct FrontConfig {
     /// The same at every node, so that all give an unknown user the same salt.
     pub shared_secret: Vec<u8>,
     /// If given, clients must use TLS.
-    pub tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<Tls>,
     pub limits: Limits,
     /// Keep a clone, to watch the connections from outside.
     pub connections: Connections,
     /// Likewise, for the transactions.
     pub tally: Arc<Tally>,
+}
+
+#[derive(Clone)]
+pub struct Tls {
+    pub config: Arc<ServerConfig>,
+    /// The certificate that `config` shows, to which clients may bind their proof of the password.
+    pub certificate_pem: Vec<u8>,
 }
 
 impl FrontConfig {
@@ -34,6 +41,7 @@ impl FrontConfig {
 
 #[derive(Clone, Debug)]
 pub struct Limits {
+    /// Those that are still logging in share what the others leave of this, and give way when it runs out.
     pub connections_max: usize,
     /// What all connections together may hold in large messages, open transactions and unsent answers.
     pub memory_bytes_max: usize,

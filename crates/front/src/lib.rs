@@ -25,14 +25,16 @@ mod session;
 mod settings;
 mod shared;
 mod shedding;
+mod strangers;
 mod tally;
 mod trial;
 
 pub use backend::{Backend, Submitted};
-pub use config::{FrontConfig, Limits};
+pub use config::{FrontConfig, Limits, Tls};
 pub use listener::serve;
 pub use panics::{Layer, current_layer};
 pub use program::SqlExecutor;
 pub use registry::Connections;
+pub use strangers::{Guest, Lobby, Origin, Seldom};
 pub use tally::{Blame, LATENCY_BOUNDS_MS, Tally, Traffic, Transactions};
 pub use tokio_rustls::rustls;

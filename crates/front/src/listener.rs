@@ -1,6 +1,10 @@
 //! Accepts connections, and takes each through its login to a session.
+//!
+//! Until it has logged in, a connection is a guest of the [`Lobby`], which has all the room that sessions leave. So a
+//! crowd of terminals that the node can hold gets in whole, and strangers can keep none of them out.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,13 +22,18 @@ use crate::registry::Registration;
 use crate::session::{Login, Session};
 use crate::settings::Settings;
 use crate::shared::Front;
+use crate::strangers::{Guest, Lobby, Metered, Origin};
+use crate::tally::LoginOutcome;
 use crate::trial::end_abandoned_trials;
 use crate::{Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
 const SPARE_CONNECTIONS: usize = 64;
+/// Evicted connections that have yet to close. Beyond this, newcomers wait for them.
+const LEAVING_MAX: usize = 16;
 /// How long a login waits for the node to catch up, before the client is sent on to its next host.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(250);
+const LOGGED_NAME_LETTERS_MAX: usize = 63;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 /// A terminal that loses power does not close its connection. This finds it out in two minutes.
@@ -46,14 +55,19 @@ pub async fn serve(
     background.spawn(build_indexes(front.backend.clone()));
     background.spawn(end_abandoned_trials(front.backend.clone()));
     let mut connections = JoinSet::new();
+    let places = front.limits.connections_max + SPARE_CONNECTIONS;
+    let lobby = Lobby::new("client", places);
     tokio::pin!(shutdown);
     loop {
-        let has_room = connections.len() < front.limits.connections_max + SPARE_CONNECTIONS;
+        let has_room = connections.len() < places + LEAVING_MAX;
         tokio::select! {
             () = &mut shutdown => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if has_room => match accepted {
-                Ok((stream, _)) => drop(connections.spawn(connect(front.clone(), front.registry.register(), stream))),
+                Ok((stream, address)) => {
+                    lobby.resize(places - front.registry.count());
+                    connections.spawn(connect(front.clone(), Arc::new(lobby.enter(address.ip().into())), stream));
+                }
                 // Most likely out of file descriptors, which passes when some connection ends.
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -69,42 +83,70 @@ pub async fn serve(
     Ok(())
 }
 
-async fn connect(front: Arc<Front>, registration: Registration, stream: TcpStream) {
+async fn connect(front: Arc<Front>, guest: Arc<Guest>, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
-    let mut socket = Socket::new(stream, &front.memory);
+    let mut socket = Socket::new(Metered::new(stream, &guest), &front.memory);
     // Boxed, so that the many idle connections do not each keep room for a login.
-    let login = Box::pin(timeout(front.limits.login_time_max, log_in(&front, &mut socket))).await;
-    match login.unwrap_or(Err(Hangup::Quiet)) {
-        Ok(login) => Session::new(front, socket, registration, login).run().await,
+    match Box::pin(admit(&front, &mut socket, guest)).await {
+        Ok((login, registration)) => Session::new(front, socket, registration, login).run().await,
         Err(hangup) => socket.hang_up(hangup).await,
     }
 }
 
-async fn log_in(front: &Front, socket: &mut Socket) -> Result<Login, Hangup> {
-    let parameters = match front.gate.greet(socket).await? {
+async fn admit(front: &Front, socket: &mut Socket, guest: Arc<Guest>) -> Result<(Login, Registration), Hangup> {
+    let login = pin!(timeout(front.limits.login_time_max, log_in(front, socket, guest.origin())));
+    let Some(login) = guest.unless_evicted(login).await else {
+        front.tally.count_login(LoginOutcome::Evicted);
+        return Err(too_many_clients());
+    };
+    login.unwrap_or(Err(Hangup::Quiet))
+}
+
+async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(Login, Registration), Hangup> {
+    let parameters = match front.gate.greet(socket, origin).await? {
         Greeting::Startup(parameters) => parameters,
         Greeting::Cancel(key) => {
             front.registry.cancel(key);
             return Err(Hangup::Quiet);
         }
     };
-    if front.registry.count() > front.limits.connections_max {
-        return Err(SqlError::new(sqlstate::TOO_MANY_CONNECTIONS, "sorry, too many clients already").into());
+    if front.registry.count() >= front.limits.connections_max {
+        return Err(refuse_as_full(front));
     }
     let mut views = front.backend.views().clone();
     let _ = timeout(CATCH_UP_WAIT, views.wait_for(Option::is_some)).await;
     let (plan, site) =
         views.borrow().as_ref().map(|view| (view.plan().clone(), view.site())).ok_or_else(errors::catching_up)?;
     let user = parameters.get("user").cloned().unwrap_or_default();
-    let Account { verifier, identity, position } = front.accounts.find(&user, &*front.backend).await?;
-    front.gate.authenticate(socket, &user, verifier).await?;
-    Ok(Login {
-        user,
-        identity: identity.map(Arc::new),
-        position,
-        settings: Settings::at_startup(&parameters)?,
-        plan,
-        site,
-    })
+    let Account { verifier, identity, position } = front.accounts.find(&user, origin, &*front.backend).await?;
+    // Boxed, so that a connection that says nothing holds little.
+    let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
+    if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
+        front.tally.count_login(LoginOutcome::WrongPassword);
+        if front.wrong_password_warning.is_due() {
+            // The name is the stranger's own text.
+            let user: String = user.chars().take(LOGGED_NAME_LETTERS_MAX).collect();
+            tracing::warn!(%origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
+        }
+    }
+    proof?;
+    front.accounts.note_proved(&user, origin);
+    let settings = Settings::at_startup(&parameters)?;
+    let registration = front.registry.register(front.limits.connections_max).ok_or_else(|| refuse_as_full(front))?;
+    front.tally.count_login(LoginOutcome::Accepted);
+    Ok((Login { user, identity: identity.map(Arc::new), position, settings, plan, site }, registration))
+}
+
+fn refuse_as_full(front: &Front) -> Hangup {
+    front.tally.count_login(LoginOutcome::NodeFull);
+    if front.full_warning.is_due() {
+        let limit = front.limits.connections_max;
+        tracing::warn!(limit, "refusing clients; more need a larger --memory-mib, or a higher limit on open files");
+    }
+    too_many_clients()
+}
+
+fn too_many_clients() -> Hangup {
+    SqlError::new(sqlstate::TOO_MANY_CONNECTIONS, "sorry, too many clients already").into()
 }

@@ -1,4 +1,4 @@
-//! The open connections, so that a cancel request or a shutdown can reach them.
+//! The connections that have logged in, so that a cancel request or a shutdown can reach them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +8,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 #[derive(Default)]
-pub struct Registry(Mutex<FxHashMap<u64, Arc<Signals>>>);
+pub struct Registry {
+    connections: Mutex<FxHashMap<u64, Arc<Signals>>>,
+    /// Set and read under that lock, so that a login that ends during a shutdown hears of it.
+    is_closing: AtomicBool,
+}
 
 /// What an operator may know of the registry.
 #[derive(Clone, Default)]
@@ -37,35 +41,42 @@ impl Connections {
 }
 
 impl Registry {
-    pub fn register(self: &Arc<Self>) -> Registration {
-        let signals = Arc::<Signals>::default();
-        let mut connections = self.0.lock();
+    /// `None` if there are `connections_max` already.
+    pub fn register(self: &Arc<Self>, connections_max: usize) -> Option<Registration> {
+        let mut connections = self.connections.lock();
+        if connections.len() >= connections_max {
+            return None;
+        }
+        let closing = self.is_closing.load(Ordering::Relaxed).into();
+        let signals = Arc::new(Signals { closing, ..Signals::default() });
         // Clients expect a positive process id.
         let mut keys = std::iter::repeat_with(|| (rand::random::<u64>() >> 1) | (1 << 32));
         let key = keys.find(|key| !connections.contains_key(key)).expect("the keys never end");
         connections.insert(key, signals.clone());
-        Registration { key, signals, registry: self.clone() }
+        Some(Registration { key, signals, registry: self.clone() })
     }
 
     pub fn count(&self) -> usize {
-        self.0.lock().len()
+        self.connections.lock().len()
     }
 
     pub fn cancel(&self, key: u64) {
-        if let Some(signals) = self.0.lock().get(&key) {
+        if let Some(signals) = self.connections.lock().get(&key) {
             signals.raise(&signals.cancelled);
         }
     }
 
     /// Asks every connection to end once it is not in the middle of a statement.
     pub fn close_all(&self) {
-        self.0.lock().values().for_each(|signals| signals.raise(&signals.closing));
+        let connections = self.connections.lock();
+        self.is_closing.store(true, Ordering::Relaxed);
+        connections.values().for_each(|signals| signals.raise(&signals.closing));
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.registry.0.lock().remove(&self.key);
+        self.registry.connections.lock().remove(&self.key);
     }
 }
 
@@ -90,5 +101,20 @@ impl Signals {
     fn raise(&self, flag: &AtomicBool) {
         flag.store(true, Ordering::Relaxed);
         self.changed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_is_refused_until_one_is_free_and_a_latecomer_hears_of_a_shutdown() {
+        let registry = Arc::<Registry>::default();
+        let first = registry.register(1).unwrap();
+        assert!(registry.register(1).is_none());
+        registry.close_all();
+        drop(first);
+        assert!(registry.register(1).unwrap().signals.closing.load(Ordering::Relaxed));
     }
 }

@@ -1,4 +1,4 @@
-//! Counts what became of this node's transactions, for operators.
+//! Counts what became of this node's transactions and logins, for operators.
 //!
 //! Counting is a few relaxed additions: it takes no lock and allocates nothing, also when every transaction is being
 //! refused. A reading may therefore catch a transaction in one counter and not yet in the next.
@@ -31,8 +31,21 @@ const REFUSALS: [SqlState; 6] = [
 /// The refusals that name a site.
 const BLAMING: [SqlState; 2] = [sqlstate::SITE_UNREACHABLE, sqlstate::COPY_TOO_STALE];
 
+/// How an attempt to log in ended. Those that the client gave up or garbled are not counted.
+#[derive(Clone, Copy)]
+pub(crate) enum LoginOutcome {
+    Accepted,
+    WrongPassword,
+    NodeFull,
+    Evicted,
+}
+
+/// In the order of [`LoginOutcome`].
+const LOGIN_OUTCOMES: [&str; 4] = ["accepted", "wrong_password", "node_full", "evicted"];
+
 #[derive(Default)]
 pub struct Tally {
+    logins: [AtomicU64; LOGIN_OUTCOMES.len()],
     reads: Counters,
     writes: Counters,
     refusals: [AtomicU64; REFUSALS.len()],
@@ -50,6 +63,9 @@ pub struct Traffic {
     /// By SQLSTATE.
     pub refusals: Vec<(String, u64)>,
     pub blame: Vec<Blame>,
+    /// By outcome.
+    #[serde(default)]
+    pub logins: Vec<(String, u64)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,13 +95,14 @@ impl Tally {
         Traffic {
             reads: self.reads.read(),
             writes: self.writes.read(),
-            refusals: REFUSALS
-                .iter()
-                .zip(&self.refusals)
-                .map(|(code, count)| (code.to_string(), load(count)))
-                .collect(),
+            refusals: named(&REFUSALS, &self.refusals),
+            logins: named(&LOGIN_OUTCOMES, &self.logins),
             blame: placement.sites().zip(self.blame(placement)).flat_map(of_site).collect(),
         }
+    }
+
+    pub(crate) fn count_login(&self, outcome: LoginOutcome) {
+        add(&self.logins[outcome as usize], 1);
     }
 
     pub(crate) fn count_commit(&self, is_write: bool, latency: Duration) {
@@ -149,6 +166,10 @@ impl Counters {
             unknown: load(&self.unknown),
         }
     }
+}
+
+fn named(names: &[impl ToString], counters: &[AtomicU64]) -> Vec<(String, u64)> {
+    names.iter().zip(counters).map(|(name, counter)| (name.to_string(), load(counter))).collect()
 }
 
 fn add(counter: &AtomicU64, amount: u64) {

@@ -1,48 +1,32 @@
-//! Holds a bounded number of connections that have yet to prove anything.
-//!
-//! If a full lobby made newcomers wait, a stranger could keep every peer and operator out just by connecting and
-//! saying nothing. So a newcomer always gets in, and the address that holds the most places gives up its oldest.
+//! Serves a port whose callers wait in a [`Lobby`] for as long as they are attended.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use axum::serve::Listener;
+use tidemark_front::Lobby;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 
 /// Runs `attend` on a task for each connection, for ever. A task may be dropped at any `await`, to make room.
-pub async fn serve<Work>(mut listener: TcpListener, places: usize, attend: impl Fn(TcpStream, SocketAddr) -> Work)
-where
+pub async fn serve<Work>(
+    mut listener: TcpListener,
+    port: &'static str,
+    places: usize,
+    attend: impl Fn(TcpStream, SocketAddr) -> Work,
+) where
     Work: Future<Output = ()> + Send + 'static,
 {
-    let mut guests: Vec<Guest> = Vec::new();
+    let (lobby, mut tasks) = (Lobby::new(port, places), JoinSet::new());
     loop {
+        // An evicted guest's socket is closed only once its task has ended.
+        while tasks.len() > places {
+            tasks.join_next().await;
+        }
         // This one waits and tries again when there are no file descriptors left.
         let (stream, address) = Listener::accept(&mut listener).await;
-        guests.retain(|guest| !guest.task.is_finished());
-        if guests.len() >= places {
-            let evicted = guests.remove(oldest_of_busiest_address(&guests)).task;
-            evicted.abort();
-            // Its socket is closed only once it has ended.
-            let _ = evicted.await;
-        }
-        guests.push(Guest { address: address.ip(), task: tokio::spawn(attend(stream, address)) });
+        let (guest, work) = (lobby.enter(address.ip().into()), attend(stream, address));
+        tasks.spawn(async move { guest.unless_evicted(work).await });
     }
-}
-
-struct Guest {
-    address: IpAddr,
-    task: JoinHandle<()>,
-}
-
-/// `guests` are in order of arrival.
-fn oldest_of_busiest_address(guests: &[Guest]) -> usize {
-    let mut places_held = BTreeMap::<IpAddr, usize>::new();
-    for guest in guests {
-        *places_held.entry(guest.address).or_default() += 1;
-    }
-    let most = places_held.values().max();
-    guests.iter().position(|guest| places_held.get(&guest.address) == most).expect("a full lobby has guests")
 }
 
 #[cfg(test)]
@@ -66,7 +50,7 @@ mod tests {
     async fn a_silent_crowd_displaces_only_its_own() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let lobby = listener.local_addr().unwrap();
-        tokio::spawn(serve(listener, 4, async |mut stream, _| {
+        tokio::spawn(serve(listener, "test", 4, async |mut stream, _| {
             if let Ok(byte) = stream.read_u8().await {
                 let _ = stream.write_u8(byte).await;
             }

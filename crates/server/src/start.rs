@@ -100,7 +100,7 @@ impl Parts {
         let admin = Admin {
             token: config.secrets.admin_token.clone(),
             fault_token: config.secrets.fault_token.clone(),
-            tls: config.tls.as_ref().map(|tls| tls.public.clone().into()),
+            tls: config.tls.as_ref().map(|tls| tls.public.config.clone().into()),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),

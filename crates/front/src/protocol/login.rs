@@ -6,20 +6,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Buf;
-use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
+use bytes::{Buf, Bytes};
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
 use tidemark_sql::Verifier;
 use tidemark_value::{SqlError, sqlstate};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
+use super::guesses::Guesses;
 use super::{Frame, Hangup, Socket, reply, tag};
 use crate::FrontConfig;
+use crate::strangers::{Origin, Pace, Turns};
 
 /// Nobody who has not logged in may make the node hold more than this.
 const MESSAGE_BYTES_MAX: usize = 10_000;
+/// Each takes far more room once it is decoded.
+const PARAMETERS_MAX: usize = 100;
 const CANCEL_REQUEST: i32 = 80_877_102;
 const AUTHENTICATION_OK: u32 = 0;
 const AUTHENTICATION_SASL: u32 = 10;
@@ -32,8 +36,16 @@ const CHALLENGES_MAX: usize = 1;
 /// ...but nobody waits longer than this for one that is slow or far away.
 const CHALLENGE_TURN: Duration = Duration::from_millis(4);
 
+/// A TLS handshake costs the threads that serve transactions as much as several of those, and its caller nothing.
+const HANDSHAKES_PER_SECOND_MAX: u32 = 2000;
+
 pub struct Gate {
+    handshakes: Pace,
+    /// Taken before `challenges`, so that an origin whose clients never answer cannot fill the queue for those.
+    challenge_turns: Turns<Origin>,
     challenges: Semaphore,
+    guesses: Guesses,
+    scram: ScramServerAuth,
     tls: Option<TlsAcceptor>,
     patience: Duration,
 }
@@ -48,15 +60,23 @@ pub enum Greeting {
 
 impl Gate {
     pub fn new(config: &FrontConfig) -> Self {
+        let mut scram = ScramServerAuth::new();
+        if let Some(Err(error)) = config.tls.as_ref().map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
+            tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
+        }
         Self {
+            handshakes: Pace::per_second(HANDSHAKES_PER_SECOND_MAX),
+            challenge_turns: Turns::default(),
             challenges: Semaphore::new(CHALLENGES_MAX),
-            tls: config.tls.clone().map(TlsAcceptor::from),
+            guesses: Guesses::default(),
+            scram,
+            tls: config.tls.as_ref().map(|tls| tls.config.clone().into()),
             patience: config.limits.login_time_max,
         }
     }
 
     /// Settles encryption, and reads the client's first real message.
-    pub async fn greet(&self, socket: &mut Socket) -> Result<Greeting, Hangup> {
+    pub async fn greet(&self, socket: &mut Socket, origin: Origin) -> Result<Greeting, Hangup> {
         let (mut asked_tls, mut asked_gss) = (false, false);
         loop {
             let mut body = socket.untagged_body(MESSAGE_BYTES_MAX).await?;
@@ -64,6 +84,9 @@ impl Gate {
             match code.ok_or_else(|| Hangup::violation("invalid length of startup packet"))? {
                 SslRequest::BODY_MAGIC_NUMBER if !asked_tls => {
                     asked_tls = true;
+                    if self.tls.is_some() {
+                        self.handshakes.wait(origin).await;
+                    }
                     socket.output.push(if self.tls.is_some() { b'S' } else { b'N' });
                     socket.flush(self.patience).await?;
                     if let Some(acceptor) = &self.tls {
@@ -84,42 +107,70 @@ impl Gate {
                     let error = SqlError::new(sqlstate::INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
                     return Err(error.with_hint("Connect with sslmode=verify-full.").into());
                 }
+                _ if body[4..].split(|&byte| byte == 0).count() / 2 > PARAMETERS_MAX + 1 => {
+                    return Err(Hangup::violation(format!("more than {PARAMETERS_MAX} startup parameters")));
+                }
                 _ => return Ok(Greeting::Startup(negotiate(socket, Frame { tag: 0, body }.decode()?))),
             }
         }
     }
 
     /// An unknown user goes through the same steps as a wrong password, and gets the same answer.
-    pub async fn authenticate(&self, socket: &mut Socket, user: &str, verifier: Verifier) -> Result<(), Hangup> {
-        let mechanisms = [SCRAM_SHA_256_METHOD.as_bytes(), b"\0\0"].concat();
-        let first: SASLInitialResponse = self.ask(socket, AUTHENTICATION_SASL, &mechanisms).await?.decode()?;
-        if first.auth_method != SCRAM_SHA_256_METHOD {
-            return Err(Hangup::violation("client selected an invalid SASL authentication mechanism"));
-        }
+    pub async fn authenticate(
+        &self,
+        socket: &mut Socket,
+        origin: Origin,
+        user: &str,
+        verifier: Verifier,
+    ) -> Result<(), Hangup> {
+        let first = self.agree_on_mechanism(socket).await?;
         let secret = ScramSecret::Verifier {
             salt: verifier.salt,
             iterations: verifier.iterations.get() as usize,
             stored_key: verifier.stored_key.into(),
             server_key: verifier.server_key.into(),
         };
-        let (challenge, waiting) = ScramServerAuth::new()
-            .on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret)
+        let (challenge, waiting) = self
+            .scram
+            .on_client_first_message_with_secret(&first, secret)
             .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
+        let of_origin = self.challenge_turns.take(origin).await;
         let turn = self.challenges.acquire().await.expect("the semaphore is never closed");
         let proof = {
             let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes());
             tokio::pin!(proof);
             let prompt = tokio::time::timeout(CHALLENGE_TURN, &mut proof).await;
-            drop(turn);
+            drop((turn, of_origin));
             if let Ok(proof) = prompt { proof } else { proof.await }?
         };
-        let Ok(signature) = waiting.on_client_final_message(&proof.body) else {
+        let signature = tokio::select! {
+            biased;
+            signature = self.guesses.check(origin, user, || waiting.on_client_final_message(&proof.body).ok()) => signature,
+            () = socket.closed() => return Err(Hangup::Quiet),
+        };
+        let Some(signature) = signature else {
             let message = format!("password authentication failed for user \"{user}\"");
             return Err(SqlError::new(sqlstate::INVALID_PASSWORD, message).into());
         };
         reply::authentication(&mut socket.output, AUTHENTICATION_SASL_FINAL, signature.as_bytes());
         reply::authentication(&mut socket.output, AUTHENTICATION_OK, &[]);
         Ok(())
+    }
+
+    /// Returns the client's first SCRAM message. With `-PLUS` its proof will cover the certificate that it saw, so
+    /// someone in the middle cannot pass it on.
+    async fn agree_on_mechanism(&self, socket: &mut Socket) -> Result<Bytes, Hangup> {
+        let offer = match self.scram.supports_channel_binding() {
+            true => format!("{SCRAM_SHA_256_PLUS_METHOD}\0{SCRAM_SHA_256_METHOD}\0\0"),
+            false => format!("{SCRAM_SHA_256_METHOD}\0\0"),
+        };
+        let choice: SASLInitialResponse = self.ask(socket, AUTHENTICATION_SASL, offer.as_bytes()).await?.decode()?;
+        let first = choice.data.unwrap_or_default();
+        let fitting = if first.starts_with(b"p=") { SCRAM_SHA_256_PLUS_METHOD } else { SCRAM_SHA_256_METHOD };
+        if choice.auth_method != fitting {
+            return Err(Hangup::violation("client selected an invalid SASL authentication mechanism"));
+        }
+        Ok(first)
     }
 
     async fn ask(&self, socket: &mut Socket, code: u32, data: &[u8]) -> Result<Frame, Hangup> {

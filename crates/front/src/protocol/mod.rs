@@ -1,5 +1,6 @@
 //! The PostgreSQL protocol, version 3.0: bytes in and out, and the login. Nothing here knows of transactions.
 
+mod guesses;
 pub mod login;
 pub mod reply;
 mod socket;

@@ -36,7 +36,7 @@ impl Reading {
     }
 
     fn transactions(&self, out: &mut Metrics) -> Result {
-        let Traffic { reads, writes, refusals, blame } = &self.traffic;
+        let Traffic { reads, writes, refusals, blame, logins } = &self.traffic;
         let kinds = [("read", reads), ("write", writes)];
         let outcomes = kinds.into_iter().flat_map(|(kind, counts)| {
             [
@@ -55,8 +55,10 @@ impl Reading {
         let blame =
             blame.map(|entry| ([("sqlstate", &entry.sqlstate[..]), ("blamed", &entry.site[..])], entry.count as f64));
         out.counters("tidemark_refusals_blamed", "Refusals that name a site.", blame)?;
+        let logins = logins.iter().map(|(outcome, count)| ([("outcome", &outcome[..])], *count as f64));
+        out.counters("tidemark_logins", "Attempts to log in.", logins)?;
         let NodeStatus { core, client_connections, .. } = &self.status;
-        out.gauge("tidemark_client_connections", "Open client connections.", *client_connections as f64)?;
+        out.gauge("tidemark_client_connections", "Clients that are logged in.", *client_connections as f64)?;
         out.gauge("tidemark_requests_open", "Writes from this node that await an outcome.", core.requests_open as f64)?;
         out.gauge("tidemark_transactions_waiting", "Writes set aside at the leader.", core.transactions_waiting as f64)
     }

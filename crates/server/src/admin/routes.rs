@@ -58,7 +58,7 @@ impl Admin {
             .route("/ready", get(ready));
         let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
-        lobby::serve(listener, CONNECTIONS_MAX, |stream, _| {
+        lobby::serve(listener, "admin", CONNECTIONS_MAX, |stream, _| {
             let request = answer_one_request(stream, tls.clone(), router.clone());
             // A caller that fails or dawdles concerns nobody else.
             async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }

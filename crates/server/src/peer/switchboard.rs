@@ -1,13 +1,14 @@
 //! Dials and accepts connections, and hands each on once the other end has proved who it is.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::NodeId;
 use tidemark_core::Input;
+use tidemark_front::Seldom;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -32,8 +33,6 @@ const SNAPSHOTS_SENT_MAX: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Every try at a snapshot costs its source a flush.
 const SNAPSHOT_PAUSE_MAX: Duration = Duration::from_secs(3);
-/// A peer that is down, or a port scanner, must not fill the log.
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Switchboard {
     config: Arc<Config>,
@@ -45,7 +44,7 @@ pub struct Switchboard {
     snapshots_sent: Semaphore,
     /// How long to wait if the next fetch fails.
     snapshot_pause: Mutex<Duration>,
-    last_warning: Mutex<Option<Instant>>,
+    warning: Seldom,
 }
 
 impl Switchboard {
@@ -57,18 +56,8 @@ impl Switchboard {
         injector: Arc<Injector>,
     ) -> Arc<Self> {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
-        let (snapshot_pause, last_warning) = (Mutex::new(RETRY_PAUSE), Mutex::default());
-        Arc::new(Self {
-            config,
-            handshake,
-            runtime,
-            mailbox,
-            disk,
-            injector,
-            snapshots_sent,
-            snapshot_pause,
-            last_warning,
-        })
+        let (snapshot_pause, warning) = (Mutex::new(RETRY_PAUSE), Seldom::default());
+        Arc::new(Self { config, handshake, runtime, mailbox, disk, injector, snapshots_sent, snapshot_pause, warning })
     }
 
     /// Posts [`Event::Connected`] or [`Event::DialFailed`].
@@ -112,7 +101,7 @@ impl Switchboard {
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
-        lobby::serve(listener, HANDSHAKES_MAX, |socket, address| {
+        lobby::serve(listener, "peer", HANDSHAKES_MAX, |socket, address| {
             let own = self.clone();
             async move {
                 let call = own.identify(socket).await;
@@ -174,12 +163,10 @@ impl Switchboard {
     }
 
     fn complain(&self, error: &anyhow::Error) {
-        let mut last_warning = self.last_warning.lock();
-        if last_warning.is_some_and(|last| last.elapsed() < WARNING_INTERVAL) {
-            debug!("{error:#}");
-        } else {
-            *last_warning = Some(Instant::now());
+        if self.warning.is_due() {
             warn!("{error:#}");
+        } else {
+            debug!("{error:#}");
         }
     }
 }

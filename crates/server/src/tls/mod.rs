@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 pub use authority::Authority;
 use ring::digest;
+use tidemark_front::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::{Resumption, verify_server_name};
@@ -29,7 +30,7 @@ const KEY_FILE: &str = "node.key";
 /// A node's certificate and key, ready for each use.
 pub struct Credentials {
     /// For clients and operators, who prove themselves with a password or a token.
-    pub public: Arc<ServerConfig>,
+    pub public: Tls,
     /// For other nodes, which must show a certificate too.
     pub peers: TlsAcceptor,
     pub dialer: Trust,
@@ -49,7 +50,8 @@ impl Credentials {
     pub fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
         let load = || {
             let roots = Arc::new(roots(&folder.join(AUTHORITY_FILE))?);
-            let chain = vec![CertificateDer::from_pem_file(folder.join(CERTIFICATE_FILE)).context(CERTIFICATE_FILE)?];
+            let certificate_pem = std::fs::read(folder.join(CERTIFICATE_FILE)).context(CERTIFICATE_FILE)?;
+            let chain = vec![CertificateDer::from_pem_slice(&certificate_pem).context(CERTIFICATE_FILE)?];
             let key = PrivateKeyDer::from_pem_slice(private_files::read(&folder.join(KEY_FILE))?.as_bytes())?;
             check_identity(&chain, node)?;
             let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
@@ -65,7 +67,8 @@ impl Credentials {
                 config.send_tls13_tickets = 0;
                 anyhow::Ok(Arc::new(config))
             };
-            let (public, peers) = (listening(WebPkiClientVerifier::no_client_auth())?, listening(verifier)?.into());
+            let public = Tls { config: listening(WebPkiClientVerifier::no_client_auth())?, certificate_pem };
+            let peers = listening(verifier)?.into();
             let dialer = calling().with_root_certificates(roots).with_client_auth_cert(chain, key)?;
             anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer) })
         };

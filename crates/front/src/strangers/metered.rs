@@ -1,0 +1,75 @@
+//! Makes a guest take another place in the lobby for every few kilobytes that it sends.
+//!
+//! It sits beneath TLS, which keeps up to 64 KiB of a message that is never finished. So the lobby bounds memory, and
+//! not only sockets.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::Guest;
+
+/// A whole login usually fits in one place, even with post-quantum keys in its TLS hello.
+const PLACE_BYTES: usize = 4 << 10;
+
+pub struct Metered {
+    stream: TcpStream,
+    /// `None` from the first read after it has left the lobby.
+    guest: Option<Weak<Guest>>,
+    bytes_unpaid: usize,
+}
+
+impl Metered {
+    pub fn new(stream: TcpStream, guest: &Arc<Guest>) -> Self {
+        Self { stream, guest: Some(Arc::downgrade(guest)), bytes_unpaid: 0 }
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        let Some(guest) = self.guest.as_ref().and_then(Weak::upgrade) else {
+            self.guest = None;
+            return;
+        };
+        self.bytes_unpaid += bytes;
+        (0..self.bytes_unpaid / PLACE_BYTES).for_each(|_| guest.take_place());
+        self.bytes_unpaid %= PLACE_BYTES;
+    }
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.charge(buffer.filled().len() - before);
+        poll
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
