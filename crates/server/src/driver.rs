@@ -99,6 +99,7 @@ impl Driver {
             }
             Event::SnapshotStaged(staged) => self.staged = Some(staged),
             Event::Connected { peer, wire } => self.around.network.connected(peer, wire),
+            Event::Accepted { peer, wire } => self.around.network.accepted(clock::now(), peer, wire),
             Event::DialFailed(peer) => self.around.network.dial_failed(clock::now(), peer),
             Event::SetFaults { faults, in_force } => {
                 self.around.network.set_faults(faults);

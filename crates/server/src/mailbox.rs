@@ -28,7 +28,12 @@ pub enum Event {
     /// One more apply has been carried out.
     Applied(LogIndex),
     SnapshotStaged(StagedSnapshot),
-    /// The peer has proved who it is.
+    /// A peer has called, and has proved who it is.
+    Accepted {
+        peer: NodeId,
+        wire: Wire,
+    },
+    /// Likewise, a peer that this node has dialed.
     Connected {
         peer: NodeId,
         wire: Wire,

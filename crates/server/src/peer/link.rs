@@ -10,15 +10,20 @@ use crate::poller::Token;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
+/// A node dials only when it has something to say, so a call that brings nothing for this long is not to be relied on.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
 /// Delayed frames are released on a grid this fine, in microseconds, so that those for several peers share a wake-up.
 const RELEASE_GRID: u64 = 200;
 
 #[derive(Default)]
 pub struct Link {
-    /// The newest connection, whichever end dialed it. Frames go out on this one.
+    /// Frames go out on this one: the newest, whichever end dialed it, unless that has stayed silent.
     pub sending: Option<Token>,
-    /// The one before. If both ends dialed at once, the peer may be sending on it.
+    /// The other. If both ends dialed at once, the peer may be sending on it.
     pub previous: Option<Token>,
+    /// While `sending` is a call from the peer that has brought nothing yet.
+    doubt: Option<Doubt>,
     is_dialing: bool,
     redial_at: Moment,
     backoff: Duration,
@@ -28,6 +33,11 @@ pub struct Link {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub messages_dropped: u64,
+}
+
+struct Doubt {
+    until: Moment,
+    has_previous_spoken: bool,
 }
 
 impl Link {
@@ -74,15 +84,41 @@ impl Link {
 
     /// Returns a connection that is now too old to keep.
     pub fn connected(&mut self, token: Token) -> Option<Token> {
-        (self.is_dialing, self.backoff) = (false, Duration::ZERO);
+        (self.is_dialing, self.backoff, self.doubt) = (false, Duration::ZERO, None);
         let superseded = self.sending.replace(token)?;
         self.previous.replace(superseded)
+    }
+
+    /// The newest connection is one that the peer dialed.
+    pub fn expect_word(&mut self, now: Moment) {
+        self.doubt = Some(Doubt { until: now + SILENCE_MAX, has_previous_spoken: false });
+    }
+
+    pub fn heard(&mut self, token: Token, bytes: usize) {
+        self.bytes_received += bytes as u64;
+        if let Some(doubt) = self.doubt.as_mut().filter(|_| bytes > 0) {
+            doubt.has_previous_spoken = true;
+            self.doubt.take_if(|_| self.sending == Some(token));
+        }
+    }
+
+    /// Goes back from a silent call to the connection that it displaced, if the peer still speaks on that. Otherwise
+    /// returns true: the caller must dial the peer's own address. The call stays open, since it may only be slow.
+    pub fn give_up_on_silence(&mut self, now: Moment) -> bool {
+        let Some(doubt) = self.doubt.take_if(|doubt| now >= doubt.until) else { return false };
+        if doubt.has_previous_spoken && self.previous.is_some() {
+            std::mem::swap(&mut self.sending, &mut self.previous);
+            return false;
+        }
+        self.expect_word(now);
+        true
     }
 
     /// After a dial has failed or the connection has broken. What was held is dropped: it would only arrive stale.
     pub fn rest(&mut self, now: Moment) {
         self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
         (self.sending, self.is_dialing, self.redial_at) = (None, false, now + self.backoff);
+        self.doubt = None;
         self.messages_dropped += self.drop_held();
     }
 }

@@ -108,7 +108,10 @@ impl Network {
     /// Writes all that is due, in one system call for each peer. Each call of `dial` must be answered by
     /// [`Network::connected`] or [`Network::dial_failed`].
     pub fn flush(&mut self, now: Moment, mut dial: impl FnMut(NodeId)) {
-        for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.held_bytes() > 0) {
+        for (&peer, link) in &mut self.links {
+            if link.give_up_on_silence(now) {
+                dial(peer);
+            }
             if let Some(connection) = link.sending.and_then(|token| self.connections.get_mut(&token)) {
                 while let Some(frame) = link.release(now, self.faults.delay(peer)) {
                     connection.push_frame(frame);
@@ -161,7 +164,7 @@ impl Network {
             let is_cut = self.faults.cuts_from(from);
             let deliver = |message| arrivals.extend((!is_cut).then_some(Arrival::Message { from, message }));
             match connection.receive(deliver) {
-                Ok(received) => self.links.entry(from).or_default().bytes_received += received as u64,
+                Ok(received) => self.links.entry(from).or_default().heard(token, received),
                 Err(error) => self.close(clock::now(), token, &error),
             }
         }
@@ -186,6 +189,15 @@ impl Network {
                 warn!(peer = self.config.name_of(peer), %error, "cannot use a new connection");
                 self.dial_failed(clock::now(), peer);
             }
+        }
+    }
+
+    /// As [`Network::connected`], if the peer dialed. Such a call displaces another for good only by saying something.
+    pub fn accepted(&mut self, now: Moment, peer: NodeId, wire: Wire) {
+        let token = Token(self.next_token);
+        self.connected(peer, wire);
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.sending == Some(token)) {
+            link.expect_word(now);
         }
     }
 

@@ -190,6 +190,31 @@ fn a_restarted_peer_gets_messages_on_its_new_connection() {
 }
 
 #[test]
+fn a_silent_call_gives_way_to_the_connection_that_the_peer_speaks_on() {
+    let (mut near, mut far) = joined("A-1", "A-2");
+    let (call, _silent) = socket_pair();
+    near.network.accepted(at(0), far.node, Wire::plain(call));
+    far.send(at(1), &near, "still here");
+    near.expect(&far, &["still here"]);
+    assert_eq!(near.flush(at(3000)), []);
+    near.send(at(3001), &far, "hello");
+    far.expect(&near, &["hello"]);
+}
+
+#[test]
+fn a_peer_is_dialed_while_its_call_stays_silent_and_not_once_it_has_spoken() {
+    let (mut near, mut far) = (End::new("A-1"), End::new("A-2"));
+    let (call, other) = socket_pair();
+    near.network.accepted(at(0), far.node, Wire::plain(call));
+    assert_eq!([2999, 3000, 3001, 6000].map(|now| near.flush(at(now)).len()), [0, 1, 0, 1]);
+
+    far.network.connected(near.node, Wire::plain(other));
+    far.send(at(6001), &near, "only slow");
+    near.expect(&far, &["only slow"]);
+    assert_eq!(near.flush(at(60_000)), []);
+}
+
+#[test]
 fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
     let (mut near, mut far) = joined("A-1", "A-2");
     let huge = Bytes::from(vec![7; near.config.memory.peer_queue_bytes()]);

@@ -65,7 +65,9 @@ impl Switchboard {
         let own = self.clone();
         self.runtime.spawn(async move {
             let connected = own.connect(peer, Purpose::Messages).await;
-            if let Err(error) = connected.and_then(|wire| own.hand_to_core(peer, wire)) {
+            if let Err(error) =
+                connected.and_then(|wire| own.hand_to_core(peer, wire, |peer, wire| Event::Connected { peer, wire }))
+            {
                 let address = &own.config.addresses[&peer].peer;
                 own.complain(&error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))));
                 own.mailbox.post(Event::DialFailed(peer));
@@ -133,7 +135,7 @@ impl Switchboard {
 
     async fn answer(self: &Arc<Self>, Call { peer, purpose, wire }: Call) -> anyhow::Result<()> {
         match purpose {
-            Purpose::Messages => self.hand_to_core(peer, wire),
+            Purpose::Messages => self.hand_to_core(peer, wire, |peer, wire| Event::Accepted { peer, wire }),
             Purpose::Snapshot => {
                 let _permit = self.snapshots_sent.try_acquire().context("other snapshots are being sent")?;
                 self.transfer(peer, wire, |transfer| transfer.send()).await
@@ -141,9 +143,9 @@ impl Switchboard {
         }
     }
 
-    fn hand_to_core(&self, peer: NodeId, wire: Wire) -> anyhow::Result<()> {
+    fn hand_to_core(&self, peer: NodeId, wire: Wire, event: fn(NodeId, Wire) -> Event) -> anyhow::Result<()> {
         SockRef::from(&wire.socket).set_tcp_user_timeout(Some(self.patience(peer)))?;
-        self.mailbox.post(Event::Connected { peer, wire });
+        self.mailbox.post(event(peer, wire));
         Ok(())
     }
 
