@@ -86,6 +86,7 @@ fn the_page_refuses_strangers_and_other_web_sites() {
 
     assert_eq!([get("/", &[]), get("/api/plan", &[]), get("/api/overview", &[])], [200, 401, 401]);
     assert_eq!(get("/api/overview", &[key, ("Host", "ops.example:80")]), 200);
+    assert_eq!(get("/api/overview", &[key, ("Host", "evil.example:8080@localhost")]), 421);
     assert_eq!(get("/api/overview", &[key, ("Host", "127.0.0.1.rebound.example")]), 421);
     assert_eq!(post(&[json], kill), 401);
     assert_eq!(post(&[json, ("Authorization", "Bearer ")], kill), 401);

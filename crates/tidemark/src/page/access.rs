@@ -38,7 +38,8 @@ impl Access {
 
     /// Any IP address will do: rebinding needs a name.
     fn is_own_host(&self, authority: &str) -> bool {
-        let Ok(authority) = authority.parse::<Authority>() else { return false };
+        // A URL may have a user before its host, and this header may not.
+        let (Ok(authority), false) = (authority.parse::<Authority>(), authority.contains('@')) else { return false };
         let host = authority.host();
         host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
             || self.hosts.iter().map(String::as_str).chain(["localhost"]).any(|own| own.eq_ignore_ascii_case(host))
