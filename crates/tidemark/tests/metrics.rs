@@ -27,6 +27,14 @@ fn metrics_count_transactions_and_show_a_site_that_is_cut_off() {
     assert!(sum(&metrics, "tidemark_sent_bytes_total", &[r#"peer_site="A""#]) > 0.0);
     assert!(sum(&metrics, "process_resident_memory_bytes", &[]) > 1e6);
 
+    let wrong_dsn = cluster.dsn("C-1").replace('@', "wrong@");
+    let guess = tokio_postgres::connect(&wrong_dsn, tokio_postgres::NoTls);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    assert_eq!(runtime.block_on(guess).err().unwrap().code().unwrap().code(), "28P01");
+    await_metric("tidemark_logins_total", &[r#"outcome="wrong_password""#], 1.0);
+    await_metric("tidemark_logins_total", &[r#"outcome="accepted""#], 1.0);
+    assert!(std::fs::read_to_string(cluster.path("data/logs/C-1.log")).unwrap().contains("a wrong password"));
+
     cluster.run("fault partition C rest");
     let write = || cluster.try_sql("C", "UPDATE notes SET body = 'new' WHERE owner = 'C' AND id = 1");
     let _ = eventually(write, |answer| answer.as_ref().is_err_and(|error| error.starts_with("55T01")));
