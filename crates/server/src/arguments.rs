@@ -61,7 +61,7 @@ pub struct NodeArguments {
     #[arg(long = "lost-member", value_name = "NODE")]
     pub lost_members: Vec<String>,
 
-    /// Listen beyond loopback, without --tls, although anyone on the network can then read and alter all traffic
+    /// Listen or call beyond loopback without --tls, although anyone on the network can then read and alter all traffic
     #[arg(long)]
     pub allow_unencrypted_network: bool,
 

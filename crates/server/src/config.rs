@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use tidemark_base::{NodeId, Placement, Plan};
 use tidemark_plan::{Cluster, NodeAddresses};
 
+use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
 use crate::{Credentials, NodeArguments, Secrets};
 
@@ -53,6 +54,14 @@ impl Config {
 
     pub fn own_addresses(&self) -> &NodeAddresses {
         &self.addresses[&self.node]
+    }
+
+    /// For a node without TLS. That it listens on loopback says nothing of where it would call.
+    pub fn check_peers_are_local(&self) -> anyhow::Result<()> {
+        for (&node, NodeAddresses { peer, .. }) in &self.addresses {
+            ensure!(is_loopback(peer), "cannot call {} at {peer}: {UNENCRYPTED}", self.name_of(node));
+        }
+        Ok(())
     }
 
     /// Whether other nodes hold this node's data too.

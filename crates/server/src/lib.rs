@@ -39,6 +39,7 @@ mod tls;
 pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
+pub use listeners::is_loopback;
 pub use secrets::Secrets;
 pub use start::run;
 pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};

@@ -11,6 +11,10 @@ use tokio::net::TcpListener;
 /// Thousands of terminals reconnect at once after a failure. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
 
+pub const UNENCRYPTED: &str = "it is not a loopback address, and traffic is not encrypted; give --tls with a \
+                               certificate from `tidemark deploy`, or if the network is trusted, \
+                               --allow-unencrypted-network";
+
 pub struct Listeners {
     pub client: Port,
     pub peer: Port,
@@ -38,11 +42,7 @@ impl Port {
     fn bind(address: &Address, may_leave_loopback: bool) -> anyhow::Result<Self> {
         let address =
             (address.host.as_str(), address.port).to_socket_addrs()?.next().context("the host has no address")?;
-        ensure!(
-            address.ip().is_loopback() || may_leave_loopback,
-            "it is not a loopback address, and traffic is not encrypted; give --tls with a certificate from \
-             `tidemark deploy`, or if the network is trusted, --allow-unencrypted-network"
-        );
+        ensure!(address.ip().is_loopback() || may_leave_loopback, UNENCRYPTED);
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
@@ -55,6 +55,12 @@ impl Port {
         self.0.listen(BACKLOG)?;
         TcpListener::from_std(self.0.into())
     }
+}
+
+/// False too for a name that cannot be resolved now, since it might lead anywhere later.
+pub fn is_loopback(address: &Address) -> bool {
+    let resolved = (address.host.as_str(), address.port).to_socket_addrs();
+    resolved.is_ok_and(|mut all| all.all(|one| one.ip().is_loopback()))
 }
 
 #[cfg(test)]

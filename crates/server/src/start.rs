@@ -37,8 +37,11 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let (poller, waker) = Poller::new().context("cannot use epoll_pwait2; a node needs Linux 5.11 or later")?;
     let mailbox = Arc::new(Mailbox::new(waker));
     let injector = Arc::new(Injector::new(config.clone(), mailbox.clone(), arguments.inject_faults.clone())?);
-    let listeners =
-        Listeners::bind(config.own_addresses(), config.tls.is_some() || arguments.allow_unencrypted_network)?;
+    let may_leave_loopback = config.tls.is_some() || arguments.allow_unencrypted_network;
+    let listeners = Listeners::bind(config.own_addresses(), may_leave_loopback)?;
+    if !may_leave_loopback {
+        config.check_peers_are_local()?;
+    }
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let mut clients = Builder::new_multi_thread();

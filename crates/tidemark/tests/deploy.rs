@@ -157,7 +157,22 @@ fn a_node_refuses_the_certificate_of_another_and_deploy_a_file_without_addresses
 }
 
 #[test]
-fn a_local_cluster_keeps_tls_when_it_is_resumed() {
+fn nothing_leaves_the_machine_unencrypted_unless_that_is_asked_for() {
+    let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
+    let cluster = Cluster::new(&format!("[sites]\nA = ['{host}:21021', '192.0.2.1:5601', '192.0.2.2:5601']\n"), "");
+    cluster.run("deploy cluster.toml --out out");
+    let node = "node cluster.toml --name A-1 --data-dir disk --secrets out/nodes/A-1/secrets.toml";
+    cluster.check_fails(node, "cannot call A-2");
+
+    std::fs::rename(cluster.path("out/operator"), cluster.path("data")).unwrap();
+    std::fs::remove_dir_all(cluster.path("data/tls")).unwrap();
+    for command in ["status", "fault heal", "page", "backup saved"] {
+        cluster.check_fails(command, "authority.pem");
+    }
+}
+
+#[test]
+fn a_local_cluster_keeps_tls_when_it_is_resumed_and_binds_logins_to_it() {
     let cluster = Cluster::new(THREE_SITES, NOTES);
     cluster.run(&format!("{} --tls", up()));
     cluster.run("down");
@@ -170,6 +185,12 @@ fn a_local_cluster_keeps_tls_when_it_is_resumed() {
         "1",
     );
     await_value(&endpoints.direct("A").unwrap(), "SELECT count(*) FROM notes", "1");
+
+    let mut psql = Command::new("/usr/lib/postgresql/15/bin/psql");
+    let bound =
+        psql.args(["-X", &format!("{}&channel_binding=require", cluster.dsn("A")), "-c", "SHOW server_version"]);
+    let bound = bound.output().unwrap();
+    assert!(bound.status.success(), "{}", String::from_utf8_lossy(&bound.stderr));
 }
 
 /// The first value of the last statement.

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_harness::{Endpoints, Topology};
-use tidemark_server::{AUTHORITY_FILE, Secrets, private_files};
+use tidemark_server::{AUTHORITY_FILE, Secrets, is_loopback, private_files};
 
 use crate::local::Process;
 use crate::output::program;
 use crate::source::Source;
-use crate::survey::Roster;
+use crate::survey::{Member, Roster};
 
 #[derive(clap::Args)]
 pub struct FolderArgument {
@@ -122,11 +122,15 @@ impl Folder {
 
     pub fn roster(&self) -> anyhow::Result<Roster> {
         ensure!(self.has_cluster(), "there is no cluster in {self}; give --dir, or start one: {}", self.command("up"));
-        Roster::new(
-            Source::read(&self.cluster_file())?.cluster()?,
-            Secrets::load(&self.secrets_file())?,
-            self.authority_file(),
-        )
+        let cluster = Source::read(&self.cluster_file())?.cluster()?;
+        let roster = Roster::new(cluster, Secrets::load(&self.secrets_file())?, self.authority_file())?;
+        let is_local = |member: &Member| member.addresses.all().into_iter().all(is_loopback);
+        ensure!(
+            roster.authority_file.is_some() || (!self.state()?.is_deployed && roster.members.iter().all(is_local)),
+            "{self} lacks tls/{AUTHORITY_FILE}, so passwords and tokens would be sent unencrypted; copy it from the \
+             folder that `deploy` wrote"
+        );
+        Ok(roster)
     }
 
     pub fn endpoints(&self) -> anyhow::Result<Endpoints> {
