@@ -70,6 +70,7 @@ pub struct Tuning {
     /// How much of the log may be ahead of the store before the node takes on no more.
     pub backlog_bytes_max: u64,
     /// How much of the applied log, and of the stored stream, stays in memory for those that are a little behind.
+    /// It is also how far a node may apply ahead of its own disk.
     pub recent_bytes: usize,
     /// The most versions, deletions included, that one step of a scan or of a reseed visits.
     pub step_versions_max: usize,

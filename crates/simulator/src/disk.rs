@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidemark_core::{Batch, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Retention};
+use tidemark_core::{Batch, EntryId, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Retention};
 
 use crate::dice::Dice;
 
@@ -25,6 +25,22 @@ const BACKUPS_MAX: usize = 4;
 impl Disk {
     pub fn log_state(&self) -> LogState {
         self.log.state().expect("memory does not fail")
+    }
+
+    /// Which entries the node has put in its log, synced or not, from just `after` one index `through` another.
+    pub fn entries_written(&self, after: LogIndex, through: LogIndex) -> Vec<EntryId> {
+        let synced = self.log_state();
+        let (from, to) = (after.max(synced.trimmed.index).0 + 1, through.min(synced.last.index).0 + 1);
+        let entries = self.log.entries(LogIndex(from.min(to)), LogIndex(to), usize::MAX).unwrap_or_default();
+        let mut ids: Vec<_> = entries.iter().map(|entry| entry.id).collect();
+        for write in &self.unsynced {
+            if write.reset.is_some() {
+                ids.clear();
+            }
+            ids.retain(|id| write.entries.first().is_none_or(|first| id.index < first.id.index));
+            ids.extend(write.entries.iter().map(|entry| entry.id).filter(|id| after < id.index && id.index <= through));
+        }
+        ids
     }
 
     pub fn sync_through(&mut self, number: u64) {

@@ -123,6 +123,12 @@ impl LogWindow {
         self.tail.drain(..self.tail.partition_point(|entry| entry.id.index <= through));
     }
 
+    /// The entries from just `after` one that Raft has seen applied, up to and including `through`.
+    pub fn unapplied(&self, after: LogIndex, through: LogIndex) -> impl Iterator<Item = &LogEntry> {
+        let first = self.tail.partition_point(|entry| entry.id.index <= after);
+        self.tail.range(first..).take_while(move |entry| entry.id.index <= through)
+    }
+
     /// Only the outline of a snapshot passes through Raft. The rows travel beside it.
     pub fn snapshot_at(&self, base: EntryId) -> eraftpb::Snapshot {
         let mut snapshot = eraftpb::Snapshot::default();

@@ -22,6 +22,10 @@ pub(super) struct Syncs {
     waiting: VecDeque<Waiting>,
     /// The last commit index that followers were told of.
     announced: u64,
+    /// The last entry that the node was given to apply. It may be past what Raft has given, which is only what is synced here.
+    handed_out: LogIndex,
+    /// How many heartbeats have passed with writes under way and none finishing.
+    stuck_beats: u32,
 }
 
 /// Acknowledgements and votes, which promise that everything up to a write is durable.
@@ -34,12 +38,26 @@ struct Waiting {
 impl Syncs {
     pub fn new(hard_state: HardState, reset: Option<EntryId>) -> Self {
         let next = LogWrite { reset, ..LogWrite::default() };
-        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0 }
+        Self {
+            hard_state,
+            next,
+            last_number: 0,
+            waiting: VecDeque::new(),
+            announced: 0,
+            handed_out: LogIndex(0),
+            stuck_beats: 0,
+        }
+    }
+
+    /// Counts a heartbeat, and returns how many there have been since the disk last finished a write that it was given.
+    pub fn note_beat(&mut self) -> u32 {
+        self.stuck_beats = if self.waiting.is_empty() { 0 } else { self.stuck_beats.saturating_add(1) };
+        self.stuck_beats
     }
 }
 
 impl Consensus {
-    /// Gives the driver its work, and returns the entries that are newly committed and synced here.
+    /// Gives the driver its work, and returns the entries that are newly committed.
     pub fn drain(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<LogEntry>, DiskError> {
         outputs.append(&mut self.outbox);
         if !self.raft.has_ready() {
@@ -66,7 +84,7 @@ impl Consensus {
         }
 
         let messages = self.seal_all(ready.take_persisted_messages());
-        let committed: Vec<_> = ready.take_committed_entries().into_iter().map(wire::from_raft_entry).collect();
+        let synced: Vec<_> = ready.take_committed_entries().into_iter().map(wire::from_raft_entry).collect();
         let number = ready.number();
         self.raft.advance_append_async(ready);
         self.write_then_send(write, number, messages, outputs);
@@ -75,16 +93,17 @@ impl Consensus {
             self.log_synced(u64::MAX);
         }
 
-        if let Some(last) = committed.last() {
+        if let Some(last) = synced.last() {
             self.raft.advance_apply_to(last.id.index.0);
             self.raft.mut_store().evict_through(last.id.index);
         }
         self.announce_commit(outputs);
-        Ok(committed)
+        Ok(self.hand_out(synced))
     }
 
     pub fn log_synced(&mut self, number: u64) {
         while let Some(mut waiting) = self.syncs.waiting.pop_front_if(|waiting| waiting.write <= number) {
+            self.syncs.stuck_beats = 0;
             self.raft.on_persist_ready(waiting.ready);
             self.outbox.append(&mut waiting.messages);
         }
@@ -106,6 +125,20 @@ impl Consensus {
         if let Some(base) = self.raft.mut_store().trim(through) {
             self.syncs.next.trim = Some(base);
         }
+    }
+
+    /// Raft gives a committed entry only once it is `synced` here too. But it is safe on a majority already, and every
+    /// site downstream would wait for this one disk. So the node may get a little ahead of its own log. Should it then
+    /// lose power, it is only a member whose log is behind; and it has acknowledged nothing that it had not synced.
+    fn hand_out(&mut self, mut synced: Vec<LogEntry>) -> Vec<LogEntry> {
+        synced.retain(|entry| entry.id.index > self.syncs.handed_out);
+        let (log, window) = (&self.raft.raft.raft_log, self.raft.store());
+        let (given, committed) = (LogIndex(log.applied), LogIndex(log.committed));
+        if window.bytes_after(given) <= self.tuning.recent_bytes as u64 {
+            synced.extend(window.unapplied(given.max(self.syncs.handed_out), committed).cloned());
+        }
+        self.syncs.handed_out = synced.last().map_or(self.syncs.handed_out, |last| last.id.index);
+        synced
     }
 
     fn write_then_send(

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::{Log, LogIndex, LogWrite, Node, Role, Status, Term};
+use tidemark_core::{LogIndex, LogWrite, Node, Role, Status, Term};
 
 use super::{Violation, ensure};
 use crate::simulation::Simulation;
@@ -112,11 +112,10 @@ impl Simulation {
             "{} took entry {index} as committed when only {synced} of its site had synced it",
             name()
         );
-        let log = &self.machine(node).disk.log;
-        let entries = log.entries(LogIndex(before.0 + 1), LogIndex(index + 1), usize::MAX).unwrap_or_default();
+        let ids = self.machine(node).disk.entries_written(before, applied);
         let site = self.members.sites.entry(node.site).or_default();
         site.applied = site.applied.max(applied);
-        for id in entries.iter().map(|entry| entry.id) {
+        for id in ids {
             let first = *site.terms.entry(id.index).or_insert(id.term);
             ensure!(first == id.term, Membership, "{} applied {id:?}, where another applied one of {first:?}", name());
         }

@@ -232,3 +232,36 @@ fn a_leader_that_a_large_commit_keeps_silent_is_not_replaced_unless_it_dies() ->
     }
     Ok(())
 }
+
+#[test]
+fn an_answer_waits_for_a_majority_of_disks_and_not_for_any_one_of_them() -> Script {
+    for (slow, client) in [(0, 0), (0, 1), (1, 1)] {
+        let mut cluster = start()?;
+        let (notes, roles) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.inject(Fault::SlowDisk(roles[slow], millis(300)))?;
+        let began = cluster.now();
+        (0..5).try_for_each(|key| cluster.commit(roles[client], notes, key).map(drop))?;
+        assert!(cluster.now() - began < millis(300), "slow {slow}, client {client}: {:?}", cluster.now() - began);
+
+        // What it answered is on the other two.
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.heal()?;
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(roles[slow], notes)), [0, 1, 2, 3, 4]);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_lets_another_lead() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, follower, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.inject(Fault::SlowDisk(leader, millis(6000)))?;
+    for key in 0..10 {
+        cluster.commit(follower, notes, key)?;
+        cluster.run_for(millis(200))?;
+    }
+    assert_ne!(cluster.roles(TOP)[0], leader);
+    cluster.finish().map(drop)
+}
