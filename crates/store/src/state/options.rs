@@ -6,6 +6,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, ColumnFamilyDescriptor, DBCompressionType,
     LogLevel, Options, SliceTransform,
 };
+use tidemark_base::LayoutId;
 
 use super::collection::{Collector, Filters};
 use super::database::Mode;
@@ -47,10 +48,16 @@ pub fn column_families(budget: &Budget, collector: &Arc<Collector>, mode: Mode) 
         // A read ignores a damaged filter. Only this makes RocksDB check them all, as it opens each file.
         table.set_partition_pinning_tier(BlockBasedTablePinningTier::All);
     }
-    let mut records = column_family(budget);
+    // Each new range deletion makes the next read sort all those in the write buffer again.
+    let range_deletions = "memtable_max_range_deletions=2000";
+    let mut records = column_family(budget, range_deletions);
     records.set_block_based_table_factory(&table);
 
-    let mut rows = column_family(budget);
+    // A key begins with its layout. Cutting files there keeps a small, hot table from sharing one with a large, cold
+    // table, which would be rewritten at each collection. A cut at each table would make files without number.
+    let cuts =
+        format!("sst_partitioner_factory={{id=SstPartitionerFixedPrefixFactory;length={}}}", size_of::<LayoutId>());
+    let mut rows = column_family(budget, &format!("{range_deletions};{cuts}"));
     table.set_whole_key_filtering(false);
     rows.set_block_based_table_factory(&table);
     rows.set_prefix_extractor(SliceTransform::create("tidemark.row", encoding::row_of, Some(encoding::is_version_key)));
@@ -63,10 +70,9 @@ pub fn column_families(budget: &Budget, collector: &Arc<Collector>, mode: Mode) 
     [ColumnFamilyDescriptor::new(ROWS, rows), ColumnFamilyDescriptor::new(RECORDS, records)]
 }
 
-fn column_family(budget: &Budget) -> Options {
-    // Each new range deletion makes the next read sort all those in the write buffer again.
-    let parsed = Options::default().get_options_from_string("memtable_max_range_deletions=2000");
-    let mut options = parsed.expect("RocksDB knows this option");
+/// `more` has the options for which the Rust binding has no setter.
+fn column_family(budget: &Budget, more: &str) -> Options {
+    let mut options = Options::default().get_options_from_string(more).expect("RocksDB knows these options");
     let buffer_bytes = budget.write_buffer_bytes as u64;
     options.set_write_buffer_size(budget.write_buffer_bytes);
     options.set_max_write_buffer_number(Budget::WRITE_BUFFERS_MAX);

@@ -130,6 +130,18 @@ mod tests {
     }
 
     #[test]
+    fn a_hot_row_does_not_share_a_compacted_file_with_other_layouts() {
+        let path = tempfile::tempdir().unwrap();
+        let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
+        write_hot_row(&database, 0..100);
+        let version = Version { position: Position::end_of(Tick(1)), number: 1, value: Some("row".into()) };
+        database.write(&Batch { versions: vec![("cold row".into(), version)], ..Default::default() }).unwrap();
+        database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let files = database.rocks.live_files().unwrap();
+        assert_eq!(files.iter().filter(|file| file.column_family_name == "default").count(), 2);
+    }
+
+    #[test]
     fn a_retention_is_not_used_before_its_batch_is_flushed() {
         let path = tempfile::tempdir().unwrap();
         let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
