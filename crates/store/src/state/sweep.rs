@@ -9,12 +9,18 @@ use super::read::current;
 use crate::error::from_rocks;
 
 const VERSIONS_SEARCHED_MAX: usize = 500_000;
+/// These share an iterator and a write, for which the log's next batch has to wait.
+const DELETIONS_AT_ONCE: usize = 64;
 
 impl Database {
     /// Does a bounded amount of work, and says whether more could be done at once.
     pub fn sweep(&self) -> Result<bool, DiskError> {
         let _sweeping = self.sweeping.lock();
-        self.collector.take_obsolete_deletions().iter().try_for_each(|deletion| self.remove_through(deletion))?;
+        let mut deletions = Vec::from(self.collector.take_obsolete_deletions());
+        // Neighbours share blocks, and each compaction that a deletion passed through has noted it.
+        deletions.sort_unstable();
+        deletions.dedup();
+        deletions.chunks(DELETIONS_AT_ONCE).try_for_each(|deletions| self.remove_through(deletions))?;
         self.search_overflow()
     }
 
@@ -37,25 +43,27 @@ impl Database {
         Ok(count > 0)
     }
 
-    /// Removes an obsolete deletion and every older version of its row, all at once.
-    fn remove_through(&self, deletion: &[u8]) -> Result<(), DiskError> {
+    /// Removes obsolete deletions and every older version of their rows, all at once.
+    fn remove_through(&self, deletions: &[Box<[u8]>]) -> Result<(), DiskError> {
         let epoch = self.written.lock().progress.epoch;
-        let mut iterator = self.row_iterator();
-        iterator.seek(deletion);
-        match current(&iterator)? {
-            Some((key, value)) if key == deletion && encoding::decode_header(value)?.0.is_deletion => {}
-            _ => return Ok(()),
+        let (mut iterator, mut changes, mut rows) = (self.row_iterator(), WriteBatch::default(), Vec::new());
+        for deletion in deletions {
+            iterator.seek(deletion);
+            match current(&iterator)? {
+                Some((key, value)) if key == &**deletion && encoding::decode_header(value)?.0.is_deletion => {}
+                _ => continue,
+            }
+            while let Some((key, _)) = current(&iterator)? {
+                changes.delete(key);
+                iterator.next();
+            }
+            rows.push(encoding::key_of(encoding::row_of(deletion)));
         }
-        let mut changes = WriteBatch::default();
-        while let Some((key, _)) = current(&iterator)? {
-            changes.delete(key);
-            iterator.next();
-        }
-        // If the row was dropped meanwhile, these may be the keys of versions that were written since.
+        // If a row was dropped meanwhile, these may be the keys of versions that were written since.
         let written = self.written.lock();
-        if written.progress.epoch == epoch {
+        if written.progress.epoch == epoch && !rows.is_empty() {
             self.rocks.write_without_wal(changes).map_err(from_rocks)?;
-            self.recent.forget(&encoding::key_of(encoding::row_of(deletion)));
+            rows.iter().for_each(|row| self.recent.forget(row));
         }
         Ok(())
     }
