@@ -70,7 +70,7 @@ impl Database {
         let database = Self {
             rocks,
             recent,
-            waits: Waits::default(),
+            waits: Waits::new(),
             collector,
             written: Mutex::default(),
             flushing: Mutex::default(),

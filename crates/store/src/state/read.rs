@@ -112,7 +112,7 @@ fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit<Ver
     options.set_max_skippable_internal_keys(TOMBSTONES_MAX);
     let mut cursor =
         Cursor { database, span, iterator: database.rocks.raw_iterator_opt(options), steps_max: STEPS_MAX };
-    cursor.seek(&encoding::bound(&span.start));
+    database.waits.time(|| cursor.seek(&encoding::bound(&span.start)));
     while let Some((key, value)) = current(&cursor.iterator)? {
         let row = encoding::row_of(key);
         let target = if encoding::position_of(key) > at {
@@ -130,7 +130,7 @@ fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit<Ver
 /// Going backward, a row's versions come oldest first.
 fn scan_backward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
     let mut iterator = database.rocks.raw_iterator_opt(within(span));
-    iterator.seek_to_last();
+    database.waits.time(|| iterator.seek_to_last());
     while let Some((key, _)) = current(&iterator)? {
         let row = Key::from_slice(encoding::row_of(key));
         let (mut found, mut steps) = (None, 0);

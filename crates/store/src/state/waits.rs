@@ -1,39 +1,62 @@
-//! Tells whether reads are waiting for the disk, or finding their blocks in RocksDB's cache or the kernel's.
+//! Tells whether reads spend so long waiting for the disk that one thread should not do them all.
+//!
+//! The measure is a share of time, not of reads. Handing a transaction's reads to another thread costs a second run
+//! of it, which a fast disk does not repay even if every read goes to it.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 /// Several times a seek in memory, and less than one that reads a solid-state disk.
 const SLOW: Duration = Duration::from_micros(90);
-const READS_PER_VERDICT: u32 = 512;
+const WINDOW: Duration = Duration::from_millis(250);
+/// The shares of a window at which it begins to count as waiting, and below which it ends.
+const BEGIN_SHARE: f32 = 0.25;
+const END_SHARE: f32 = 0.15;
 
-/// Racing threads may lose a count, which does no harm.
-#[derive(Default)]
 pub struct Waits {
-    reads: AtomicU32,
-    slow_reads: AtomicU32,
+    window: Mutex<Window>,
     is_waiting: AtomicBool,
 }
 
+struct Window {
+    began: Instant,
+    /// By all threads together.
+    waited: Duration,
+}
+
 impl Waits {
+    pub fn new() -> Self {
+        let window = Window { began: Instant::now(), waited: Duration::ZERO };
+        Self { window: Mutex::new(window), is_waiting: AtomicBool::new(false) }
+    }
+
     pub fn is_waiting(&self) -> bool {
-        self.is_waiting.load(Relaxed)
+        self.is_waiting.load(Relaxed) && self.note(Instant::now(), Duration::ZERO)
     }
 
     pub fn time<T>(&self, read: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         let result = read();
-        self.note(began.elapsed());
+        let took = began.elapsed();
+        if took >= SLOW {
+            self.note(began + took, took);
+        }
         result
     }
 
-    fn note(&self, took: Duration) {
-        self.slow_reads.fetch_add(u32::from(took >= SLOW), Relaxed);
-        if self.reads.fetch_add(1, Relaxed) % READS_PER_VERDICT == READS_PER_VERDICT - 1 {
-            // Warming repeats each slow read as a quick one, so it takes fewer to go on than to begin.
-            let least = READS_PER_VERDICT / if self.is_waiting() { 16 } else { 5 };
-            self.is_waiting.store(self.slow_reads.swap(0, Relaxed) >= least, Relaxed);
+    /// Returns the verdict.
+    fn note(&self, now: Instant, waited: Duration) -> bool {
+        let mut window = self.window.lock();
+        window.waited += waited;
+        let length = now.saturating_duration_since(window.began);
+        if length >= WINDOW {
+            let share = if self.is_waiting.load(Relaxed) { END_SHARE } else { BEGIN_SHARE };
+            self.is_waiting.store(window.waited >= length.mul_f32(share), Relaxed);
+            *window = Window { began: now, waited: Duration::ZERO };
         }
+        self.is_waiting.load(Relaxed)
     }
 }
 
@@ -42,11 +65,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_follows_the_share_of_slow_reads_without_flapping() {
-        let waits = Waits::default();
-        for (one_in, expected) in [(10, false), (2, true), (10, true), (100, false)] {
-            (0..READS_PER_VERDICT).for_each(|read| waits.note(if read % one_in == 0 { SLOW } else { SLOW / 10 }));
-            assert_eq!(waits.is_waiting(), expected, "one in {one_in}");
+    fn it_follows_the_share_of_time_spent_waiting_without_flapping() {
+        let waits = Waits::new();
+        let mut now = waits.window.lock().began;
+        for (percent, expected) in [(20, false), (30, true), (20, true), (0, false), (200, true), (10, false)] {
+            now += WINDOW;
+            assert_eq!(waits.note(now, WINDOW * percent / 100), expected, "{percent}%");
         }
     }
 }
