@@ -77,7 +77,7 @@ pub async fn serve(
         }
     }
     drop(listener);
-    front.registry.close_all();
+    front.registry.close_all().await;
     let _ = timeout(SHUTDOWN_GRACE, async { while connections.join_next().await.is_some() {} }).await;
     connections.shutdown().await;
     Ok(())

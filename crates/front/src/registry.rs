@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+
+const CLOSING_STEP: Duration = Duration::from_millis(10);
+const CLOSING_STEPS_MAX: usize = 200;
+const CLOSED_AT_ONCE_MIN: usize = 4;
 
 #[derive(Default)]
 pub struct Registry {
@@ -67,10 +72,20 @@ impl Registry {
     }
 
     /// Asks every connection to end once it is not in the middle of a statement.
-    pub fn close_all(&self) {
-        let connections = self.connections.lock();
-        self.is_closing.store(true, Ordering::Relaxed);
-        connections.values().for_each(|signals| signals.raise(&signals.closing));
+    ///
+    /// They are asked a few at a time. Thousands of farewells at once overflow the network's queues, so that clients
+    /// send on connections that are closed, and then they all log in at the other nodes together.
+    pub async fn close_all(&self) {
+        let connections: Vec<_> = {
+            let connections = self.connections.lock();
+            self.is_closing.store(true, Ordering::Relaxed);
+            connections.values().cloned().collect()
+        };
+        let mut steps = tokio::time::interval(CLOSING_STEP);
+        for some in connections.chunks(connections.len().div_ceil(CLOSING_STEPS_MAX).max(CLOSED_AT_ONCE_MIN)) {
+            steps.tick().await;
+            some.iter().for_each(|signals| signals.raise(&signals.closing));
+        }
     }
 }
 
@@ -108,12 +123,12 @@ impl Signals {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_place_is_refused_until_one_is_free_and_a_latecomer_hears_of_a_shutdown() {
+    #[tokio::test]
+    async fn a_place_is_refused_until_one_is_free_and_a_latecomer_hears_of_a_shutdown() {
         let registry = Arc::<Registry>::default();
         let first = registry.register(1).unwrap();
         assert!(registry.register(1).is_none());
-        registry.close_all();
+        registry.close_all().await;
         drop(first);
         assert!(registry.register(1).unwrap().signals.closing.load(Ordering::Relaxed));
     }
