@@ -37,6 +37,10 @@ pub enum Command {
     /// `SELECT set_config(...)` or `SELECT current_setting(...)`, as a whole statement.
     Setting(SettingCall),
     Discard(Discard),
+    /// `CLOSE ALL`, which pools send to clean a connection.
+    CloseAll,
+    /// `UNLISTEN *`, likewise. Nobody can be listening.
+    Unlisten,
     /// No name means `ALL`.
     Deallocate(Option<String>),
     /// `COPY ... FROM STDIN`. `insert` is a statement for the engine that inserts one row: its parameters' types are

@@ -55,6 +55,11 @@ impl Session {
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => self.settings.reset_all().map(|()| "RESET")?,
             Command::Discard(discard) => self.discard(*discard)?,
+            Command::CloseAll => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Command::Unlisten => "UNLISTEN",
             Command::Deallocate(name) => self.deallocate(name.as_deref())?,
         };
         reply::command_complete(&mut self.socket.output, tag);

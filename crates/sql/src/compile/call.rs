@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use tidemark_value::{
-    Cast, CastContext, Type, is_aggregate, is_function, parameter_names, resolve_function, resolve_operator,
+    Cast, CastContext, Type, Value, is_aggregate, is_function, parameter_names, resolve_function, resolve_operator,
 };
 
 use super::{Compiler, Typed, types_of};
@@ -123,6 +123,7 @@ impl Compiler<'_> {
             ("version", []) => Typed::constant(VERSION, Type::Text),
             ("current_schema", []) => Typed::constant("public", Type::Text),
             ("current_database" | "current_catalog", []) => Typed::constant("tidemark", Type::Text),
+            ("pg_advisory_unlock_all", []) => Typed::constant(Value::VOID, Type::Void),
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             ("current_setting", [_]) if let Some(value) = fixed_setting(&arguments[0].expr) => {
                 Typed::constant(value, Type::Text)

@@ -12,16 +12,16 @@ const STATEMENTS: &[(&[&str], &str)] = &[
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["truncate"], "Use DELETE at each site, or drop the table and make it again."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
-    (&["declare", "fetch", "move", "close"], "Set your driver's fetch size, or page with WHERE key > $1 ORDER BY key LIMIT n."),
-    (&["listen", "notify", "unlisten"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
+    (&["declare", "fetch", "move"], "Set your driver's fetch size, or page with WHERE key > $1 ORDER BY key LIMIT n."),
+    (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
     (&["lock"], "Every transaction is serializable without it. SELECT ... FOR UPDATE queues for rows."),
     (&["merge"], "Use INSERT ... ON CONFLICT."),
     (&["call"], "Make it a function, and SELECT it."),
     (&["table"], "Write SELECT * FROM."),
     (&["comment", "import", "load", "reassign", "refresh", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
-    (&["abort", "alter", "begin", "commit", "copy", "create", "deallocate", "discard", "drop", "explain", "grant",
-        "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start"],
+    (&["abort", "alter", "begin", "close", "commit", "copy", "create", "deallocate", "discard", "drop", "explain", "grant",
+        "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "unlisten"],
         "Only SELECT, INSERT, UPDATE and DELETE can stand in a function or after EXPLAIN."),
 ];
 

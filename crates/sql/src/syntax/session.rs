@@ -9,7 +9,7 @@ use crate::error::{Checked, SqlError, sqlstate, unsupported};
 
 /// More than a transaction has room for. Each takes about a hundred bytes here, however short its text.
 const STATEMENTS_MAX: usize = 1_000_000;
-const SESSION_WORDS: [&str; 14] = [
+const SESSION_WORDS: [&str; 16] = [
     "begin",
     "start",
     "commit",
@@ -24,6 +24,8 @@ const SESSION_WORDS: [&str; 14] = [
     "copy",
     "savepoint",
     "release",
+    "close",
+    "unlisten",
 ];
 
 /// The statements of a query string; none if it is empty. As in PostgreSQL, a syntax error in one of several
@@ -83,6 +85,10 @@ fn command(cursor: &mut Cursor) -> Checked<Command> {
             Some(_) => Ok(Command::Discard(Discard::Temp)),
             None => Err(cursor.unexpected()),
         },
+        "close" if cursor.eat("all") => Ok(Command::CloseAll),
+        "close" => Err(unsupported("CLOSE of one cursor", "Your driver closes its portals by itself.")),
+        "unlisten" if cursor.eat_token(Token::Mul) => Ok(Command::Unlisten),
+        "unlisten" => cursor.identifier().map(|_| Command::Unlisten),
         "deallocate" => {
             cursor.eat("prepare");
             Ok(Command::Deallocate(if cursor.eat("all") { None } else { Some(cursor.identifier()?) }))
