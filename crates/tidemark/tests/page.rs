@@ -21,6 +21,7 @@ fn the_page_shows_the_cluster_and_explains_the_faults_that_its_buttons_cause() {
 
     browser.open(&format!("http://{}/", page.address));
     browser.await_text("#login", "Log in");
+    assert_eq!(browser.texts("#login-error").concat(), "");
     browser.type_into("#key", &format!("a wrong key{ENTER}"));
     browser.await_text("#login-error", "not this page's");
     assert!(browser.texts("main").is_empty());

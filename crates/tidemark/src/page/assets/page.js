@@ -16,7 +16,7 @@ class LoggedOut extends Error {}
 async function ask(path, body) {
   const response = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.key)}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.pageKey)}`, "Content-Type": "application/json" },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(body ? 90_000 : 10_000),
   });
@@ -64,13 +64,13 @@ async function inject(fault) {
 
 /** Resolves once the user has given a key. */
 function logIn() {
-  find("#login-error").textContent = sessionStorage.key ? "That key is not this page's." : "";
+  find("#login-error").textContent = sessionStorage.pageKey ? "That key is not this page's." : "";
   find("main").hidden = find("#health").hidden = true;
   find("#login").hidden = false;
   return new Promise((resolve) => {
     find("#login").onsubmit = (event) => {
       event.preventDefault();
-      sessionStorage.key = find("#key").value.trim();
+      sessionStorage.pageKey = find("#key").value.trim();
       find("#key").value = "";
       find("#login").hidden = true;
       resolve();
@@ -81,7 +81,7 @@ function logIn() {
 function takeKeyFromAddress() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");
   if (!key) return;
-  sessionStorage.key = key;
+  sessionStorage.pageKey = key;
   history.replaceState(null, "", location.pathname);
 }
 
