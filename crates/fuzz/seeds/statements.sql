@@ -105,3 +105,15 @@ SELECT * FROM tidemark.copies
 BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY; SET LOCAL tidemark.max_lag = '1s'; SHOW ALL; /* a /* b */ */ COMMIT -- c
 
 COPY t (owner, id) FROM STDIN WITH (FORMAT csv, HEADER true, DELIMITER ';'); COPY (SELECT "id" FROM t) TO STDOUT
+
+WITH a (k) AS (SELECT id FROM t), b AS (SELECT max(k) FROM a) SELECT k, NULL FROM a UNION SELECT max, 'x' FROM b EXCEPT ALL VALUES (1, 'y') ORDER BY 1
+
+SELECT DISTINCT ON (owner, n > 5) id FROM t WHERE id IN (SELECT 1 INTERSECT SELECT n) ORDER BY owner, n > 5, id DESC
+
+WITH v AS (SELECT 1 AS k) UPDATE t SET n = u.n + k, id = t.id + 9 FROM v LEFT JOIN t u ON u.id = k WHERE t.owner = 'A' RETURNING *
+
+DELETE FROM t USING kinds k, unnest(k.counts) c WHERE t.owner = k.owner AND id = c RETURNING id, at::date
+
+SELECT date '2026-03-29' + 1, (at AT TIME ZONE 'Europe/Berlin')::timestamp(0) - current_date, extract(dow FROM at::date) FROM kinds
+
+ALTER TABLE t ALTER n SET DEFAULT 1, ALTER COLUMN n DROP NOT NULL; SELECT * FROM information_schema.columns; CLOSE ALL; UNLISTEN *

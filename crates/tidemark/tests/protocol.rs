@@ -93,8 +93,11 @@ fn settings_follow_their_transaction() {
     wire.check("SET no_such_setting = 1", "!42704; idle");
     wire.check("SET server_version = '9'", "!55P02; idle");
     wire.check("DISCARD ALL", "DISCARD ALL; application_name=; idle");
-    let reset_by_a_pool = "SELECT pg_advisory_unlock_all() WHERE false; CLOSE ALL; UNLISTEN *; RESET ALL";
-    assert!(wire.ask(reset_by_a_pool).ends_with("SELECT 0; CLOSE CURSOR ALL; UNLISTEN; RESET; idle"));
+    // What asyncpg's pool sends with each connection that comes back.
+    wire.check(
+        "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
+        "<pg_advisory_unlock_all>; []; SELECT 1; CLOSE CURSOR ALL; UNLISTEN; RESET; idle",
+    );
 
     let (mut wire, _) = Wire::log_in(&server.dsn, &[("options", r"-c statement_timeout=7min --my.note=a\ b")]);
     assert_eq!(wire.value(&format!("SET statement_timeout = 0; RESET ALL; {show}")), "7min");
