@@ -26,6 +26,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The engine](sql-engine.md) and its [values](values.md)
 - [Sessions run statements late](sessions.md)
 - [Indexes, joins and added columns](indexes.md)
+- [The SQL of somebody else's application](application-sql.md)
+- [A long report must not delay bookings](long-reports.md)
 - [Roles, psql's catalog queries, and the drivers](roles-and-drivers.md)
 
 **Faults, and the evidence**

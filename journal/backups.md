@@ -21,7 +21,7 @@ new is replicated. The price is that the pin dies with its node, and the backup 
 ## Measured
 
 Three sites and five nodes on one shared machine, a development build, 1,500,000 rows (74 MB) with a unique index, no other
-clients; one run each. We have not measured 14 ports, or what a backup does to the bookings' p99.
+clients; one run each.
 
 | | seconds |
 | --- | --- |
@@ -31,6 +31,11 @@ clients; one run each. We have not measured 14 ports, or what a backup does to t
 | `restore` | 12.5 |
 
 The sorted rows of both backups, and of a backup of the restored cluster, had the checksum of the original file.
+
+Later, on 14 ports with 6 million rows (118 MB) at 2,500 transactions a second, all on one 8-core VM: a backup took 2.4 to 5.4 s.
+With backups one after another, booking p99 was 114, 122, 132 and 138 ms, against 108 to 115 without, and none was refused. The
+machine had no core to spare. One of those backups was restored in 23 s into a cluster with a fifteenth port. A backup of that
+had the same sorted rows, and at each port sailings, slots and bookings agreed.
 
 ## The schema's order
 
@@ -44,3 +49,7 @@ We guessed that the other nodes would have to learn the address first, and wrote
 call. The test passed with the reload taken out: the new node calls the others, and a connection carries both directions.
 So we dropped it. The test replaces all six nodes of two sites in turn, under a writer, restarts no other, and counts every
 write once. Only a snapshot takes a connection of its own, which is why the steps still end with a rolling restart.
+
+We also followed the written steps by hand, on seven nodes with TLS and a million rows at 600 transactions a second: a leader killed
+and replaced at another address, then the other five nodes of two sites restarted in turn. No site went more than 210 ms without a write, two
+transactions lost their connection, and the invariants held.

@@ -46,8 +46,10 @@ would answer somebody's own query on `pg_class` with rows that it did not ask fo
 
 So a query is cut into clauses, and is answered only if every output and every condition is one that we know. The test compares
 the real psql 15's output with what it prints for PostgreSQL, byte for byte. That found one mistake: an index's definition quotes
-its columns. psql 16.2, tried by hand afterwards, ran ten describing commands without an error or a change. `\l+`, `\dp` and `\sf`
-are refused.
+its columns. psql 16.2, tried by hand afterwards, ran ten describing commands without an error or a change. `\dp` and `\sf` are refused.
+
+The Tab key asks too, and hides the error, so for a while pressing it silently aborted an open transaction. Its queries for
+tables, columns, functions and roles now go the same way, and those for types, settings and constraints get no rows.
 
 ## Exactly once, through four drivers
 
