@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The baseline, and why it convoys](baseline.md)
 - [Choosing the order of sites](site-order.md)
 - [Hot rows: standing fences, tides, and a period that sets itself](tides.md)
+- [A booking's second run, taken off the critical path](second-runs.md)
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
 - [One group row, written from four ports](hot-group-rows.md)
 
@@ -15,6 +16,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Threads and connections](node-threads.md)
 - [The Raft log on disk](log-on-disk.md)
+- [One slow disk should not slow fourteen ports](slow-disks.md)
 - [Rows in RocksDB](state-store.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)

@@ -79,7 +79,7 @@ during a run with faults. That was with readers upstream, and no sample that was
 
 ## Can it fail?
 
-The seven mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When they were planted, five were
+The mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When the first seven were planted, five were
 caught by the first seed, voting with an empty disk by the 12th, and reading past a mark on a bypass by the 29th.
 
 Those are blunt, so 24 subtler ones were tried once, each taking one safeguard out of the core. 600 seeds caught 13. Nearly

@@ -68,7 +68,7 @@ took it only from 815 to 785 ms. There one cycle passes through all 14 sites, so
 period runs to its cap. It needs c below 0.15.
 
 Cutting a batch into parts, so that the next site can start on the first, was worked through and fails: a holder's second part would come after its
-writer's first, and so have to wait for it. Keeping a first run's reads for the second would save about a third, by the profile; it was not built.
+writer's first, and so have to wait for it. Keeping a first run's reads for the second [came later](second-runs.md).
 
 
 ## Which fragments stand
@@ -85,7 +85,7 @@ fence needs small steps, so they are now 60 ms unless one has been asked for in 
 60 ms more for the first such write after a quiet spell. Log entries went from 1 ms to 4 ms apart at the least, since 42 nodes were using all
 the syncs that the disk had; an entry that carries a step or a tide still goes at once.
 
-## Where it ended
+## Where this left it
 
 Three runs of 50c1a39 at peak, alternating with the baseline's, gave 146, 154 and 154 ms. The baseline refused a fifth of the bookings each time.
-So the 140 above was a lucky run, and the target of 150 is missed by 3%. [docs/performance.md](../docs/performance.md) has every case.
+So the 140 above was a lucky run, and the target of 150 was missed by 3%, until [second runs were made cheaper](second-runs.md).
