@@ -63,6 +63,11 @@ pub trait Access {
 
     /// Accounts for computation; a unit is about 100 ns. Reads and writes account for themselves.
     fn spend(&mut self, units: u32) -> Result<(), Stop>;
+
+    /// Tells that the caller holds, or is about to, this much memory in all. Amounts under a mebibyte need not be told.
+    fn hold(&mut self, _bytes: usize) -> Result<(), Stop> {
+        Ok(())
+    }
 }
 
 /// Runs programs. To the protocol, programs and answers are only bytes.
@@ -88,7 +93,7 @@ pub enum Stop {
     NotOwned(Fragment),
     /// A write in a read-only transaction.
     ReadOnly,
-    /// More rows or bytes written than one transaction may.
+    /// More rows or bytes than one transaction may write, or read and then write.
     TooLarge,
     /// The run has had its share of the thread, or has been cancelled.
     OutOfTime,
@@ -96,6 +101,8 @@ pub enum Stop {
     Incomplete,
     /// The disk failed.
     Disk(String),
+    /// Other large runs have the node's memory for now.
+    OutOfRoom,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -16,6 +16,16 @@ pub struct TableId {
     pub serial: u32,
 }
 
+impl TableId {
+    /// Set in the serial of an index. Its rows follow from another table's, so they need no change feed, and are not
+    /// among the rows that a transaction is promised.
+    pub const INDEX: u32 = 1 << 30;
+
+    pub fn is_index(self) -> bool {
+        self.serial & Self::INDEX != 0
+    }
+}
+
 /// One table's rows for one owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fragment {

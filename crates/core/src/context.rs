@@ -5,12 +5,14 @@ use std::sync::Arc;
 use tidemark_base::{Executor, Fragment, Holding, Placement, Plan, SiteId};
 
 use crate::Tuning;
+use crate::run::Room;
 
 pub(crate) struct Context {
     pub plan: Arc<Plan>,
     pub site: SiteId,
     pub tuning: Tuning,
     pub executor: Arc<dyn Executor>,
+    pub room: Arc<Room>,
 }
 
 impl Context {

@@ -58,7 +58,8 @@ pub trait Store: Send + Sync {
     fn records(&self, start: &[u8], end: &[u8], direction: Direction, visit: Visit<Bytes>) -> Result<(), DiskError>;
 }
 
-/// Writes to the store, made all at once or not at all, in the order of their fields.
+/// Writes to the store, made all at once or not at all, in the order of their fields. Only `versions` may go ahead of the
+/// rest: they are committed, and until the batch's view is published the read rule keeps them out of reach.
 ///
 /// They need not be durable: the log can make them again. But after a crash the store must hold a prefix of the batches.
 #[derive(Debug, Default)]

@@ -42,12 +42,18 @@ pub struct Tuning {
     pub aside_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
     pub exclusive_time_max: Duration,
-    /// Index entries count too. There is room for as many small ones as fit in the 32 MiB that users are promised.
+    /// Index entries count too.
     pub transaction_rows_max: usize,
     /// Committing costs each node's own thread a microsecond or more a row, which could outlast [`Self::election`]. From
     /// this many rows on, the leader first tells the others to expect its silence.
     pub strain_from_rows: usize,
     pub transaction_bytes_max: usize,
+    /// The memory that one transaction may take at the leader, from its run until it is stored...
+    pub transaction_memory_max: usize,
+    /// ...unless it writes no more rows than this, index entries aside.
+    pub promised_rows: usize,
+    /// The memory that large runs share. The eldest may take more.
+    pub room_bytes: usize,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
     /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
@@ -104,6 +110,9 @@ impl Default for Tuning {
             transaction_rows_max: 2_000_000,
             strain_from_rows: 100_000,
             transaction_bytes_max: 64 << 20,
+            transaction_memory_max: 576 << 20,
+            promised_rows: 101_000,
+            room_bytes: 256 << 20,
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),
             shed_from: 500,

@@ -133,8 +133,12 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
                 .with_hint(format!("The owner is {owner}. Connect to {} to write them.", writers(fragment)))
         }
         Stop::ReadOnly => read_only("a write"),
-        Stop::TooLarge => SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the transaction writes too much")
-            .with_hint("Split the work into smaller transactions."),
+        Stop::TooLarge => {
+            SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the transaction writes or reads too many rows")
+                .with_hint("Split the work into smaller transactions. The limit follows from the node's --memory-mib.")
+        }
+        Stop::OutOfRoom => SqlError::new(sqlstate::OUT_OF_MEMORY, "out of memory for large statements")
+            .with_hint("Others are using it. Retry later, or in smaller pieces."),
         Stop::OutOfTime => timed_out(),
         Stop::Incomplete => SqlError::new(sqlstate::COPY_TOO_STALE, format!("a copy at site {here} is too far behind")),
         Stop::Disk(error) => SqlError::new(sqlstate::IO_ERROR, format!("could not read the disk: {error}")),

@@ -3,7 +3,7 @@
 //! | share | for |
 //! | --- | --- |
 //! | 7/16 | the store's caches and write buffers |
-//! | 4/16 | client connections |
+//! | 4/16 | client connections; and since few nodes have that many, large sorts, joins and transactions too |
 //! | 2/16 | clients' large messages, open transactions and unsent answers |
 //! | 1/16 | frames that wait for peers |
 //! | 2/16 | the core: log entries on their way to the store, the tails of the log and the stream, and open requests |
@@ -44,8 +44,11 @@ impl MemoryBudget {
         limits.memory_bytes_max = (2 * self.sixteenth).max(limits.transaction_bytes_max + 32 * MIB);
     }
 
-    /// More than the defaults would only lengthen queues.
     pub fn limit_core(self, tuning: &mut Tuning) {
+        tuning.room_bytes = (4 * self.sixteenth).max(64 * MIB);
+        // All but the store's share, for as long as it takes to commit.
+        tuning.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
+        // For the rest, more than the defaults would only lengthen queues.
         // An entry takes several times its size once it is decoded.
         tuning.backlog_bytes_max = tuning.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);
         tuning.recent_bytes = tuning.recent_bytes.min((self.sixteenth / 16).max(MIB));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, NodeId, Position};
+use tidemark_base::{Access, NodeId, Position, Stop};
 use tidemark_core::{Answer, Attempt, Budget, Freshness, ReadRequest, Refusal, Snapshot, Step, View};
 
 use crate::check::{Violation, ensure};
@@ -29,6 +29,8 @@ pub struct Reader {
 }
 
 const BUDGET: Budget = Budget { units: u64::MAX, interrupted: &|| false };
+/// As in a session, such a read is tried again. A write never gets this: the leader tries it again itself.
+const OUT_OF_ROOM: Refusal = Refusal::Stopped(Stop::OutOfRoom);
 const WAIT: Duration = Duration::from_millis(25);
 const WAITS_MAX: u32 = 40;
 
@@ -86,6 +88,7 @@ impl Simulation {
                     );
                     self.wait(&mut reader)
                 }
+                Attempt::Refused(OUT_OF_ROOM) => self.wait(&mut reader),
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
@@ -127,14 +130,14 @@ impl Simulation {
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
-            Step::Refused(refusal) => return self.count_refusal(&refusal).map(|()| None),
-            step @ (Step::Replay | Step::Wait(_)) => {
+            step @ (Step::Replay | Step::Wait(_) | Step::Refused(OUT_OF_ROOM)) => {
                 self.coverage.reach_if(matches!(step, Step::Replay), Path::SnapshotReplayed);
                 reader.held = 0;
                 return Ok(self
                     .wait(reader)
                     .map(|wait| if matches!(step, Step::Replay) { Duration::ZERO } else { wait }));
             }
+            Step::Refused(refusal) => return self.count_refusal(&refusal).map(|()| None),
         };
         match reader.answers.get(reader.held) {
             None => reader.answers.push(transcript),

@@ -96,3 +96,36 @@ fn the_writes_of_open_transactions_count_against_the_node_s_memory() {
     assert!(is_refused && open.len() > 1);
     cluster.save_note("A", 1);
 }
+
+#[test]
+fn a_transaction_that_would_outgrow_the_memory_budget_is_refused() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    let insert =
+        "SET statement_timeout = '100s'; INSERT INTO notes SELECT 'A', i, '' FROM generate_series(1, 600000) i";
+    let is_final = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|it| it.starts_with("54000"));
+    assert!(eventually(|| cluster.try_sql("A", insert), is_final).is_err());
+    cluster.await_notes("A", "A", &[]);
+}
+
+#[test]
+fn large_statements_take_turns_with_the_memory_and_all_finish() {
+    let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    cluster.await_notes("A", "A", &[]);
+    let peak_kib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("A-1")["pid"])).unwrap();
+        status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    // Each sorts 200 MB.
+    let sort =
+        "(SELECT count(*) FROM (SELECT repeat('x', 10000) || i AS t FROM generate_series(1, 20000) i ORDER BY t) s)";
+    let (patiently, cluster) = ("SET statement_timeout = '100s'", &cluster);
+    std::thread::scope(|scope| {
+        for id in 0..3 {
+            scope.spawn(move || cluster.await_rows("A", &format!("{patiently}; SELECT {sort}"), "20000"));
+            let insert = format!("{patiently}; INSERT INTO notes VALUES ('A', {id}, {sort}) ON CONFLICT DO NOTHING");
+            scope.spawn(move || cluster.await_rows("A", &insert, ""));
+        }
+    });
+    cluster.await_notes("A", "A", &[0, 1, 2]);
+    assert!(peak_kib() < 600 << 10, "{} KiB", peak_kib());
+}

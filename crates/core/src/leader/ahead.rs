@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidemark_base::{Moment, Position};
 
-use crate::run::{Changed, Overlay};
+use crate::run::{Changed, Overlay, Share};
 use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
 use crate::{LogIndex, Outcome, Tuning};
@@ -26,6 +26,8 @@ pub(super) struct Ahead {
     /// What each entry put in the overlay.
     overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
     overlaid_now: Vec<(Bytes, Position)>,
+    /// The memory of the large transactions in each entry.
+    shares: VecDeque<(LogIndex, Box<Share>)>,
 }
 
 impl Ahead {
@@ -43,6 +45,7 @@ impl Ahead {
             proposed: VecDeque::new(),
             overlaid: VecDeque::new(),
             overlaid_now: Vec::new(),
+            shares: VecDeque::new(),
         }
     }
 
@@ -76,6 +79,11 @@ impl Ahead {
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
         self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
         self.events.push(event);
+    }
+
+    pub fn keep_until_stored(&mut self, share: Option<Box<Share>>) {
+        let index = self.next_index();
+        self.shares.extend(share.map(|share| (index, share)));
     }
 
     /// Lets the entry go without waiting for more to join it.
@@ -116,6 +124,7 @@ impl Ahead {
     }
 
     pub fn note_stored(&mut self, stored: LogIndex) {
+        while self.shares.pop_front_if(|(index, _)| *index <= stored).is_some() {}
         while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
             versions.iter().for_each(|(key, position)| self.overlay.remove(key, *position));
         }

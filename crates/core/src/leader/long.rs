@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, Stop};
@@ -45,6 +46,8 @@ struct Long {
     /// How many of its latest runs took longer than it could have the site.
     overlong_runs: u32,
     is_cancelled: Arc<AtomicBool>,
+    /// Whether a run of it has been turned away for lack of memory.
+    is_crowded_out: bool,
 }
 
 #[derive(Default)]
@@ -142,6 +145,9 @@ impl LongRuns {
         if turn.now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
             return Next::Refuse(Refusal::TimedOut);
         }
+        if long.is_crowded_out && !self.context.room.is_clear() {
+            return Next::Wait(Blocker::Room);
+        }
         if self.running >= RUNNING_MAX || self.alone.is_some() || is_alone && turn.now < self.alone_from {
             return Next::Wait(Blocker::Room);
         }
@@ -179,14 +185,22 @@ impl LongRuns {
         self.running -= 1;
         self.follow_writes(turn.ahead);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
-        if !transaction.has_timeout {
-            transaction.deadline = transaction.deadline + took;
+        let is_crowded_out = ran.result == Err(Stop::OutOfRoom);
+        let is_crowded_out_again = is_crowded_out && long.is_crowded_out;
+        if !transaction.has_timeout && !is_crowded_out_again {
+            // It must now wait for others as long as itself, which takes more than a wait for a peer may.
+            let waiting = if is_crowded_out { self.context.tuning.aside_time_max / 2 } else { Duration::ZERO };
+            transaction.deadline = transaction.deadline + took + waiting;
         }
-        if self.alone.take_if(|alone| *alone == id).is_some() {
+        let was_alone = self.alone.take_if(|alone| *alone == id).is_some();
+        if was_alone {
             self.alone_from = turn.now + 4 * took;
-            return Some(ran);
         }
-        if ran.result == Err(Stop::OutOfTime) {
+        if is_crowded_out {
+            (long.stage, long.is_crowded_out) = (Stage::New, true);
+            return None;
+        }
+        if was_alone || ran.result == Err(Stop::OutOfTime) {
             return Some(ran);
         }
         long.overlong_runs = if took > self.context.tuning.exclusive_time_max { long.overlong_runs + 1 } else { 0 };

@@ -17,6 +17,7 @@ use crate::leader::Leader;
 use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
+use crate::run::Room;
 use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
@@ -55,6 +56,7 @@ impl Node {
             site: setup.node.site,
             tuning: setup.tuning.clone(),
             executor: setup.executor.clone(),
+            room: Room::new(setup.tuning.room_bytes),
         });
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let replica = Replica::load(context.clone(), setup.store.clone(), time)?;

@@ -39,7 +39,9 @@ impl Node {
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
-        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
+        // Members that are busy with a large commit are silent too, and the transactions behind it should only wait.
+        let is_excused = now < self.dazed_until || self.consensus.is_strained(now);
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) && !is_excused {
             self.return_requests(now);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };

@@ -99,6 +99,8 @@ impl Snapshot {
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         let result = statement(&mut run);
+        // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
+        run.writes.share = None;
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
         let accepted = view.accept(now, self.request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
@@ -107,7 +109,7 @@ impl Snapshot {
         let awaited = run.limit.filter(|_| run.at < at && would_change && may_hold);
         match (result, accepted) {
             (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
-            (Err(stop @ Stop::OutOfTime), _) => {
+            (Err(stop @ (Stop::OutOfTime | Stop::OutOfRoom)), _) => {
                 // The caller will try again with more time, and the earlier statements should see what they saw.
                 self.anchor = before.anchor;
                 Step::Refused(Refusal::Stopped(stop))
@@ -142,8 +144,7 @@ impl Snapshot {
 
     /// Roughly the memory that its writes take.
     pub fn footprint(&self) -> usize {
-        const ROW_OVERHEAD_BYTES: usize = 96;
-        self.writes.bytes() + self.writes.len() * ROW_OVERHEAD_BYTES
+        self.writes.memory()
     }
 
     /// Where the statements so far stand, if they are to commit as a read-only transaction.
@@ -176,7 +177,7 @@ impl Snapshot {
         }
         let mut run = Run::on_snapshot(view, now, at, budget);
         match (statement(&mut run), run.limit) {
-            (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime)), _) | (Err(stop), None) => {
+            (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime | Stop::OutOfRoom)), _) | (Err(stop), None) => {
                 Step::Refused(Refusal::Stopped(stop))
             }
             // A copy sent the run back, so what it read is of no use.

@@ -43,6 +43,11 @@ impl View {
         self.requests_ended
     }
 
+    /// Whether a run that got [`Stop::OutOfRoom`] should be tried again now.
+    pub fn has_room(&self) -> bool {
+        self.context.room.is_clear()
+    }
+
     /// Runs a read-only transaction, perhaps several times, at the newest position through which all that it reads
     /// is complete.
     pub fn read<T>(
@@ -63,7 +68,7 @@ impl View {
             (at, limit) = (run.at, run.limit.or(limit));
             match (result, self.accept(now, request, at, limit)) {
                 (Err(Stop::Incomplete), _) if has_moved => {}
-                (Err(stop @ (Stop::OutOfTime | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
+                (Err(stop @ (Stop::OutOfTime | Stop::OutOfRoom | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
                     return Attempt::Refused(Refusal::Stopped(stop));
                 }
                 (_, Err(refusal)) => return Attempt::Wait(refusal),

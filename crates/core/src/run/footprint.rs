@@ -1,15 +1,24 @@
 //! What a run has read and what it would write.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Row, Span};
 
+use super::Share;
 use super::rows::merge_by_key;
 use crate::context::Context;
 use crate::memory::range;
 use crate::site::{Frontier, Limit};
 use crate::stream::Write;
+
+/// What a written row takes at the leader beyond its own bytes, and how often those are copied, on the way to the log,
+/// the stream and the store. Both are measured.
+const COMMITTED_ROW_BYTES: usize = 850;
+const COMMITTED_COPIES: usize = 8;
+/// What it takes in a [`WriteSet`] alone.
+const PENDING_ROW_BYTES: usize = 240;
 
 /// What one read covered, whether or not rows exist there.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +73,11 @@ impl Reads {
         })
     }
 
+    /// With their [`ReadIndex`].
+    pub fn memory_to_validate(&self) -> usize {
+        2 * self.bytes.len() + self.lengths.len() * (size_of::<(u32, u32)>() + size_of::<[Range<usize>; 2]>())
+    }
+
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
         self.iter().map(Keys::fragment)
     }
@@ -80,28 +94,43 @@ impl Reads {
 }
 
 /// Reads arranged to tell quickly whether a key is among them: disjoint spans, rising.
-pub(crate) struct ReadIndex(Vec<(Vec<u8>, Vec<u8>)>);
+pub(crate) struct ReadIndex {
+    bytes: Vec<u8>,
+    /// Where in `bytes` each span's start and end are.
+    spans: Vec<[Range<usize>; 2]>,
+}
 
 impl ReadIndex {
     pub fn new(reads: &Reads) -> Self {
-        let bounds = |keys| match keys {
-            Keys::One(key) => (key.to_vec(), [key, &[0]].concat()),
-            Keys::Span(start, end) => (start.to_vec(), end.to_vec()),
+        let mut bytes = Vec::with_capacity(reads.bytes.len() + reads.lengths.len());
+        let mut add = |part: &[u8]| {
+            bytes.extend_from_slice(part);
+            bytes.len() - part.len()..bytes.len()
         };
-        let mut spans: Vec<_> = reads.iter().map(bounds).collect();
-        spans.sort();
-        spans.dedup_by(|next, kept| {
-            let touches = next.0 <= kept.1;
-            if touches && next.1 > kept.1 {
-                kept.1 = std::mem::take(&mut next.1);
+        let mut spans = Vec::with_capacity(reads.lengths.len());
+        spans.extend(reads.iter().map(|keys| match keys {
+            Keys::One(key) => {
+                let start = add(key);
+                [start.clone(), start.start..add(&[0]).end]
+            }
+            Keys::Span(start, end) => [add(start), add(end)],
+        }));
+        let bound = |place: &Range<usize>| &bytes[place.clone()];
+        spans.sort_unstable_by_key(|[start, _]| bound(start));
+        spans.dedup_by(|[start, end], [_, kept_end]| {
+            let touches = bound(start) <= bound(kept_end);
+            if touches && bound(end) > bound(kept_end) {
+                *kept_end = end.clone();
             }
             touches
         });
-        Self(spans)
+        Self { bytes, spans }
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        self.0[..self.0.partition_point(|(start, _)| &start[..] <= key)].last().is_some_and(|(_, end)| key < &end[..])
+        let bound = |place: &Range<usize>| &self.bytes[place.clone()];
+        let before = &self.spans[..self.spans.partition_point(|[start, _]| bound(start) <= key)];
+        before.last().is_some_and(|[_, end]| key < bound(end))
     }
 }
 
@@ -110,6 +139,9 @@ impl ReadIndex {
 pub(crate) struct WriteSet {
     rows: BTreeMap<Bytes, Pending>,
     bytes: usize,
+    index_entries: usize,
+    /// The run's memory, which lasts as long as its writes do.
+    pub share: Option<Box<Share>>,
     /// The last key read and its `_version`. Most writes follow a read of their key, and need not repeat it.
     last_read: (Vec<u8>, Option<u64>),
 }
@@ -132,6 +164,19 @@ impl WriteSet {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Those that are no index's entries.
+    pub fn table_rows(&self) -> usize {
+        self.len() - self.index_entries
+    }
+
+    pub fn memory(&self) -> usize {
+        self.len() * PENDING_ROW_BYTES + self.bytes
+    }
+
+    pub fn memory_to_commit(&self) -> usize {
+        self.len() * COMMITTED_ROW_BYTES + self.bytes * COMMITTED_COPIES
     }
 
     /// Rising.
@@ -168,7 +213,7 @@ impl WriteSet {
     }
 
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
-        let key_bytes = key.len();
+        let (key_bytes, is_entry, rows_before) = (key.len(), Fragment::of(&key).table.is_index(), self.len());
         let size = |pending: &Pending| key_bytes + pending.value.as_ref().map_or(0, Bytes::len);
         // Deleting a row that nobody else ever saw changes nothing.
         let replaced = if before.is_none() && value.is_none() {
@@ -179,6 +224,9 @@ impl WriteSet {
             self.rows.insert(key, pending)
         };
         self.bytes -= replaced.as_ref().map_or(0, size);
+        if is_entry {
+            self.index_entries = self.index_entries + self.len() - rows_before;
+        }
     }
 
     /// The first `limit` rows of `span`, given all its `committed` ones.

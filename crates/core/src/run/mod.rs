@@ -4,6 +4,7 @@ mod changed;
 mod footprint;
 mod memo;
 mod overlay;
+mod room;
 mod rows;
 
 use bytes::Bytes;
@@ -17,7 +18,9 @@ pub(crate) use self::footprint::{Keys, ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
+pub(crate) use self::room::{Room, Share};
 use self::rows::{Page, Rows};
+use crate::context::Context;
 use crate::read::{Pin, View};
 use crate::site::{Frontier, Limit, read_feed};
 use crate::{DiskError, Version};
@@ -72,6 +75,8 @@ pub(crate) struct Run<'a> {
     /// Keeps a long run's versions from being collected.
     pub pin: Option<Pin>,
     pub spent: u64,
+    /// What the executor has last said that it holds.
+    held_bytes: usize,
     failure: Option<DiskError>,
 }
 
@@ -124,6 +129,7 @@ impl<'a> Run<'a> {
             limit: None,
             pin: None,
             spent: 0,
+            held_bytes: 0,
             failure: None,
         }
     }
@@ -229,6 +235,20 @@ impl<'a> Run<'a> {
             return Err(Stop::TooLarge);
         }
         Ok(number)
+    }
+
+    /// Takes the memory that the run needs by now, with what its writes will need if they commit.
+    fn take_room(&mut self) -> Result<(), Stop> {
+        let Context { tuning, room, .. } = &*self.view.context;
+        let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory_to_commit());
+        let counted = if self.writes.table_rows() > tuning.promised_rows { for_reads + for_writes } else { for_reads };
+        if counted > tuning.transaction_memory_max {
+            return Err(Stop::TooLarge);
+        }
+        let for_writes = if self.discipline == Discipline::Snapshot { self.writes.memory() } else { for_writes };
+        // What the executor holds is gone by the commit.
+        let bytes = for_reads + for_writes.max(self.writes.memory() + self.held_bytes);
+        if room.take(&mut self.writes.share, bytes) { Ok(()) } else { Err(Stop::OutOfRoom) }
     }
 
     fn fail(&mut self, error: DiskError) -> Stop {
@@ -340,7 +360,13 @@ impl Access for Run<'_> {
             if self.discipline == Discipline::Snapshot && self.pin.is_none() {
                 self.pin = self.view.readers.pin(self.at);
             }
+            self.take_room()?;
         }
         Ok(())
+    }
+
+    fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.held_bytes = bytes;
+        self.take_room()
     }
 }

@@ -18,7 +18,7 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     pub fn insert(&mut self, key: Bytes, version: Version) {
-        let versions = self.rows.entry(key).or_default();
+        let versions = self.rows.entry(key).or_insert_with(|| Vec::with_capacity(1));
         versions.insert(versions.partition_point(|other| other.position <= version.position), version);
     }
 

@@ -60,7 +60,7 @@ impl Feed {
         for update in updates {
             for write in &update.writes {
                 let fragment = Fragment::of(&write.key);
-                if fragment.table.layout >= LayoutId::PRIVATE {
+                if fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index() {
                     strands.entry((fragment, update.position.site)).or_default().push((update.position, write));
                 }
             }

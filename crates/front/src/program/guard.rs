@@ -183,4 +183,8 @@ impl Access for Guard<'_> {
         let units = self.stopwatch.charge(units, Instant::now);
         in_storage(|| self.inner.spend(units))
     }
+
+    fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
+        in_storage(|| self.inner.hold(bytes))
+    }
 }

@@ -133,6 +133,7 @@ impl Session {
             match tried {
                 Some(Try::Done(value)) => return Ok((state, value)),
                 Some(Try::Refused(Refusal::Stopped(Stop::OutOfTime))) if !is_long => is_long = true,
+                Some(Try::Refused(Refusal::Stopped(Stop::OutOfRoom))) => Box::pin(self.await_room(patience)).await?,
                 Some(Try::Refused(refusal)) => return Err(self.explain(&refusal)),
                 Some(Try::Wait(refusal)) => Box::pin(self.await_view(view, Some(refusal), patience)).await?,
                 None => Box::pin(self.await_view(view, None, patience)).await?,
@@ -213,6 +214,23 @@ impl Session {
             () = tokio::time::sleep(time_left.min(RETRY_INTERVAL)) => Ok(()),
             () = self.registration.signals.cancelled() => Err(errors::cancelled()),
             () = self.socket.closed() => Err(errors::cancelled()),
+        }
+    }
+
+    /// Waits until other large runs have made way.
+    async fn await_room(&mut self, patience: Patience) -> Result<()> {
+        loop {
+            if patience.left_or(self.front.limits.run_time_max, self.now()).is_zero() {
+                return Err(self.explain(&Refusal::Stopped(Stop::OutOfRoom)));
+            }
+            tokio::select! {
+                () = tokio::time::sleep(RETRY_INTERVAL) => {}
+                () = self.registration.signals.cancelled() => return Err(errors::cancelled()),
+                () = self.socket.closed() => return Err(errors::cancelled()),
+            }
+            if self.front.backend.view().is_none_or(|view| view.has_room()) {
+                return Ok(());
+            }
         }
     }
 }

@@ -164,6 +164,7 @@ impl<'run> Catalog<'run> {
         };
         let serial = last
             .checked_add(1)
+            .filter(|&serial| serial < TableId::INDEX)
             .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
         self.write(key(LAST_SERIAL, ""), &Entry::LastSerialV1(serial))?;
         Ok(TableId { layout: self.access.placement().layout(name), serial })

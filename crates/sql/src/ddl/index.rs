@@ -1,5 +1,7 @@
 //! `CREATE INDEX` and `DROP INDEX`. [`crate::indexing`] tells how the entries come to be there.
 
+use tidemark_base::TableId;
+
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, unique};
 use crate::catalog::{Catalog, Index, Table, VERSION};
@@ -33,7 +35,8 @@ pub fn add(table: &mut Table, name: String, columns: Vec<usize>, kind: IndexKind
         let message = format!("a table may have at most {INDEXES_MAX} indexes");
         return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
-    let index = Index::new(name, catalog.new_table_id(&table.name)?, kind, columns, table);
+    let id = catalog.new_table_id(&table.name)?;
+    let index = Index::new(name, TableId { serial: id.serial | TableId::INDEX, ..id }, kind, columns, table);
     catalog.put_index(&index, table)?;
     table.indexes.push(index);
     Ok(())

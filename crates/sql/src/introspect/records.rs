@@ -134,7 +134,7 @@ fn indexes_of(table: &Table) -> Vec<Index<'_>> {
 
 /// With room after it for a table's primary key, which has no id of its own.
 fn oid(id: TableId) -> u64 {
-    2 * u64::from(id.serial)
+    2 * u64::from(id.serial & !TableId::INDEX)
 }
 
 pub(super) fn argument(argument: &Argument) -> String {

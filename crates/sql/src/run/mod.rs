@@ -220,6 +220,9 @@ impl<'run> Machine<'run> {
     }
 
     fn settle(&mut self) -> Result<(), Stop> {
+        if self.memory.get() >= 1 << 20 {
+            self.access.hold(self.memory.get())?;
+        }
         let units = std::mem::take(&mut self.owed) / 8;
         self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
     }

@@ -35,5 +35,6 @@ pub use names::NAME_BYTES_MAX;
 pub use procedure::parse_block;
 pub use session::split;
 pub use statement::{parse_expression, parse_statement};
+pub use tokens::bytes_to_compile;
 
 pub const DEPTH_MAX: usize = 256;

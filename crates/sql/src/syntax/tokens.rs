@@ -19,6 +19,12 @@ const PATH_MAX: usize = 50_000;
 /// How many tokens a `JOIN` counts for. The parser nests `a JOIN b JOIN c` by a recursion that it does not limit.
 const JOIN_PATH: usize = 32;
 
+/// Roughly the most memory that `source` takes on its way to a plan.
+pub fn bytes_to_compile(source: &str) -> usize {
+    let bytes = |(piece, _)| if piece == Piece::Atom { 800 } else { 150 };
+    scan::pieces(source).take(TOKENS_MAX).map(bytes).sum::<usize>() + 6 * source.len()
+}
+
 /// The tokens, and the text that their spans refer to, which means the same as `source`.
 pub fn tokenize(source: &str) -> Checked<(String, Vec<TokenWithSpan>)> {
     let text = respace(source)?;

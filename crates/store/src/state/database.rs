@@ -21,6 +21,8 @@ use crate::injected::Fault;
 
 /// Each holds all its filters in memory.
 const CHECKED_FILES_OPEN_MAX: i32 = 20;
+/// A larger batch goes to RocksDB in pieces, so that neither it nor a write buffer holds a copy of the whole.
+const PIECE_BYTES: usize = 4 << 20;
 
 pub struct Database {
     pub rocks: DB,
@@ -103,11 +105,14 @@ impl Database {
         Fault::Full.strike(self.rocks.path())?;
         let mut written = self.written.lock();
         let mut progress = Progress { applied: batch.applied, ..written.progress };
-        let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch));
+        let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch).min(2 * PIECE_BYTES));
         let mut value = Vec::new();
         for (key, version) in &batch.versions {
             encoding::encode_value(version, progress.epoch, &mut value);
             changes.put(encoding::version_key(encoding::row(key), version.position), &value);
+            if changes.size_in_bytes() >= PIECE_BYTES {
+                self.rocks.write_without_wal(std::mem::take(&mut changes)).map_err(from_rocks)?;
+            }
         }
         for span in batch.dropped.iter().filter(|span| !span.is_empty()) {
             changes.delete_range(encoding::bound(&span.start), encoding::bound(&span.end));

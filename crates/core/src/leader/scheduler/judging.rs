@@ -53,7 +53,7 @@ impl Scheduler {
                 let ran = self.run_here(turn, transaction, limit)?;
                 self.spent += ran.spent;
                 self.runs += 1;
-                if ran.result == Err(Stop::OutOfTime) {
+                if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfRoom)) {
                     self.long.adopt(id);
                     return self.attempt(turn, id, transaction);
                 }
@@ -117,7 +117,7 @@ impl Scheduler {
         decision
     }
 
-    pub(super) fn commit(&mut self, turn: &mut Turn, transaction: &mut Transaction, ran: Ran) -> Outcome {
+    pub(super) fn commit(&mut self, turn: &mut Turn, transaction: &mut Transaction, mut ran: Ran) -> Outcome {
         let verdict = match ran.result {
             Ok(verdict) => verdict,
             Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
@@ -127,6 +127,7 @@ impl Scheduler {
         if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
             self.schema_changes.push(position);
         }
+        turn.ahead.keep_until_stored(ran.writes.share.take());
         turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
         self.grant_place(turn, transaction);
         let mut waited_for = std::mem::take(&mut transaction.waited_for);
