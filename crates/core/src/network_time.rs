@@ -10,6 +10,15 @@ use tidemark_base::{Moment, Tick};
 
 /// A wall clock that is further ahead of the cluster than this is wrong. Any less may be the age of the reading.
 const LEAD_MAX: Duration = Duration::from_secs(10);
+/// No machine's clock can be this far from another's. Following such a reading could run the time to its end.
+const LEAP_MAX: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
+/// A larger step shows that the cluster's time is not this machine's wall clock.
+const STEP_MAX: Duration = Duration::from_secs(1);
+/// How many readings from afar are then taken to be as old as the plan says. If that went on for good, a plan that
+/// overstates a link would have its two ends drive each other ever further ahead.
+const SETTLING_READINGS: u16 = 512;
+/// How long after its start a node may wait for another's reading, rather than lead by a wall clock that is in doubt.
+const DOUBT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NetworkTime {
@@ -19,12 +28,15 @@ pub(crate) struct NetworkTime {
     wall_offset: u64,
     /// Whether it comes from the running cluster, and not only from this machine's wall clock.
     is_shared: bool,
+    /// How many of [`SETTLING_READINGS`] are left.
+    settling: u16,
+    started: Moment,
 }
 
 impl NetworkTime {
     pub fn from_wall(now: Moment, wall: Tick) -> Self {
         let offset = wall.0.wrapping_sub(now.0);
-        Self { offset, wall_offset: offset, is_shared: false }
+        Self { offset, wall_offset: offset, is_shared: false, settling: 0, started: now }
     }
 
     pub fn at(self, moment: Moment) -> Tick {
@@ -43,10 +55,26 @@ impl NetworkTime {
     /// Takes in another node's reading. The first one replaces a wall clock that is far ahead, so that a single machine
     /// does not drag the cluster along when it restarts. A plausible wall clock stands: a reading is as old as its
     /// journey, and every lag would be understated by that much.
-    pub fn hear(&mut self, now: Moment, time: Tick) {
-        let wall = Tick(now.0.wrapping_add(self.wall_offset));
-        let time = if wall.since(time) <= LEAD_MAX { time.max(wall) } else { time };
-        if !self.is_shared || time > self.at(now) {
+    ///
+    /// When no wall clock can stand, the reading's `journey` is allowed for instead.
+    pub fn hear(&mut self, now: Moment, time: Tick, journey: Duration) {
+        let (own, wall) = (self.at(now), Tick(now.0.wrapping_add(self.wall_offset)));
+        if time.since(own) > LEAP_MAX {
+            return;
+        }
+        let taken = |time: Tick| if wall.since(time) <= LEAD_MAX { time.max(wall) } else { time };
+        let step = taken(time).since(own).max(if self.is_shared { Duration::ZERO } else { own.since(taken(time)) });
+        if step > STEP_MAX {
+            let ahead_seconds = time.since(wall).as_secs_f64() - wall.since(time).as_secs_f64();
+            tracing::warn!(
+                ahead_seconds,
+                "the cluster's time is not this machine's; one of the clocks is or was wrong"
+            );
+            self.settling = SETTLING_READINGS;
+        }
+        let time = taken(if self.settling > 0 { time + journey.min(STEP_MAX / 4) } else { time });
+        self.settling = self.settling.saturating_sub(u16::from(!journey.is_zero()));
+        if !self.is_shared || time > own {
             (self.offset, self.is_shared) = (time.0.wrapping_sub(now.0), true);
         }
     }
@@ -60,10 +88,17 @@ impl NetworkTime {
         }
     }
 
+    /// Whether to wait for another site's reading before leading. A wall clock that is far from where the site's own
+    /// `clock` stopped may be wrong, and the time could never be brought back from where it leads.
+    pub fn is_in_doubt(self, now: Moment, clock: Tick) -> bool {
+        let is_far = self.at(now).since(clock).max(clock.since(self.at(now))) > LEAD_MAX;
+        !self.is_shared && clock > Tick(0) && is_far && now < self.started + DOUBT_MAX
+    }
+
     /// A leader has nobody to ask, so it vouches for what it has, as long as that is not behind its site's `clock`.
     pub fn lead(&mut self, now: Moment, clock: Tick) {
         self.is_shared = true;
-        self.hear(now, clock);
+        self.hear(now, clock, Duration::ZERO);
     }
 }
 
@@ -78,5 +113,26 @@ mod tests {
             time.follow_wall(Moment(100), Tick(wall));
             assert_eq!(time.at(Moment(100)), Tick(expected));
         }
+    }
+
+    #[test]
+    fn a_wild_reading_is_not_believed() {
+        let mut time = NetworkTime::from_wall(Moment(0), Tick(1000));
+        time.hear(Moment(0), Tick::MAX, Duration::ZERO);
+        assert_eq!((time.at(Moment(100)), time.shared(Moment(100))), (Tick(1100), None));
+    }
+
+    #[test]
+    fn two_sites_stop_driving_each_other_on_though_the_plan_overstates_their_link() {
+        let [mut one, mut other] = [0, 5_000_000_000].map(|wall| NetworkTime::from_wall(Moment(0), Tick(wall)));
+        one.lead(Moment(0), Tick(9_000_000_000));
+        let mut exchange = |rounds| {
+            for _ in 0..rounds {
+                other.hear(Moment(0), one.at(Moment(0)), Duration::from_secs(5));
+                one.hear(Moment(0), other.at(Moment(0)), Duration::from_secs(5));
+            }
+            one.at(Moment(0))
+        };
+        assert_eq!(exchange(SETTLING_READINGS), exchange(10));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId};
+use tidemark_base::{NodeId, SiteId, Tick};
 use tidemark_core::{Input, Node, Outcome, Setup};
 
 use crate::check::Violation;
@@ -33,6 +33,8 @@ pub enum Fault {
     HandOver(NodeId),
     /// Sets the wall clock seconds or an hour off, either way, until the next start.
     ClockJump(NodeId),
+    /// Sets the wall clock to this, for good.
+    SetWallClock(NodeId, Tick),
     /// Copies the node's disks, for a later [`Return::Old`].
     BackUp(NodeId),
     /// An operator tells the node's site, from each member's next start on, that the node is gone for good.
@@ -79,6 +81,11 @@ impl Simulation {
             Fault::DeclareLost(node) => {
                 self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
             }
+            Fault::SetWallClock(node, wall) => {
+                let wall_zero = wall - self.now;
+                self.wall_error_max = self.wall_error_max.max(wall_zero.since(EPOCH)).max(EPOCH.since(wall_zero));
+                (self.machine_mut(node).wall_zero, self.machine_mut(node).is_wall_set) = (wall_zero, true);
+            }
             Fault::ClockJump(node) => {
                 self.coverage.reach_if(self.machine(node).process.is_some(), Path::WallClockJumped);
                 self.set_wall_clock(node, true);
@@ -119,7 +126,9 @@ impl Simulation {
         self.machine_mut(node).starts += 1;
         let clock = self.draw_clock();
         let jumps = self.dice.chance(self.mix.faults.wall_jumps);
-        self.set_wall_clock(node, jumps);
+        if !self.machine(node).is_wall_set {
+            self.set_wall_clock(node, jumps);
+        }
         let store = self.machine(node).disk.store.clone();
         let applied = Node::applied_in(&*store).expect("memory does not fail");
         let setup = Setup {
@@ -191,6 +200,7 @@ impl Simulation {
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
             Fault::DeclareLost(node) => format!("{} is declared lost", self.name(*node)),
+            Fault::SetWallClock(node, wall) => format!("the wall clock of {} is set to {wall:?}", self.name(*node)),
             Fault::ClockJump(node) => format!("the wall clock of {} jumps", self.name(*node)),
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),

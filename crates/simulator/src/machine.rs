@@ -27,6 +27,8 @@ pub struct Machine {
     pub lost_members: Vec<u8>,
     /// What its wall clock would have shown when the run began.
     pub wall_zero: Tick,
+    /// Whether a script has set it, so that a start leaves it alone.
+    pub is_wall_set: bool,
     /// How its disk came back, for as long as it has yet to catch up from that.
     pub damage: Option<Return>,
     pub disk_delay: Duration,

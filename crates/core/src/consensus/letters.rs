@@ -1,5 +1,7 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
+use std::time::Duration;
+
 use raft::eraftpb::MessageType;
 use tidemark_base::Moment;
 
@@ -80,7 +82,7 @@ impl Consensus {
             return None;
         }
         if let Some(heard) = hello.time {
-            time.hear(now, heard);
+            time.hear(now, heard, Duration::ZERO);
         }
         if !was_known {
             self.forget_progress(member);

@@ -28,7 +28,7 @@ impl Node {
                 }
             }
             Body::Ping(ping) => {
-                self.time.hear(now, ping.time);
+                self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
                 self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;
             }
             Body::Packet(packet) => {

@@ -18,8 +18,12 @@ impl Node {
         if self.leader.is_some() || !self.consensus.is_leader() || !is_current {
             return;
         }
+        let clock = self.replica.state.frontier.clock();
+        if self.time.is_in_doubt(now, clock) && self.context.placement().site_count() > 1 {
+            return;
+        }
         tracing::info!(term = applied.term.0, "leading");
-        self.time.lead(now, self.replica.state.frontier.clock());
+        self.time.lead(now, clock);
         self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());

@@ -3,6 +3,7 @@
 
 mod between_sites;
 mod bugs;
+mod clocks;
 mod cluster;
 mod hot_rows;
 mod restarts;

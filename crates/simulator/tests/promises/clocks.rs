@@ -1,0 +1,80 @@
+//! Wall clocks that are wrong by years. The checker excuses lags by the worst clock's error, so these judge for themselves.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId, Tick};
+use tidemark_simulator::{EPOCH, Fault, Op, Return, Simulation, Violation};
+
+use crate::cluster::*;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+fn restart_at(cluster: &mut Simulation, nodes: &[NodeId], wall: Tick) -> Script {
+    for &node in nodes {
+        cluster.inject(Fault::Crash(node))?;
+        cluster.inject(Fault::SetWallClock(node, wall))?;
+    }
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))
+}
+
+/// Every site writes, and LOW is told of a lag that is neither less than the journey from TOP nor far more.
+/// Returns the time that the cluster keeps.
+#[track_caller]
+fn check_well(cluster: &mut Simulation) -> Result<Tick, Violation> {
+    let (berths, slots) = (cluster.place("berths", "TOP"), cluster.place("slots", "LOW"));
+    cluster.run_for(millis(4000))?;
+    let mut time = Tick(0);
+    for key in 0..6 {
+        let node = |site: SiteId| members(site)[usize::from(key) % 3];
+        time = cluster.commit(node(TOP), berths, key)?.tick;
+        cluster.submit(node(LOW), vec![Op::Get(berths, key), Op::put(slots, key)])?;
+        for _ in 0..40 {
+            cluster.run_for(millis(7))?;
+            let lag = cluster.scan(node(LOW), berths).lag;
+            assert!(lag >= millis(75) && lag < millis(400), "the lag is given as {lag:?}");
+        }
+        cluster.commit(node(LOW), slots, key)?;
+    }
+    Ok(time)
+}
+
+#[test]
+fn a_wall_clock_that_jumps_years_under_a_running_node_changes_nothing() -> Script {
+    let mut cluster = start()?;
+    for (site, wall) in [(TOP, EPOCH + 30 * YEAR), (LOW, Tick(0)), (TOP, Tick(0)), (LOW, EPOCH + 200 * YEAR)] {
+        members(site).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+        assert!(check_well(&mut cluster)? < EPOCH + cluster.now());
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_site_that_restarts_years_off_takes_its_time_from_the_others() -> Script {
+    let mut cluster = start()?;
+    for (site, wall) in [(TOP, EPOCH + 30 * YEAR), (LOW, Tick(0)), (TOP, Tick(0)), (LOW, EPOCH + 200 * YEAR)] {
+        // It elects a leader before it hears from them.
+        cluster.separate(members(site), everyone_but(site))?;
+        restart_at(&mut cluster, &members(site), wall)?;
+        cluster.run_for(millis(700))?;
+        cluster.heal()?;
+        assert!(check_well(&mut cluster)? < EPOCH + cluster.now() + millis(100));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_site_that_has_run_years_ahead_alone_takes_the_others_along_and_lags_stay_true() -> Script {
+    let mut cluster = start()?;
+    for (site, years) in [(TOP, 30), (MIDDLE, 60), (LOW, 200)] {
+        cluster.separate(members(site), everyone_but(site))?;
+        restart_at(&mut cluster, &members(site), EPOCH + years * YEAR)?;
+        cluster.run_for(millis(3000))?;
+        cluster.heal()?;
+        assert!(check_well(&mut cluster)? > EPOCH + years * YEAR);
+    }
+    // The clocks are mended, and every node restarts. Positions cannot go back, so the time stays ahead.
+    let (nodes, truth) = (cluster.nodes(), EPOCH + cluster.now());
+    restart_at(&mut cluster, &nodes, truth)?;
+    assert!(check_well(&mut cluster)? > EPOCH + 200 * YEAR);
+    cluster.finish().map(drop)
+}
