@@ -106,6 +106,9 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     if *admin.stopping.borrow() {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n");
     }
+    if admin.disk.borrow().full {
+        return (StatusCode::SERVICE_UNAVAILABLE, "disk full\n");
+    }
     match admin.views.borrow().is_some() {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),

@@ -38,6 +38,7 @@ async fn full_disks_refuse_writes_and_recover_without_a_restart() {
     let leader = site.leader().await;
     site.set_disk_fault(leader, "full", true);
     site.status_when(leader, |status| status.disk.full && status.core.role != Role::Leader).await;
+    assert!(!site.admin(leader).is_ready().await && site.admin((leader + 1) % 3).is_ready().await);
     site.insert((leader + 1) % 3, 5..10, 10).await;
 
     (0..3).for_each(|node| site.set_disk_fault(node, "full", true));
@@ -51,6 +52,7 @@ async fn full_disks_refuse_writes_and_recover_without_a_restart() {
     site.insert(leader, 10..15, 10).await;
     for node in 0..3 {
         assert_eq!(site.count(node).await, 15);
+        eventually("readiness", async || site.admin(node).is_ready().await.then_some(())).await;
     }
 }
 
