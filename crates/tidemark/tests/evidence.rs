@@ -66,3 +66,14 @@ fn a_history_is_recorded_beside_other_tables_and_judged_by_a_log_of_outside_faul
     std::fs::write(cluster.path("log"), r#"{"from": 0, "to": 9e9, "name": "an outage", "down": ["B"]}"#).unwrap();
     cluster.check_fails("verify --judge history --fault-log log", "anomalies");
 }
+
+#[test]
+fn every_promise_holds_while_fences_open_and_close() {
+    let cluster = Cluster::start(SMALL_FREIGHT, "");
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run("verify --dir data --beside --open-fences --seconds 16 --record history"));
+        support::eventually(|| cluster.status().to_string(), |status| status.contains(r#""fences_open":1"#));
+    });
+    let said = cluster.run("verify --judge history");
+    assert!(said.ends_with("no anomaly\n"), "{said}");
+}

@@ -57,6 +57,9 @@ pub struct Options {
     /// on indexes
     #[arg(long, default_value_t = 4)]
     pub clients: usize,
+    /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
+    #[arg(long)]
+    pub open_fences: bool,
     /// The mean pause between a client's requests
     #[arg(long, value_name = "MS", default_value_t = 25)]
     pub pause: u64,
@@ -73,6 +76,7 @@ pub fn run(options: Options) -> Result<()> {
         clients: options.clients,
         pause: Duration::from_millis(options.pause),
         is_beside: options.beside,
+        opens_fences: options.open_fences,
         episodes: options.faults.unwrap_or_else(|| Episode::value_variants().to_vec()),
     };
     let path = options.record.unwrap_or_else(|| format!("verify-{}.jsonl", settings.seed).into());

@@ -46,6 +46,8 @@ pub struct Record {
     pub recoveries: Vec<Recovery>,
     /// When the recording process itself did not run, as when the whole machine is suspended.
     pub blackouts: Vec<Range<Time>>,
+    /// When a sync of its own, on the nodes' disk, took this long.
+    pub disk_stalls: Vec<Range<Time>>,
     /// Whether the run got as far as its final reads.
     pub complete: bool,
 }
@@ -63,6 +65,7 @@ pub enum Event {
     Phase(Phase),
     Recovery(Recovery),
     Blackout(Range<Time>),
+    DiskStall(Range<Time>),
     Complete,
 }
 
@@ -291,6 +294,7 @@ impl Record {
                 Event::Phase(phase) => record.phases.push(phase),
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),
+                Event::DiskStall(stall) => record.disk_stalls.push(stall),
                 Event::Complete => record.complete = true,
             }
         }

@@ -49,10 +49,19 @@ fn check_phase(history: &History, phase: &Phase, verdict: &mut Verdict) {
             let (from, example) = (seconds(phase.start), history.describe(example));
             format!(
                 "Only {succeeded} of {tried} {kind} at {place} in the {during} from {from}, \
-                 though all that they need was there. The last that did not is {example}."
+                 though all that they need was there. The last that did not is {example}.{}",
+                disk_stalls(history, phase)
             )
         });
     }
+}
+
+/// A sentence for each time that the machine's disk stood still during `phase`.
+fn disk_stalls(history: &History, phase: &Phase) -> String {
+    let during = history.record.disk_stalls.iter().filter(|stall| stall.start < phase.end && phase.start < stall.end);
+    during
+        .map(|stall| format!(" The machine's disk stalled from {} to {}.", seconds(stall.start), seconds(stall.end)))
+        .collect()
 }
 
 /// What the faults are no excuse for an attempt to fail at, where it is counted, and whether it succeeded.

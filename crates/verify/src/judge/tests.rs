@@ -272,6 +272,12 @@ fn a_site_that_stops_without_cause_or_never_recovers() {
         let refusal = |id| Attempt { outcome: refused("55T01"), ..committed(id, A, vec![append(A, 0, &[])]) };
         record.attempts.extend((20..30).map(refusal));
     });
+    catches(Promise::Progress, "disk stalled", |record| {
+        record.phases.push(cut_off(B));
+        record.disk_stalls.push(0..1000 * SECOND);
+        let refusal = |id| Attempt { outcome: refused("55T01"), ..committed(id, A, vec![append(A, 0, &[])]) };
+        record.attempts.extend((20..30).map(refusal));
+    });
     catches(Promise::Progress, "0 of 10 reads were fresh at A-1", |record| {
         record.phases.push(cut_off(B));
         record.attempts.extend((20..30).map(|id| committed(id, A, vec![read(A, 1, 1, vec![])])));

@@ -45,12 +45,15 @@ pub struct Settings {
     pub pause: Duration,
     /// Whether the cluster has other work, and somebody else makes the faults.
     pub is_beside: bool,
+    /// Whether writers mostly keep off the copies that come up a backedge.
+    pub opens_fences: bool,
     pub episodes: Vec<Episode>,
 }
 
 /// What all the clients of a run share.
 struct Run {
     layout: Layout,
+    opens_fences: bool,
     /// One for each node.
     targets: Vec<Target>,
     began: Instant,
@@ -71,6 +74,9 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     // In a task of its own, so that a nemesis that blocks on a file does not pass for a machine that stands still.
     let mut watch = JoinSet::new();
     watch.spawn(note_blackouts(run.clone()));
+    if !settings.is_beside {
+        watch.spawn(note_disk_stalls(run.clone(), tempfile::tempfile_in(&control.dir)?.into()));
+    }
     let recorded = tokio::select! {
         biased;
         stop = interrupted() => stop,
@@ -150,6 +156,20 @@ async fn note_blackouts(run: Arc<Run>) -> Result<()> {
     }
 }
 
+/// Times a sync of its own on the nodes' disk. A stall excuses nothing, but tells where to look. Never ends either.
+async fn note_disk_stalls(run: Arc<Run>, file: tokio::fs::File) -> Result<()> {
+    for length in [1, 0].into_iter().cycle() {
+        let start = run.now();
+        file.set_len(length).await?;
+        file.sync_all().await?;
+        if run.now() - start > SECOND / 2 {
+            run.record(&Event::DiskStall(start..run.now()))?;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
 impl Run {
     async fn new(control: &Control, settings: &Settings, path: &Path) -> Result<Self> {
         let cluster_file = control.cluster_file();
@@ -165,6 +185,7 @@ impl Run {
         let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self {
             layout: layout::layout(settings, &topology, &endpoints, &control.plan().await?)?,
+            opens_fences: settings.opens_fences,
             targets,
             began: Instant::now(),
             ids: AtomicU64::new(1),

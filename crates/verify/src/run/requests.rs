@@ -1,5 +1,6 @@
 //! Makes up the requests of one client. They crowd on a few keys at a time, so that transactions do conflict.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -12,12 +13,19 @@ use crate::record::{
     Action, FragmentIndex, GENERATION_KEYS, Purpose, Request, SECOND, SiteIndex, Step, Style, is_deletable,
 };
 
+/// With `--open-fences`, writers read what comes up a backedge only in these seconds of each cycle. A fence opens once
+/// none has for 30 s.
+const CYCLE_SECONDS: u64 = 45;
+const READING_SECONDS: Range<u64> = 12..15;
+
 pub struct Requests {
     run: Arc<Run>,
     pub random: ChaCha8Rng,
     site: SiteIndex,
     writable: Vec<FragmentIndex>,
     readable: Vec<FragmentIndex>,
+    /// Those of them that no other site fences here.
+    unfenced: Vec<FragmentIndex>,
     /// With the report copies.
     pub reportable: Vec<FragmentIndex>,
 }
@@ -30,6 +38,9 @@ impl Requests {
             site,
             writable: run.layout.fragments_where(|fragment| fragment.writers.contains(&site)),
             readable: run.layout.fragments_where(|fragment| fragment.readable_at(site, false)),
+            unfenced: run.layout.fragments_where(|fragment| {
+                fragment.readable_at(site, false) && !fragment.eager_peers.values().flatten().any(|&peer| peer == site)
+            }),
             reportable: run.layout.fragments_where(|fragment| fragment.readable_at(site, true)),
         }
     }
@@ -136,7 +147,9 @@ impl Requests {
     }
 
     fn read_step(&mut self, read_only: bool) -> Step {
-        let fragments = if read_only { &self.reportable } else { &self.readable };
+        let keeps_off = self.run.opens_fences && !READING_SECONDS.contains(&(self.run.now() / SECOND % CYCLE_SECONDS));
+        let for_writers = if keeps_off { &self.unfenced } else { &self.readable };
+        let fragments = if read_only { &self.reportable } else { for_writers };
         let (fragment, key) = (*fragments.choose(&mut self.random).expect("a site has its own rows"), self.key());
         let (from, to) = match self.random.random_bool(0.4) {
             // Reaches back, so that a stalled copy has rows to show, and ahead, over rows that do not exist yet.
