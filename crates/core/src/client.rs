@@ -11,7 +11,7 @@ use tidemark_base::{OwnerId, Position, SiteId, Stop, Tick};
 pub struct Ticket(pub u64);
 
 /// A transaction that can write. Any node takes it; the leader runs it, at the site's present.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// For the [`tidemark_base::Executor`].
     pub program: Bytes,
@@ -19,6 +19,8 @@ pub struct Request {
     /// The client's `statement_timeout`. Without one, waits for other nodes end after [`crate::Tuning::wait_max`].
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
+    /// Eager peers that it is already known to need. If one is lost it is refused, whatever else a run would find.
+    pub peers: Vec<SiteId>,
 }
 
 /// Names an open BEGIN...COMMIT in its site's queues for rows. Drawn at random; a clash would cost only a retry.

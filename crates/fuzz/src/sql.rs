@@ -17,8 +17,7 @@ const UNITS_MAX: u64 = 100_000;
 
 static LOADED: LazyLock<(Arc<View>, Moment)> = LazyLock::new(|| {
     let mut site = LoneSite::start(Arc::new(Loader), Moment(0));
-    let outcome =
-        site.submit(Request { program: Bytes::new(), freshness: Freshness::default(), timeout: None, queueing: None });
+    let outcome = site.submit(Request::default());
     assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
     (site.view.expect("it has started"), site.now)
 });

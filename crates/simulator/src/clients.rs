@@ -74,7 +74,8 @@ impl Simulation {
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
-        let request = Request { program: encode(&program), freshness, timeout, queueing: queueing.clone() };
+        let request =
+            Request { program: encode(&program), freshness, timeout, queueing: queueing.clone(), peers: Vec::new() };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
         let mut submission = Submission {
             node,

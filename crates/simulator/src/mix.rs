@@ -25,7 +25,7 @@ pub struct Mix {
     pub(crate) sync_time: Duration,
     pub(crate) apply_time: Duration,
     /// The chance that an input waits for others before the node is polled.
-    pub(crate) batching: f64,
+    pub batching: f64,
     /// The chance that old versions are collected after a batch.
     pub collection: f64,
 }

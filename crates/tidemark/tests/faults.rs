@@ -131,3 +131,18 @@ fn commands_at_the_same_time_lose_no_change_and_start_no_node_twice() {
     assert_eq!((&faults["slow_ms"], &faults["jitter_ms"]), (&json!({ "A": 1, "B": 2, "C": 3 }), &json!(4.0)));
     assert_eq!(cluster.processes().iter().filter(|line| line.contains("--name A-1")).count(), 1);
 }
+
+#[test]
+fn a_commit_that_needs_a_lost_peer_is_told_so_though_its_answers_have_changed() {
+    let cluster = Cluster::start(THREE_SITES, &format!("{NOTES} CREATE TABLE own (owner text PRIMARY KEY, n integer)"));
+    cluster.await_rows("C", "INSERT INTO own VALUES ('C', 0) ON CONFLICT DO NOTHING", "");
+    let mut wire = support::wire::Wire::connect(&cluster.dsn("C"));
+    let begin = "ROLLBACK; BEGIN; SELECT n FROM own; INSERT INTO notes VALUES ('C', 1, '')";
+    eventually(|| wire.query(begin).replies(), |replies| replies.ends_with("open"));
+    cluster.run("fault partition A rest");
+    let is_refused =
+        |answer: &Result<_, String>| answer.as_ref().is_err_and(|error| error.starts_with("55T01: site A"));
+    let _ = eventually(|| cluster.try_sql("C", "INSERT INTO notes VALUES ('C', 2, '')"), is_refused);
+    cluster.await_rows("C", "UPDATE own SET n = n + 1", "");
+    wire.check("COMMIT", "!55T01; idle");
+}

@@ -96,6 +96,15 @@ impl Clock {
             .is_some_and(|upstream| upstream.is_left_behind && !self.is_returning(now, time, upstream))
     }
 
+    /// A site that is not left behind, though its mark has stood for as long as a write may wait. This clock stands with
+    /// it, and so will reach the start of no new fence.
+    pub fn stopped_by(&self, now: Moment) -> Option<SiteId> {
+        if self.context.plan.settings.leave_behind {
+            return None;
+        }
+        self.slowest().filter(|site| now.since(self.upstream[site].moved_at) >= self.context.tuning.wait_max)
+    }
+
     /// The site that is holding the clock back, if any.
     pub fn slowest(&self) -> Option<SiteId> {
         let followed = self.upstream.iter().filter(|(_, upstream)| !upstream.is_left_behind);

@@ -239,6 +239,10 @@ impl Fences {
         self.lift_standing(there, ahead, waiting);
     }
 
+    pub fn lift_all_standing(&mut self, ahead: &mut Ahead, waiting: &mut Waiting) {
+        self.lift_standing(self.standing.keys().copied().collect(), ahead, waiting);
+    }
+
     fn standing_where(&self, is_wanted: impl Fn(&Self, Fragment, &Asked) -> bool) -> Vec<Fragment> {
         let standing = self.standing.iter().filter(|(fragment, fence)| is_wanted(self, **fragment, &self.asked[fence]));
         standing.map(|(fragment, _)| *fragment).collect()

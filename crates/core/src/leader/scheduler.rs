@@ -31,7 +31,7 @@ use crate::context::Context;
 use crate::message::{Forwarded, Origin};
 use crate::site::{Event, Frontier, Limit};
 use crate::stream::{Notice, Sites};
-use crate::{DiskError, Outcome, Output, Queueing, Refusal, Status, Term, View};
+use crate::{DiskError, Outcome, Output, Queueing, Status, Term, View};
 
 /// This many transactions meeting fences in one period is more than chance.
 const PRESSING_COUNT: usize = 8;
@@ -47,6 +47,8 @@ pub(super) struct Scheduler {
     long: LongRuns,
     warming: Warming,
     admission: Admission,
+    /// How many of the transactions do not count toward overload, as of the last sweep.
+    parked: usize,
     places: Places,
     /// The work done in this poll. The log must be served between bursts.
     spent: u64,
@@ -116,6 +118,7 @@ impl Scheduler {
             fresh: VecDeque::new(),
             waiting: Waiting::default(),
             warming: Warming::new(term),
+            parked: 0,
             runs: 0,
             spent: 0,
             sweep_at: Moment(0),
@@ -182,9 +185,7 @@ impl Scheduler {
 
     pub fn submit(&mut self, turn: &mut Turn, origin: Origin, Forwarded { request, began, patience, .. }: Forwarded) {
         let waiting = self.transactions.len();
-        if turn.is_disk_full || waiting >= self.context.tuning.requests_max || !self.admission.admits(turn.now, waiting)
-        {
-            let outcome = Outcome::Refused(if turn.is_disk_full { Refusal::DiskFull } else { Refusal::Overloaded });
+        if let Some(outcome) = self.turned_away(turn, &request).map(Outcome::Refused) {
             return turn.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
         }
         let id = TransactionId(self.next_id);
@@ -292,6 +293,11 @@ impl Scheduler {
             let is_late = turn.now >= transaction.deadline && transaction.blocker != Some(Blocker::Aside);
             this.hopeless(turn, transaction).or_else(|| is_late.then(|| this.blame(turn, transaction)))
         });
+        self.count_parked(turn);
+        // No tide will turn to postpone them, and they would stop their holders' writers.
+        if turn.clock.stopped_by(turn.now).is_some() {
+            self.fences.lift_all_standing(turn.ahead, &mut self.waiting);
+        }
     }
 
     pub fn run(&mut self, turn: &mut Turn) -> Result<(), DiskError> {

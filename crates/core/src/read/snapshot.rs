@@ -3,7 +3,7 @@
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Moment, Position, Stop};
+use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop};
 
 use super::{Answer, Pin, ReadRequest, View};
 use crate::run::{Run, WriteSet};
@@ -140,6 +140,12 @@ impl Snapshot {
 
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
+    }
+
+    /// The eager peers of what it has written.
+    pub fn peers(&self, placement: &Placement, site: SiteId) -> Vec<SiteId> {
+        let holdings = self.writes.fragments().filter_map(|fragment| placement.holding(site, fragment));
+        holdings.flat_map(|holding| holding.eager_peers.iter().copied()).collect()
     }
 
     /// Roughly the memory that its writes take.

@@ -184,6 +184,13 @@ impl WriteSet {
         self.rows.keys()
     }
 
+    /// Each once, however many rows it has.
+    pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
+        let after =
+            |fragment: &Fragment| self.rows.range(fragment.span().end..).next().map(|(key, _)| Fragment::of(key));
+        std::iter::successors(self.keys().next().map(|key| Fragment::of(key)), after)
+    }
+
     pub fn into_writes(self) -> Vec<Write> {
         let write = |(key, Pending { before, number, value })| {
             let operation = match (before, &value) {

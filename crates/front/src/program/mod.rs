@@ -19,7 +19,7 @@ pub use rights::Identity;
 pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
-use tidemark_core::{Freshness, Request};
+use tidemark_core::Request;
 use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
@@ -139,7 +139,7 @@ impl Program {
 
     /// With no demands of its own.
     pub fn request(&self) -> Request {
-        Request { program: encode(self), freshness: Freshness::default(), timeout: None, queueing: None }
+        Request { program: encode(self), ..Request::default() }
     }
 }
 

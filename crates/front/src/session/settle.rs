@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::Stop;
-use tidemark_core::Refusal;
+use tidemark_core::{Refusal, Request};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use super::compute::{Look, Patience, Try};
@@ -103,8 +103,12 @@ impl Session {
             }
         }
         self.may_write = true;
-        let leave = work.place.as_mut().and_then(Place::leave);
-        let ran = self.submit(&work.program, work.request.freshness, leave, patience).await?;
+        let queueing = work.place.as_mut().and_then(Place::leave);
+        // A replay stops at the first answer that has changed, and would invite a retry that cannot succeed.
+        let written = work.open.as_ref().filter(|_| work.program.commit);
+        let peers = written.map_or_else(Vec::new, |open| open.snapshot.peers(&self.plan.placement, self.site));
+        let request = Request { freshness: work.request.freshness, queueing, peers, ..work.program.request() };
+        let ran = self.submit(request, patience).await?;
         Ok((work, ran))
     }
 

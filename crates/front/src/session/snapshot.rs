@@ -24,7 +24,7 @@ impl Session {
                 // Only the leader knows for sure whether the id has been used.
                 let (identity, request_id) = (work.program.identity.clone(), work.program.request_id.clone());
                 let question = Program { identity, calls: Vec::new(), request_id, repeatable: false, ..work.program };
-                let ran = self.submit(&question, Default::default(), None, patience).await?;
+                let ran = self.submit(question.request(), patience).await?;
                 if !matches!(ran.report.end, End::Done) {
                     return Ok((work, ran));
                 }

@@ -1,12 +1,11 @@
 //! Sends a program to the leader, and waits for its outcome.
 
-use tidemark_core::{Freshness, Outcome, Queueing, Refusal, Request};
+use tidemark_core::{Outcome, Refusal, Request};
 use tidemark_value::Result;
 
 use super::compute::Patience;
 use super::settle::Ran;
 use super::{Session, Standing};
-use crate::program::Program;
 use crate::{Submitted, errors};
 
 /// A follower must be able to pass it on in one message.
@@ -14,14 +13,8 @@ const PROGRAM_BYTES_MAX: usize = 80 << 20;
 
 impl Session {
     /// The wait has no limit of its own: only the node can say whether the program took effect, and it always does.
-    pub(super) async fn submit(
-        &mut self,
-        program: &Program,
-        freshness: Freshness,
-        queueing: Option<Queueing>,
-        patience: Patience,
-    ) -> Result<Ran> {
-        let request = Request { freshness, timeout: patience.left(self.now()), queueing, ..program.request() };
+    pub(super) async fn submit(&mut self, mut request: Request, patience: Patience) -> Result<Ran> {
+        request.timeout = patience.left(self.now());
         if request.program.len() > PROGRAM_BYTES_MAX {
             return Err(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }

@@ -72,7 +72,7 @@ impl Session {
             let message = "the unique index was dropped again and again while it was being built";
             return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        let begun = self.submit(&program(trial, TrialStep::Begin), Default::default(), None, patience).await?;
+        let begun = self.submit(program(trial, TrialStep::Begin).request(), patience).await?;
         self.floor = self.floor.max(begun.standing.position);
         if let End::Failed(error) = begun.report.end { Err(error) } else { Ok(()) }
     }

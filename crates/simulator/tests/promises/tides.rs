@@ -1,6 +1,7 @@
 //! What is promised while rows are so hot that their fences stand.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId};
@@ -208,6 +209,49 @@ fn transactions_that_ended_before_they_were_warmed_are_not_warmed() -> Script {
     }
     cluster.run_for(millis(200))?;
     cluster.commit(node, notes, 0)?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn without_leaving_behind_a_site_below_a_lost_one_gives_up_its_fences() -> Script {
+    let mut mix = mix();
+    Arc::get_mut(&mut mix.plan).expect("it is new").settings.leave_behind = false;
+    let mut cluster = start_with(mix)?;
+    let (slots, notes) = (cluster.place("slots", "LOW"), cluster.place("notes", "TOP"));
+    let at_top = || vec![Op::Get(slots, 0), Op::put(notes, 0)];
+    let load = |_| vec![(LOW, vec![Op::put(slots, 0)]), (TOP, at_top())];
+    offer(&mut cluster, 200, load)?;
+    cluster.separate(members(MIDDLE), everyone_but(MIDDLE))?;
+    offer(&mut cluster, 300, load)?;
+    // LOW's clock stands, so it can never reach the start of a fence. TOP needs nothing of MIDDLE.
+    for pair in offer(&mut cluster, 100, load)?.chunks(2) {
+        let (low, top) = (cluster.await_outcome(pair[0].0)?, cluster.await_outcome(pair[1].0)?);
+        assert!(matches!(top, Outcome::Finished(_)), "{top:?}");
+        assert!(matches!(low, Outcome::Refused(Refusal::Behind { site: MIDDLE, .. })), "{low:?}");
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn writes_that_queue_for_one_row_do_not_have_others_shed() -> Script {
+    let mut mix = mix();
+    // Any backlog that counts is too long, once the leader has had to measure its pace.
+    (mix.tuning.shed_from, mix.tuning.waiting_work_max, mix.tuning.serial_units_max) = (50, Duration::ZERO, 200);
+    mix.batching = 1.0;
+    let mut cluster = start_with(mix)?;
+    let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
+    let Place::Fixed(fragment) = notes else { unreachable!("the table always exists") };
+    for key in 0..45 {
+        cluster.submit(node, vec![Op::put(notes, key)])?;
+    }
+    cluster.run_for(millis(100))?;
+    // Each keeps its place for a second.
+    for party in 0..60 {
+        cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(Party(party), vec![fragment.key(&[0])])))?;
+        cluster.run_for(millis(5))?;
+    }
+    let sent = offer(&mut cluster, 300, |_| vec![(TOP, vec![Op::put(notes, 1)])])?;
+    longest_wait(&mut cluster, sent)?;
     cluster.finish().map(drop)
 }
 

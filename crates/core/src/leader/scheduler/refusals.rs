@@ -5,7 +5,7 @@ use tidemark_base::{Moment, SiteId};
 use super::{Decision, Scheduler, Transaction, Turn};
 use crate::leader::waiting::Blocker;
 use crate::message::Origin;
-use crate::{Outcome, Refusal};
+use crate::{Outcome, Refusal, Request};
 
 impl Scheduler {
     pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
@@ -20,6 +20,30 @@ impl Scheduler {
             let needs_peer = transaction.peers.contains(&peer) || this.fences.is_at(&transaction.claim, peer);
             needs_peer.then_some(Refusal::Unreachable(peer))
         });
+    }
+
+    /// The refusal for a request that is not to be taken on at all.
+    pub(super) fn turned_away(&mut self, turn: &Turn, request: &Request) -> Option<Refusal> {
+        let waiting = self.transactions.len();
+        if turn.is_disk_full {
+            return Some(Refusal::DiskFull);
+        }
+        let is_overloaded = waiting >= self.context.tuning.requests_max
+            || !self.admission.admits(turn.now, waiting.saturating_sub(self.parked));
+        turn.lost_among(&request.peers).or(is_overloaded.then_some(Refusal::Overloaded))
+    }
+
+    /// Counts the transactions that are no work for the near future: those in a queue, which run one by one, and those
+    /// that wait for a site that is too slow to keep to the tides.
+    pub(super) fn count_parked(&mut self, turn: &Turn) {
+        let is_parked = |transaction: &&Transaction| match transaction.blocker {
+            Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) => true,
+            Some(Blocker::Mark(site) | Blocker::Lift(site, _)) => turn.contacts.is_too_slow(site),
+            Some(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| turn.contacts.is_too_slow(peer)),
+            Some(Blocker::Clock(_)) | None => false,
+        };
+        let matters = self.transactions.len() >= self.context.tuning.shed_from / 2;
+        self.parked = if matters { self.transactions.values().filter(is_parked).count() } else { 0 };
     }
 
     pub(super) fn refuse_where(
@@ -37,9 +61,11 @@ impl Scheduler {
 
     /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
     pub(super) fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
-        let is_lost = |&&peer: &&SiteId| turn.contacts.is_silent(turn.now, peer) || turn.sender.is_reseeding(peer);
-        if let Some(&peer) = transaction.peers.iter().find(is_lost) {
-            return Some(Refusal::Unreachable(peer));
+        if let Some(refusal) = turn.lost_among(&transaction.peers) {
+            return Some(refusal);
+        }
+        if let Some(site) = turn.clock.stopped_by(turn.now).filter(|_| !transaction.peers.is_empty()) {
+            return Some(turn.behind(site));
         }
         let limit = transaction.limit?;
         let has_stalled = match limit.fence {
@@ -59,12 +85,21 @@ impl Scheduler {
                 self.fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
             }
             Some(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|limit| limit.refusal(turn.time)),
-            Some(Blocker::Clock(_)) => {
-                let site = turn.clock.slowest().unwrap_or(self.context.site);
-                Some(Refusal::Behind { owner: None, site, lag: turn.time.since(turn.ahead.frontier.clock()) })
-            }
+            Some(Blocker::Clock(_)) => Some(turn.behind(turn.clock.slowest().unwrap_or(self.context.site))),
             Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) | None => None,
         };
         refusal.unwrap_or(Refusal::TimedOut)
+    }
+}
+
+impl Turn<'_> {
+    fn lost_among(&self, peers: &[SiteId]) -> Option<Refusal> {
+        let is_lost = |&peer: &SiteId| self.contacts.is_silent(self.now, peer) || self.sender.is_reseeding(peer);
+        peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
+    }
+
+    /// The site's own clock is behind, because of `site`.
+    fn behind(&self, site: SiteId) -> Refusal {
+        Refusal::Behind { owner: None, site, lag: self.time.since(self.ahead.frontier.clock()) }
     }
 }
