@@ -11,7 +11,8 @@ for good went on sending heartbeats, so nothing replaced it.
 - **Apply what a majority has synced, whoever they are.** Later, unreleased versions of raft-rs allow it for leaders. Here it is a dozen lines
   (`hand_out` in `consensus/ready.rs`), and serves followers too, who answer their own terminals.
 
-The second was built, with the first as a backstop: a leader hands over if its disk has finished nothing for 0.8 s while the others have.
+The second was built, with the first as a backstop: a leader hands over if its disk has finished nothing for 0.8 s while the others have,
+and after 2 s any node treats itself as cut off, and refuses its terminals' writes.
 A node goes at most 4 MiB ahead of its own log. It still acknowledges to Raft only what it has synced, so a write is on a majority's disks before
 any client or site hears of it, as before. What is new is that a store can be ahead of its own log after a power cut. A restart already had to
 bear that, since the simulator restores the two from backups of different ages.

@@ -30,11 +30,11 @@ impl Consensus {
         if self.is_strained(now) && self.raft.raft.lead_transferee.is_none() {
             self.raft.raft.election_elapsed = 0;
         }
-        let stuck_for = self.tuning.heartbeat * self.syncs.note_beat();
+        self.syncs.note_beat();
         if self.is_leader() {
             self.raft.tick();
             self.offer_snapshots();
-            self.seek_successor(now, stuck_for);
+            self.seek_successor(now);
         } else if may_campaign {
             // raft-rs draws its timeout from a global generator, which would make runs unrepeatable.
             let least = self.raft.raft.election_timeout();
@@ -90,11 +90,9 @@ impl Consensus {
         self.campaign_at = Some(now + Duration::from_millis(5) + self.tuning.heartbeat / 2 * u32::from(place));
     }
 
-    /// One disk that is full, or has been `stuck_for` long, should cost the site no more than one dead node does.
-    fn seek_successor(&mut self, now: Moment, stuck_for: Duration) {
-        // If the others have committed nothing without it, their disks are no better.
-        let log = &self.raft.raft.raft_log;
-        let is_stuck = stuck_for > 2 * self.tuning.election && log.committed > log.persisted && !self.is_strained(now);
+    /// One disk that is full or stuck should cost the site no more than one dead node does.
+    fn seek_successor(&mut self, now: Moment) {
+        let is_stuck = self.is_disk_stuck(now, 2 * self.tuning.election);
         if !(self.is_leaving || self.is_disk_full || is_stuck) || !self.can_propose() {
             return;
         }

@@ -1,6 +1,7 @@
 //! Turns what Raft has ready into outputs, and holds back what must wait for the disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use raft::eraftpb;
 use tidemark_base::Moment;
@@ -49,10 +50,8 @@ impl Syncs {
         }
     }
 
-    /// Counts a heartbeat, and returns how many there have been since the disk last finished a write that it was given.
-    pub fn note_beat(&mut self) -> u32 {
+    pub fn note_beat(&mut self) {
         self.stuck_beats = if self.waiting.is_empty() { 0 } else { self.stuck_beats.saturating_add(1) };
-        self.stuck_beats
     }
 }
 
@@ -107,6 +106,13 @@ impl Consensus {
             self.raft.on_persist_ready(waiting.ready);
             self.outbox.append(&mut waiting.messages);
         }
+    }
+
+    /// Whether this node's disk has finished no write for `span`, while the others have committed without it. If they
+    /// have not, their disks are no better.
+    pub fn is_disk_stuck(&self, now: Moment, span: Duration) -> bool {
+        let log = &self.raft.raft.raft_log;
+        self.tuning.heartbeat * self.syncs.stuck_beats > span && log.committed > log.persisted && !self.is_strained(now)
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks

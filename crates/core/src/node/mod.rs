@@ -141,9 +141,11 @@ impl Node {
         }
 
         let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
+        // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
+        let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
         let reach = Reach {
-            leader: has_leader.then(|| self.consensus.term()),
-            has_majority: self.consensus.reaches_quorum(now) || now < self.dazed_until,
+            leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
+            has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
             is_disk_full: self.consensus.is_disk_full,
             published: self.replica.view.position(),
             is_strained: self.consensus.is_strained(now),

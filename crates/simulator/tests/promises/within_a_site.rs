@@ -265,3 +265,14 @@ fn a_leader_whose_disk_hangs_lets_another_lead() -> Script {
     assert_ne!(cluster.roles(TOP)[0], leader);
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_follower_whose_disk_hangs_refuses_writes_instead_of_keeping_them_waiting() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, follower, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.inject(Fault::SlowDisk(follower, millis(8000)))?;
+    cluster.run_for(millis(2500))?;
+    assert_eq!(cluster.write(follower, vec![Op::put(notes, 0)])?, Outcome::Refused(Refusal::Unreachable(TOP)));
+    cluster.commit(leader, notes, 1)?;
+    cluster.finish().map(drop)
+}
