@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -56,7 +56,10 @@ fn connector(authority: &str) -> io::Result<TlsConnector> {
     for certificate in CertificateDer::pem_slice_iter(authority.as_bytes()) {
         roots.add(certificate.map_err(io::Error::other)?).map_err(io::Error::other)?;
     }
-    let config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    // The provider would start with P-384, which nodes do not take, and so lose a round trip.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    let config =
+        ClientConfig::builder_with_provider(Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() }));
     let config = config.with_safe_default_protocol_versions().map_err(io::Error::other)?;
     let config = config.with_root_certificates(roots).with_no_client_auth();
     Ok(last.insert((authority.into(), Arc::new(config).into())).1.clone())

@@ -128,5 +128,30 @@ fn calling() -> ConfigBuilder<ClientConfig, WantsVerifier> {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without more C tools")]
 fn provider() -> Arc<crypto::CryptoProvider> {
-    Arc::new(crypto::ring::default_provider())
+    // Not P-384, which would let a caller choose a handshake that costs the node several times as much.
+    let kx_groups = vec![crypto::ring::kx_group::X25519, crypto::ring::kx_group::SECP256R1];
+    Arc::new(crypto::CryptoProvider { kx_groups, ..crypto::ring::default_provider() })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::rustls::NamedGroup;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_that_prefers_the_costly_curve_gets_a_cheap_one() {
+        let folder = tempfile::tempdir().unwrap();
+        Authority::load_or_generate(folder.path()).unwrap().issue(folder.path(), "A-1", &[]).unwrap();
+        let acceptor = TlsAcceptor::from(Credentials::load(folder.path(), "A-1").unwrap().public.config);
+
+        let mut costly = (*provider()).clone();
+        costly.kx_groups.insert(0, crypto::ring::kx_group::SECP384R1);
+        let caller = ClientConfig::builder_with_provider(costly.into()).with_safe_default_protocol_versions().unwrap();
+        let caller = caller.with_root_certificates(roots(&folder.path().join(AUTHORITY_FILE)).unwrap());
+        let caller = TlsConnector::from(Arc::new(caller.with_no_client_auth()));
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (_, accepted) = tokio::try_join!(caller.connect(server_name("A-1"), near), acceptor.accept(far)).unwrap();
+        assert_eq!(accepted.get_ref().1.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    }
 }
