@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The model check and the fuzzers](model-check-and-fuzzing.md)
 - [Judging a real cluster from outside](verify.md)
 - [An independent review](independent-review.md)
+- [A stranger at the ports](attack-review.md)
 - [A last read of the SQL crates](last-read-of-sql.md)
 
 **Running and measuring**
