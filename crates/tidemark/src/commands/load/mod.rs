@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail};
@@ -90,6 +91,7 @@ struct Load {
     statement: String,
     progress: Arc<Progress>,
     bar: ProgressBar,
+    has_failed: AtomicBool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -122,7 +124,8 @@ pub fn send_file(
 ) -> anyhow::Result<u64> {
     let style = ProgressStyle::with_template("loading {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
     let bar = ProgressBar::new(job.file.metadata()?.len()).with_style(style);
-    let load = Arc::new(Load { progress: progress.clone(), statement: job.statement.clone(), bar });
+    let load =
+        Arc::new(Load { progress: progress.clone(), statement: job.statement.clone(), bar, has_failed: false.into() });
 
     let runtime = tokio::runtime::Runtime::new()?;
     let (mut queues, mut tasks) = (BTreeMap::new(), JoinSet::new());
@@ -137,12 +140,14 @@ pub fn send_file(
     }
     let topology = topology.clone();
     tasks.spawn_blocking_on(move || cut(&job, &topology, &queues).map(|()| 0), runtime.handle());
+    // After a failure the batches under way are seen through, so that the progress file knows their outcomes.
     let loaded = runtime.block_on(async {
-        let mut rows = 0;
+        let mut loaded = anyhow::Ok(0);
         while let Some(sent) = tasks.join_next().await {
-            rows += sent??;
+            loaded = loaded.and_then(|rows| Ok(rows + sent??));
+            load.has_failed.store(loaded.is_err(), Ordering::Relaxed);
         }
-        anyhow::Ok(rows)
+        loaded
     });
     load.bar.finish_and_clear();
     loaded
@@ -158,7 +163,8 @@ impl Load {
     ) -> anyhow::Result<u64> {
         let mut rows = 0;
         loop {
-            let Some(batch) = batches.lock().await.recv().await else { return Ok(rows) };
+            let batch = batches.lock().await.recv().await;
+            let Some(batch) = batch.filter(|_| !self.has_failed.load(Ordering::Relaxed)) else { return Ok(rows) };
             let id = self.progress.request_id(&format!("{site} {}", self.statement), batch.number, &batch.data);
             if !self.progress.is_done(&id) {
                 let written = writer.write(&id, &self.statement, &batch.data).await;
