@@ -62,6 +62,8 @@ fn a_failed_block_takes_nothing_but_its_end() {
     wire.check("SHOW statement_timeout", "!25P02; failed");
     wire.parse("", "SELECT 1").check_sync("!25P02; failed");
     wire.statement("COMMIT", &[]).check_sync("parsed; bound; ROLLBACK; idle");
+    wire.check("BEGIN; DO $$ BEGIN RAISE serialization_failure; END $$; COMMIT", "BEGIN; !40001; failed");
+    wire.check("ROLLBACK", "ROLLBACK; idle");
     wire.check("SELECT id FROM t", "<id>; SELECT 0; idle");
 }
 

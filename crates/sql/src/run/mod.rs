@@ -174,7 +174,11 @@ impl<'run> Machine<'run> {
                 rows.iter_mut().try_for_each(|row| result.push(row))?;
                 Ok(Tag::Select(rows.len() as u64))
             }
-            Action::Do(steps) => self.steps(steps, &mut Buffer::new(self.memory)).map(|_| Tag::Do),
+            Action::Do(steps) => match self.steps(steps, &mut Buffer::new(self.memory)) {
+                // The context is also how a session tells a code that was raised from one of its own.
+                Err(Error::Sql(error)) => Err(error.with_context("PL/pgSQL function inline_code_block").into()),
+                flow => flow.map(|_| Tag::Do),
+            },
         }
     }
 
