@@ -68,6 +68,13 @@ fn a_failed_block_takes_nothing_but_its_end() {
 }
 
 #[test]
+fn copy_runs_only_a_statement_that_gives_rows() {
+    let (_server, mut wire) = start();
+    wire.check("COPY (DROP TABLE t) TO STDOUT", "!42601; idle");
+    wire.check("COPY (DELETE FROM t) TO STDOUT", "!0A000; idle");
+}
+
+#[test]
 fn read_only_transactions_refuse_writes() {
     let (_server, mut wire) = start();
     wire.check("CREATE OR REPLACE FUNCTION add() RETURNS integer AS $$ BEGIN INSERT INTO t VALUES ('A', 1); RETURN 1; END $$ LANGUAGE plpgsql", "CREATE FUNCTION; idle");

@@ -2,7 +2,7 @@
 
 use sqlparser::tokenizer::Token;
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, is_word};
 
 use super::session::plain_value;
 use super::tree::{Insert, InsertRows, Target};
@@ -12,7 +12,7 @@ use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 /// What follows the word `COPY`.
 pub fn command(cursor: &mut Cursor) -> Checked<Command> {
     if cursor.eat_token(Token::LParen) {
-        let query = cursor.source_of(|cursor| Ok(cursor.tokens_until(|token| token == &Token::RParen)))?.to_owned();
+        let query = cursor.source_of(query)?.to_owned();
         cursor.expect_token(Token::RParen)?;
         cursor.expect("to")?;
         return Ok(Command::CopyOut { query, options: options(cursor)? });
@@ -35,6 +35,21 @@ pub fn insert(cursor: &mut Cursor) -> Checked<Insert> {
     let columns = columns(cursor)?;
     cursor.expect("from stdin")?;
     Ok(Insert { target, columns, rows: InsertRows::Parameters, on_conflict: None })
+}
+
+/// Passes a statement that gives rows. The engine reads it later, and would run any other too.
+fn query(cursor: &mut Cursor) -> Checked<()> {
+    let writes = ["insert", "update", "delete"].iter().any(|word| cursor.at(word));
+    let reads =
+        ["select", "values", "with", "table"].iter().any(|word| cursor.at(word)) || cursor.peek(0) == &Token::LParen;
+    if !reads && !writes {
+        return Err(cursor.unexpected());
+    }
+    let tokens = cursor.tokens_until(|token| token == &Token::RParen);
+    if writes && !tokens.iter().any(|token| is_word(&token.token, "returning")) {
+        return Err(unsupported("COPY of a statement that returns no rows", "Add RETURNING."));
+    }
+    Ok(())
 }
 
 /// So that it means itself when it is read again, whatever it is.
