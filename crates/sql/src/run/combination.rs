@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tidemark_value::Value;
 
-use super::{ALL, Held, Machine, Ran, Sink};
+use super::{ALL, Held, Machine, Sink};
+use crate::error::Result;
 use crate::plan::{Branch, Combination};
 use crate::stack;
 use crate::syntax::tree::SetOperator;
@@ -16,7 +17,7 @@ struct Tally<'run> {
 }
 
 impl<'run> Machine<'run> {
-    pub fn combination(&mut self, combination: &Combination, sink: Sink<'_, 'run>) -> Ran {
+    pub fn combination(&mut self, combination: &Combination, sink: Sink<'_, 'run>) -> Result {
         let &Combination { operator, all, branches: [ref left, ref right] } = combination;
         let [mut on_left, mut on_right] = [(); 2].map(|()| Tally::new(Held::new(self.memory)));
         if operator == SetOperator::Union {
@@ -35,7 +36,7 @@ impl<'run> Machine<'run> {
         })
     }
 
-    fn branch(&mut self, branch: &Branch, sink: Sink<'_, 'run>) -> Ran {
+    fn branch(&mut self, branch: &Branch, sink: Sink<'_, 'run>) -> Result {
         let mut convert = |machine: &mut Self, row: &mut [Value]| {
             machine.spend(16 + row.len())?;
             for (index, cast) in &branch.casts {
@@ -53,7 +54,7 @@ impl<'run> Tally<'run> {
     }
 
     /// Returns the row's count, this time included.
-    fn add(&mut self, row: &[Value]) -> Ran<u64> {
+    fn add(&mut self, row: &[Value]) -> Result<u64> {
         if let Some(count) = self.counts.get_mut(row) {
             *count += 1;
             return Ok(*count);

@@ -3,8 +3,8 @@
 use smallvec::SmallVec;
 use tidemark_value::{Context, Value, Volatility, array};
 
-use super::{ALL, Held, Machine, NANOSECONDS_PER_EIGHTH, Ran, effort};
-use crate::error::{Checked, fail, sqlstate};
+use super::{ALL, Held, Machine, NANOSECONDS_PER_EIGHTH, effort};
+use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
 
 /// Most rows and argument lists fit without an allocation.
@@ -12,7 +12,7 @@ pub type Values = SmallVec<[Value; 8]>;
 
 impl Machine<'_> {
     #[inline]
-    pub fn value(&mut self, expr: &Expr) -> Ran<Value> {
+    pub fn value(&mut self, expr: &Expr) -> Result<Value> {
         match self.in_place(expr) {
             Some(value) => Ok(value.clone()),
             None => self.compute(expr),
@@ -21,7 +21,7 @@ impl Machine<'_> {
 
     /// Appends the values of `exprs`.
     #[inline]
-    pub fn values(&mut self, exprs: &[Expr], out: &mut Values) -> Ran {
+    pub fn values(&mut self, exprs: &[Expr], out: &mut Values) -> Result {
         self.spend(exprs.len())?;
         for expr in exprs {
             out.push(self.value(expr)?);
@@ -30,11 +30,11 @@ impl Machine<'_> {
     }
 
     #[inline]
-    pub fn passes(&mut self, filter: Option<&Expr>) -> Ran<bool> {
+    pub fn passes(&mut self, filter: Option<&Expr>) -> Result<bool> {
         filter.map_or(Ok(true), |filter| Ok(self.truth(filter)? == Some(true)))
     }
 
-    pub fn truth(&mut self, expr: &Expr) -> Ran<Option<bool>> {
+    pub fn truth(&mut self, expr: &Expr) -> Result<Option<bool>> {
         Ok(match expr {
             Expr::Slot(slot) => self.slot(*slot).as_bool(),
             Expr::Not(operand) => self.truth(operand)?.map(|truth| !truth),
@@ -69,7 +69,7 @@ impl Machine<'_> {
     }
 
     /// Each arm hands its result straight back. Gathering them under one `Ok` copies each, and made a booking 9% slower.
-    fn compute(&mut self, expr: &Expr) -> Ran<Value> {
+    fn compute(&mut self, expr: &Expr) -> Result<Value> {
         self.spend(2)?;
         match expr {
             Expr::Constant(_) | Expr::Slot(_) => self.value(expr),
@@ -124,7 +124,7 @@ impl Machine<'_> {
     }
 
     #[inline]
-    fn with_both<T>(&mut self, [left, right]: &[Expr; 2], then: impl FnOnce(&Value, &Value) -> T) -> Ran<T> {
+    fn with_both<T>(&mut self, [left, right]: &[Expr; 2], then: impl FnOnce(&Value, &Value) -> T) -> Result<T> {
         if let (Some(left), Some(right)) = (self.in_place(left), self.in_place(right)) {
             let result = then(left, right);
             self.spend(1 + left.as_str().map_or(0, |text| text.len() / 64))?;
@@ -139,8 +139,8 @@ impl Machine<'_> {
         &mut self,
         decisive: bool,
         count: usize,
-        mut operand: impl FnMut(&mut Self, usize) -> Ran<Option<bool>>,
-    ) -> Ran<Option<bool>> {
+        mut operand: impl FnMut(&mut Self, usize) -> Result<Option<bool>>,
+    ) -> Result<Option<bool>> {
         let mut result = Some(!decisive);
         for index in 0..count {
             self.spend(1)?;
@@ -153,7 +153,7 @@ impl Machine<'_> {
         Ok(result)
     }
 
-    fn quantified(&mut self, all: bool, element: Slot, [array, test]: &[Expr; 2]) -> Ran<Option<bool>> {
+    fn quantified(&mut self, all: bool, element: Slot, [array, test]: &[Expr; 2]) -> Result<Option<bool>> {
         let Value::Array(elements) = self.value(array)? else { return Ok(None) };
         self.connect(!all, elements.len(), |machine, index| {
             machine.set(element, elements[index].clone());
@@ -162,7 +162,7 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    fn builtin(&mut self, Builtin { function, arguments, .. }: &Builtin) -> Ran<Value> {
+    fn builtin(&mut self, Builtin { function, arguments, .. }: &Builtin) -> Result<Value> {
         let (result, read) = if let [left, right] = &arguments[..] {
             let values = [self.value(left)?, self.value(right)?];
             (function.call(self.context, &values)?, effort(&values[0]) + effort(&values[1]))
@@ -177,7 +177,7 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    fn array(&mut self, exprs: &[Expr]) -> Ran<Value> {
+    fn array(&mut self, exprs: &[Expr]) -> Result<Value> {
         let (mut elements, mut held) = (Vec::with_capacity(exprs.len()), Held::new(self.memory));
         self.spend(exprs.len())?;
         for expr in exprs {
@@ -189,7 +189,7 @@ impl Machine<'_> {
     }
 
     #[inline(never)]
-    fn memoized(&mut self, subquery: &Subquery) -> Ran<Value> {
+    fn memoized(&mut self, subquery: &Subquery) -> Result<Value> {
         let Some(memo) = subquery.memo else { return self.subquery(subquery) };
         if self.slot(memo).is_null() {
             let value = self.subquery(subquery)?;
@@ -199,7 +199,7 @@ impl Machine<'_> {
         Ok(self.slot(memo + 1).clone())
     }
 
-    fn subquery(&mut self, Subquery { kind, select, cast, .. }: &Subquery) -> Ran<Value> {
+    fn subquery(&mut self, Subquery { kind, select, cast, .. }: &Subquery) -> Result<Value> {
         match kind {
             SubqueryKind::Exists => Ok(Value::Bool(self.select(select, 1, &mut |_, _| Ok(()))? > 0)),
             SubqueryKind::Scalar => {

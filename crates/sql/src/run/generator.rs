@@ -3,20 +3,20 @@
 use tidemark_base::{Change, Changes, Fragment, Operation};
 use tidemark_value::{Function, Interval, Modifier, Numeric, SqlError, Type, Value, json};
 
+use super::Machine;
 use super::expr::Values;
-use super::{Machine, Ran};
 use crate::catalog::{Catalog, Table, TableColumn};
-use crate::error::{fail, sqlstate};
+use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Expr, Generator};
 use crate::syntax::tree::Name;
 
 const CHANGES_PAGE: u64 = 512;
 
 /// Takes a row, and says whether more are wanted.
-pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Ran<bool>;
+pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result<bool>;
 
 impl<'run> Machine<'run> {
-    pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Ran {
+    pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Result {
         if let Generator::Routine(callee) = generator {
             let mut result = self.call_for_rows(*callee, arguments)?;
             for row in &mut result.rows {
@@ -53,7 +53,14 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn series(&mut self, add: &Function, mut next: Value, last: &Value, step: &Value, offer: Offer<'_, 'run>) -> Ran {
+    fn series(
+        &mut self,
+        add: &Function,
+        mut next: Value,
+        last: &Value,
+        step: &Value,
+        offer: Offer<'_, 'run>,
+    ) -> Result {
         let sign = step.cmp(&match step {
             Value::Numeric(_) => Value::Numeric(Numeric::from(0)),
             Value::Interval(_) => Value::Interval(Interval::default()),
@@ -77,7 +84,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn unnest(&mut self, arrays: &[Value], offer: Offer<'_, 'run>) -> Ran {
+    fn unnest(&mut self, arrays: &[Value], offer: Offer<'_, 'run>) -> Result {
         let arrays: Vec<_> = arrays.iter().map(|array| array.as_array().unwrap_or_default()).collect();
         for index in 0..arrays.iter().map(|array| array.len()).max().unwrap_or(0) {
             let mut row: Values = arrays.iter().map(|array| array.get(index).cloned().unwrap_or_default()).collect();
@@ -88,7 +95,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn copies(&mut self, offer: Offer<'_, 'run>) -> Ran {
+    fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
         for table in Catalog::new(self.access).tables()? {
             for owner in self.access.placement().owners() {
                 let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
@@ -108,7 +115,7 @@ impl<'run> Machine<'run> {
     }
 
     /// `describe` gives a table's rows, less the three columns that name it.
-    fn describe_schema(&mut self, describe: fn(&Table) -> Vec<Vec<Value>>, offer: Offer<'_, 'run>) -> Ran {
+    fn describe_schema(&mut self, describe: fn(&Table) -> Vec<Vec<Value>>, offer: Offer<'_, 'run>) -> Result {
         for table in Catalog::new(self.access).tables()? {
             for rest in describe(&table) {
                 let mut row: Vec<_> =
@@ -128,7 +135,7 @@ impl<'run> Machine<'run> {
         mut after: u64,
         mut left: u64,
         offer: Offer<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         while left > 0 {
             let limit = left.min(CHANGES_PAGE);
             let page = match self.access.changes(fragment, after, limit as usize)? {
@@ -155,7 +162,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn change_row(&self, table: &Table, change: &Change) -> Ran<[Value; 5]> {
+    fn change_row(&self, table: &Table, change: &Change) -> Result<[Value; 5]> {
         let mut row = vec![Value::Null; table.columns.len()];
         let (operation, deleted) = match change.operation {
             Operation::Insert => ("insert", false),

@@ -7,7 +7,8 @@ use tidemark_base::Direction;
 use tidemark_value::{Accumulator, Value};
 
 use super::expr::Values;
-use super::{ALL, Held, Machine, Ran, Visit};
+use super::{ALL, Held, Machine, Visit};
+use crate::error::Result;
 use crate::plan::{AggregateCall, Grouping, Select};
 
 type States = SmallVec<[State; 2]>;
@@ -23,7 +24,7 @@ struct State {
 impl<'run> Machine<'run> {
     /// Visits each group that passes `HAVING`, with its keys and aggregates in their slots.
     #[inline(never)]
-    pub fn groups(&mut self, select: &Select, grouping: &Grouping, visit: Visit<'_, 'run>) -> Ran {
+    pub fn groups(&mut self, select: &Select, grouping: &Grouping, visit: Visit<'_, 'run>) -> Result {
         let mut held = Held::new(self.memory);
         if grouping.keys.is_empty() {
             let mut states = start(grouping);
@@ -58,7 +59,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn accumulate(&mut self, grouping: &Grouping, states: &mut [State], held: &mut Held) -> Ran {
+    fn accumulate(&mut self, grouping: &Grouping, states: &mut [State], held: &mut Held) -> Result {
         let mut arguments = Values::new();
         for (call, state) in grouping.aggregates.iter().zip(states) {
             if !self.passes(call.filter.as_ref())? {
@@ -84,7 +85,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn finish(&mut self, grouping: &Grouping, states: States, visit: Visit<'_, 'run>) -> Ran {
+    fn finish(&mut self, grouping: &Grouping, states: States, visit: Visit<'_, 'run>) -> Result {
         for (call, State { mut accumulator, distinct, mut waiting }) in grouping.aggregates.iter().zip(states) {
             if call.distinct || !call.sort.is_empty() {
                 waiting.extend(distinct);

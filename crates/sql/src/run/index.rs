@@ -9,8 +9,9 @@ use tidemark_value::Value;
 use super::generator::Offer;
 use super::scan::{Reading, VisitKey, refused};
 use super::seek::Piece;
-use super::{Held, Machine, Ran};
+use super::{Held, Machine};
 use crate::catalog::{Catalog, Index};
+use crate::error::Result;
 use crate::indexing::{self, Stage};
 
 impl<'run> Machine<'run> {
@@ -22,7 +23,7 @@ impl<'run> Machine<'run> {
         pieces: &[Piece],
         wanted: u64,
         visit: VisitKey<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         let owner_of = |piece: &Piece| Fragment::of(&piece.start).owner;
         let mut left = wanted;
         for pieces in pieces.chunk_by(|one, next| owner_of(one) == owner_of(next)) {
@@ -53,7 +54,7 @@ impl<'run> Machine<'run> {
     }
 
     /// The rows of `tidemark.indexes`.
-    pub fn indexes(&mut self, offer: Offer<'_, 'run>) -> Ran {
+    pub fn indexes(&mut self, offer: Offer<'_, 'run>) -> Result {
         for table in Catalog::new(self.access).tables()? {
             for index in &table.indexes {
                 for owner in self.access.owners(index.id) {
@@ -83,7 +84,7 @@ impl<'run> Machine<'run> {
         rows_built: i64,
         pages: i64,
         offer: Offer<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         let table = Catalog::new(self.access).indexed_table(name)?;
         let index = table.iter().flat_map(|table| &table.indexes).find(|index| index.name == name);
         let (Some(table), Some(index), Some(owner)) = (&table, index, self.owner_named(owner)) else { return Ok(()) };
@@ -107,7 +108,7 @@ impl<'run> Machine<'run> {
         owner: OwnerId,
         spans: &[Span],
         held: &mut Held,
-    ) -> Ran<Vec<Vec<(Bytes, Bytes)>>> {
+    ) -> Result<Vec<Vec<(Bytes, Bytes)>>> {
         let backward = reading.direction == Direction::Backward;
         let mut found = vec![Vec::new(); spans.len()];
         indexing::entries_by_scan(&reading.scan.table, index, owner, self.access, |entry, key, _| {
@@ -132,7 +133,7 @@ impl<'run> Machine<'run> {
         entries: &[(Bytes, Bytes)],
         wanted: u64,
         visit: VisitKey<'_, 'run>,
-    ) -> Ran<u64> {
+    ) -> Result<u64> {
         let mut visited = 0;
         for (_, key) in entries {
             visited += self.read_key(reading, key, visit)?;

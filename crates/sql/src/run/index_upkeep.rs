@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use tidemark_base::Fragment;
 
+use super::Machine;
 use super::scan::refused;
-use super::{Machine, Ran};
 use crate::catalog::IndexEntry;
+use crate::error::Result;
 use crate::plan::{Arbiters, Write};
 use crate::{indexing, trial};
 
@@ -23,14 +24,14 @@ impl Machine<'_> {
         indexes.map(|at| (at, write.table.indexes[at].entry(Fragment::of(key).owner, self.row(write)))).collect()
     }
 
-    pub fn remove_entries(&mut self, entries: Entries) -> Ran {
+    pub fn remove_entries(&mut self, entries: Entries) -> Result {
         for (_, entry) in entries.into_iter().filter(|(_, entry)| entry.fits()) {
             self.access.delete(entry.key)?;
         }
         Ok(())
     }
 
-    pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Ran {
+    pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Result {
         for (at, entry) in entries {
             if !entry.fits() {
                 return Err(write.table.indexes[*at].too_long().into());
@@ -41,7 +42,7 @@ impl Machine<'_> {
     }
 
     /// Fails if another row has the values of the one that was written at `key`.
-    pub fn require_unique(&mut self, write: &Write, key: &[u8], entries: &Entries) -> Ran {
+    pub fn require_unique(&mut self, write: &Write, key: &[u8], entries: &Entries) -> Result {
         for (at, entry) in entries {
             let index = &write.table.indexes[*at];
             if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
@@ -58,7 +59,7 @@ impl Machine<'_> {
     }
 
     /// The key of a row that conflicts with `entries` in one of the arbiters. The entries that pass need no more checks.
-    pub fn arbitrate(&mut self, write: &Write, arbiters: &Arbiters, entries: &mut Entries) -> Ran<Option<Bytes>> {
+    pub fn arbitrate(&mut self, write: &Write, arbiters: &Arbiters, entries: &mut Entries) -> Result<Option<Bytes>> {
         for (at, entry) in entries.iter_mut().filter(|(at, _)| arbiters.indexes.contains(at)) {
             let rival = indexing::rival(&write.table, &write.table.indexes[*at], entry, None, self.access);
             if let Some(rival) = rival.map_err(|error| refused(error, true))? {

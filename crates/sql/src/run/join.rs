@@ -8,7 +8,8 @@ use tidemark_value::Value;
 
 use super::expr::Values;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Ran, Visit};
+use super::{ALL, Buffer, Follow, Held, Machine, Visit};
+use crate::error::Result;
 use crate::plan::{Expr, Hashing, Input, Source};
 use crate::stack;
 
@@ -24,14 +25,14 @@ type Buckets = HashMap<Vec<Value>, Vec<Vec<Value>>>;
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` combinations of rows.
     #[inline(never)]
-    pub fn join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+    pub fn join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Result {
         let empty = |_| Hashed { owners: HashMap::new(), held: Held::new(self.memory) };
         let mut hashed: Vec<_> = inputs.iter().map(empty).collect();
         self.combine(inputs, &mut hashed, wanted, visit).map(drop)
     }
 
     /// The same, but it finishes reading first.
-    pub fn buffered_join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+    pub fn buffered_join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Result {
         let slots = || inputs.iter().flat_map(|input| input.row.clone());
         let mut buffer = Buffer::new(self.memory);
         self.join(inputs, wanted, &mut |machine| {
@@ -44,7 +45,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Extends the rows that are in their slots by each of `inputs`, and returns how many combinations it visited.
-    fn combine(&mut self, inputs: &[Input], hashed: &mut [Hashed], wanted: u64, visit: Visit<'_, 'run>) -> Ran<u64> {
+    fn combine(&mut self, inputs: &[Input], hashed: &mut [Hashed], wanted: u64, visit: Visit<'_, 'run>) -> Result<u64> {
         let ([input, inputs @ ..], [own, hashed @ ..]) = (inputs, hashed) else { return visit(self).map(|()| 1) };
         self.spend(8)?;
         let (mut matched, mut visited) = (false, 0);
@@ -71,7 +72,7 @@ impl<'run> Machine<'run> {
         Ok(visited)
     }
 
-    fn read_input(&mut self, input: &Input, wanted: u64, follow: Follow<'_, 'run>) -> Ran {
+    fn read_input(&mut self, input: &Input, wanted: u64, follow: Follow<'_, 'run>) -> Result {
         let filter = input.filter.as_ref();
         let Source::Table(scan) = &input.source else {
             return self.computed(&input.source, &input.row, filter, wanted, follow);
@@ -96,7 +97,7 @@ impl<'run> Machine<'run> {
         hashed: &mut Hashed,
         wanted: u64,
         follow: Follow<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         let Some(key) = self.hash_key(hashing, 1)? else { return Ok(()) };
         let owner = self.value(hashing.owner.as_ref().unwrap_or(&Expr::NULL))?;
         if !hashed.owners.contains_key(&owner) {
@@ -118,7 +119,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn fill_buckets(&mut self, input: &Input, hashing: &Hashing, held: &mut Held) -> Ran<Buckets> {
+    fn fill_buckets(&mut self, input: &Input, hashing: &Hashing, held: &mut Held) -> Result<Buckets> {
         let mut buckets = Buckets::new();
         self.read_input(input, ALL, &mut |machine, _| {
             if let Some(key) = machine.hash_key(hashing, 0)? {
@@ -133,9 +134,9 @@ impl<'run> Machine<'run> {
     }
 
     /// The values of one side of the keys. None if one is NULL, which equals nothing.
-    fn hash_key(&mut self, hashing: &Hashing, side: usize) -> Ran<Option<Values>> {
+    fn hash_key(&mut self, hashing: &Hashing, side: usize) -> Result<Option<Values>> {
         self.spend(8 + 4 * hashing.keys.len())?;
-        let key = hashing.keys.iter().map(|pair| self.value(&pair[side])).collect::<Ran<Values>>()?;
+        let key = hashing.keys.iter().map(|pair| self.value(&pair[side])).collect::<Result<Values>>()?;
         Ok((!key.iter().any(Value::is_null)).then_some(key))
     }
 }

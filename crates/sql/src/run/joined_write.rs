@@ -9,8 +9,8 @@ use tidemark_value::Value;
 
 use super::expr::Values;
 use super::index_upkeep::footprint;
-use super::{ALL, Buffer, Held, Machine, Ran, Sink};
-use crate::error::Error;
+use super::{ALL, Buffer, Held, Machine, Sink};
+use crate::error::{Error, Result};
 use crate::plan::{Change, JoinedWrite, Write};
 
 /// A row to write: its key, and what the join's slots held.
@@ -18,7 +18,7 @@ type Match<'rows> = (&'rows Bytes, &'rows Vec<Value>);
 
 impl<'run> Machine<'run> {
     #[inline(never)]
-    pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Ran<u64> {
+    pub fn joined_write(&mut self, write: &Write, joined: &JoinedWrite, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut keys, mut seen) = (Vec::new(), BTreeSet::new());
         let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
@@ -50,7 +50,7 @@ impl<'run> Machine<'run> {
         change: &Change,
         matches: &[Match],
         sink: Sink<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         let (mut all, mut unchecked, mut held) = (Vec::new(), Vec::new(), Held::new(self.memory));
         for (key, row) in matches {
             self.recall(joined, row)?;
@@ -67,7 +67,13 @@ impl<'run> Machine<'run> {
         unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))
     }
 
-    fn delete_matches(&mut self, write: &Write, joined: &JoinedWrite, matches: &[Match], sink: Sink<'_, 'run>) -> Ran {
+    fn delete_matches(
+        &mut self,
+        write: &Write,
+        joined: &JoinedWrite,
+        matches: &[Match],
+        sink: Sink<'_, 'run>,
+    ) -> Result {
         let (mut all, mut held) = (Vec::new(), Held::new(self.memory));
         for (key, row) in matches {
             self.recall(joined, row)?;
@@ -83,7 +89,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn recall(&mut self, joined: &JoinedWrite, row: &[Value]) -> Ran {
+    fn recall(&mut self, joined: &JoinedWrite, row: &[Value]) -> Result {
         joined.slots.iter().zip(row).for_each(|(&slot, value)| self.set(slot, value.clone()));
         Ok(self.spend(row.len())?)
     }

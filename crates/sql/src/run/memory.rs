@@ -8,8 +8,7 @@ use std::collections::HashSet;
 
 use tidemark_value::Value;
 
-use super::Ran;
-use crate::error::{Checked, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate};
 
 const STATEMENT_BYTES_MAX: usize = 256 << 20;
 /// Twice that, as a collected array is counted along with its elements.
@@ -73,7 +72,7 @@ impl<'run> Buffer<'run> {
     }
 
     /// Takes the values out of `row`.
-    pub fn push(&mut self, row: &mut [Value]) -> Ran {
+    pub fn push(&mut self, row: &mut [Value]) -> Result {
         self.held.add_row(row)?;
         self.rows.push(row.iter_mut().map(std::mem::take).collect());
         Ok(())

@@ -29,21 +29,19 @@ use tidemark_value::{Context, Value};
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 
-use crate::error::{Error, fail, sqlstate};
+use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::{Answer, Description, Notice, RowVersion, Tag, Trial, ddl, role};
 
-type Ran<T = ()> = Result<T, Error>;
-
 /// Takes the rows of a statement, one by one, and may take the values out of them.
-type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Ran;
+type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result;
 
 /// Called with each row in its slots.
-type Visit<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>) -> Ran;
+type Visit<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>) -> Result;
 
 /// The same, but it is told how many more rows are wanted, and returns how many this one has led to.
-type Follow<'follow, 'run> = &'follow mut dyn FnMut(&mut Machine<'run>, u64) -> Ran<u64>;
+type Follow<'follow, 'run> = &'follow mut dyn FnMut(&mut Machine<'run>, u64) -> Result<u64>;
 
 /// As a number of rows wanted.
 const ALL: u64 = u64::MAX;
@@ -85,7 +83,7 @@ pub fn run(
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
     context: &mut Context,
     access: &mut dyn Access,
-) -> Ran<Answer> {
+) -> Result<Answer> {
     let memory = Cell::new(0);
     let mut machine = Machine { founder, ..Machine::new(plan, context, access, &memory) };
     let mut result = Buffer::new(&memory);
@@ -107,7 +105,12 @@ pub fn run(
 }
 
 /// The values of expressions that call no user's function.
-pub fn evaluate(exprs: &[Expr], frame_slots: usize, context: &mut Context, access: &mut dyn Access) -> Ran<Vec<Value>> {
+pub fn evaluate(
+    exprs: &[Expr],
+    frame_slots: usize,
+    context: &mut Context,
+    access: &mut dyn Access,
+) -> Result<Vec<Value>> {
     let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
     let plan =
         Plan { description, action, frame_slots, links: vec![], routines: vec![], dependencies: vec![], bytes: 0 };
@@ -148,7 +151,7 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Ran<Tag> {
+    fn action(&mut self, count: &mut u64, result: &mut Buffer) -> Result<Tag> {
         let action = &self.plan.action;
         match action {
             Action::Data(data) | Action::Copy(data) => {
@@ -183,7 +186,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Returns how many rows it selected or wrote. A query stops after `wanted`.
-    fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
+    fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         match data {
             Data::Select(select) => self.select(select, wanted, sink),
             Data::Write(write) => self.write(write, sink),
@@ -214,7 +217,7 @@ impl<'run> Machine<'run> {
 
     /// Accounts for the time and the memory of a value that has just been made.
     #[inline]
-    fn made(&mut self, value: Value) -> Ran<Value> {
+    fn made(&mut self, value: Value) -> Result<Value> {
         let effort = effort(&value);
         if effort > LARGE_VALUE_BYTES / BYTES_PER_EIGHTH {
             self.large_values.add(&value)?;

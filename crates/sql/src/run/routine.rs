@@ -5,8 +5,8 @@ use std::fmt::Write;
 use tidemark_value::{CastContext, Modifier, SqlError, SqlState, VALUE_BYTES_MAX, Value, array};
 
 use super::expr::Values;
-use super::{ALL, Buffer, Machine, Ran, effort};
-use crate::error::{Error, fail, sqlstate};
+use super::{ALL, Buffer, Machine, effort};
+use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Expr, Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 use crate::stack;
 use crate::{Notice, Severity};
@@ -27,13 +27,13 @@ pub enum Flow {
 
 impl<'run> Machine<'run> {
     #[inline(never)]
-    pub fn call_for_value(&mut self, callee: usize, arguments: &[Expr]) -> Ran<Value> {
+    pub fn call_for_value(&mut self, callee: usize, arguments: &[Expr]) -> Result<Value> {
         self.call(callee, arguments, &mut Buffer::new(self.memory), |machine, routine| {
             Ok(std::mem::take(&mut machine.slots[machine.frame + routine.results[0]]))
         })
     }
 
-    pub fn call_for_rows(&mut self, callee: usize, arguments: &[Expr]) -> Ran<Buffer<'run>> {
+    pub fn call_for_rows(&mut self, callee: usize, arguments: &[Expr]) -> Result<Buffer<'run>> {
         let mut result = Buffer::new(self.memory);
         let only_row = self.call(callee, arguments, &mut result, |machine, routine| {
             let row = routine.results.iter().map(|&slot| machine.slot(slot).clone());
@@ -46,7 +46,7 @@ impl<'run> Machine<'run> {
     }
 
     /// `set` collects what a function that returns a set emits.
-    pub fn steps(&mut self, steps: &[Step], set: &mut Buffer) -> Ran<Flow> {
+    pub fn steps(&mut self, steps: &[Step], set: &mut Buffer) -> Result<Flow> {
         self.spend(1 + steps.len())?;
         for step in steps {
             let flow = self.step(step, set)?;
@@ -63,8 +63,8 @@ impl<'run> Machine<'run> {
         callee: usize,
         arguments: &[Expr],
         set: &mut Buffer,
-        result: impl FnOnce(&mut Self, &Routine) -> Ran<T>,
-    ) -> Ran<T> {
+        result: impl FnOnce(&mut Self, &Routine) -> Result<T>,
+    ) -> Result<T> {
         let (routine, links) = &self.plan.routines[self.links[callee]];
         let frame = self.slots.len();
         if self.call_depth == CALL_DEPTH_MAX || frame > SLOTS_MAX {
@@ -97,7 +97,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline]
-    fn step(&mut self, step: &Step, set: &mut Buffer) -> Ran<Flow> {
+    fn step(&mut self, step: &Step, set: &mut Buffer) -> Result<Flow> {
         match step {
             Step::Assign(target, expr) => {
                 let value = self.value(expr)?;
@@ -135,7 +135,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline]
-    fn assign(&mut self, target: &Target, mut value: Value) -> Ran {
+    fn assign(&mut self, target: &Target, mut value: Value) -> Result {
         if let Some(cast) = &target.cast {
             self.spend(effort(&value))?;
             value = self.made(cast.apply(value)?)?;
@@ -152,7 +152,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Targets beyond the row's end get NULL.
-    fn assign_row(&mut self, rows: &Rows, row: &mut [Value]) -> Ran {
+    fn assign_row(&mut self, rows: &Rows, row: &mut [Value]) -> Result {
         for (index, target) in rows.targets.iter().enumerate() {
             self.assign(target, row.get_mut(index).map(std::mem::take).unwrap_or_default())?;
         }
@@ -162,7 +162,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn run_into(&mut self, rows: &Rows, allowed: RowsAllowed) -> Ran {
+    fn run_into(&mut self, rows: &Rows, allowed: RowsAllowed) -> Result {
         let wanted = match allowed {
             _ if rows.targets.is_empty() => ALL,
             RowsAllowed::Any => 1,
@@ -189,9 +189,9 @@ impl<'run> Machine<'run> {
     }
 
     #[inline(never)]
-    fn repeat(&mut self, label: usize, head: &Head, body: &[Step], set: &mut Buffer) -> Ran<Flow> {
+    fn repeat(&mut self, label: usize, head: &Head, body: &[Step], set: &mut Buffer) -> Result<Flow> {
         // `advance` readies the next turn, if there is one. `found` is told whether there was any.
-        let mut turns = |machine: &mut Self, found, advance: &mut dyn FnMut(&mut Self) -> Ran<bool>| {
+        let mut turns = |machine: &mut Self, found, advance: &mut dyn FnMut(&mut Self) -> Result<bool>| {
             let (mut flow, mut any) = (Flow::Next, false);
             while (flow == Flow::Next || flow == Flow::Continue(label)) && advance(machine)? {
                 (flow, any) = (machine.steps(body, set)?, true);
@@ -236,11 +236,11 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn integers(&mut self, reverse: bool, bounds: &[Expr; 3]) -> Ran<impl Iterator<Item = i64> + use<>> {
+    fn integers(&mut self, reverse: bool, bounds: &[Expr; 3]) -> Result<impl Iterator<Item = i64> + use<>> {
         let mut bound =
             |index: usize, name: &str| {
                 let number = self.value(&bounds[index])?.as_int();
-                Ran::Ok(number.ok_or_else(|| {
+                Result::<_>::Ok(number.ok_or_else(|| {
                     fail(sqlstate::NULL_VALUE_NOT_ALLOWED, format!("{name} of FOR loop cannot be null"))
                 })?)
             };
@@ -254,7 +254,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline(never)]
-    fn raise(&mut self, raise: &Raise) -> Ran {
+    fn raise(&mut self, raise: &Raise) -> Result {
         let mut message = raise.format.first().cloned();
         for (argument, literal) in raise.arguments.iter().zip(raise.format.iter().skip(1)) {
             let (value, text) = (self.value(argument)?, message.get_or_insert_default());

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Row, Span, Stop};
 
 use super::seek::Pieces;
-use super::{Held, Machine, Ran};
+use super::{Held, Machine};
 use crate::RowVersion;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::plan::{Expr, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
@@ -23,12 +23,12 @@ pub struct Reading<'plan> {
 }
 
 /// Called with each row in its slots, and its key. Returns how many of the rows wanted that one accounts for.
-pub type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Ran<u64>;
+pub type VisitKey<'visit, 'run> = &'visit mut dyn FnMut(&mut Machine<'run>, &[u8]) -> Result<u64>;
 
 impl<'run> Machine<'run> {
     /// Visits the first `wanted` rows that pass the filter.
     #[inline]
-    pub fn scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran {
+    pub fn scan(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
         let scan = reading.scan;
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
@@ -46,7 +46,7 @@ impl<'run> Machine<'run> {
 
     /// Whether this is a compare-and-set that cannot match. Reading the row would tell too, but may wait for fences.
     #[inline]
-    fn has_lost(&mut self, scan: &Scan, key: &[u8]) -> Ran<bool> {
+    fn has_lost(&mut self, scan: &Scan, key: &[u8]) -> Result<bool> {
         let Some(expected) = &scan.expected_version else { return Ok(false) };
         // An error is left to the condition, which is evaluated only if there is a row.
         let version = match self.value(expected) {
@@ -61,7 +61,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline(never)]
-    fn read_pieces(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Ran {
+    fn read_pieces(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
         let (mut pieces, mut held) = (Pieces::new(), Held::new(self.memory));
         self.pieces(reading.scan, &mut pieces, &mut held)?;
         if reading.direction == Direction::Backward {
@@ -86,7 +86,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Ran<u64> {
+    pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
         match self.access.get(key).map_err(|stop| refusal(stop, reading.writing))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
@@ -100,7 +100,7 @@ impl<'run> Machine<'run> {
         mut span: Span,
         wanted: u64,
         visit: VisitKey<'_, 'run>,
-    ) -> Ran<u64> {
+    ) -> Result<u64> {
         let (mut visited, mut read) = (0, 0);
         while visited < wanted && !span.is_empty() {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
@@ -129,7 +129,7 @@ impl<'run> Machine<'run> {
 
     /// Visits a row if it passes the filter.
     #[inline]
-    fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Ran<u64> {
+    fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Result<u64> {
         let Scan { table, decodes_key, decodes, .. } = reading.scan;
         self.spend(2 + decodes.len())?;
         let slots = &mut self.slots[self.frame + reading.scan.row..];

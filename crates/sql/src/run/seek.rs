@@ -5,8 +5,8 @@ use smallvec::SmallVec;
 use tidemark_base::{Fragment, OwnerId, Span};
 use tidemark_value::{Value, key};
 
-use super::{Held, Machine, Ran};
-use crate::error::Error;
+use super::{Held, Machine};
+use crate::error::{Error, Result};
 use crate::plan::{Bound, Choice, Comparison, Expr, Probe, Scan};
 
 pub type Key = SmallVec<[u8; 32]>;
@@ -30,7 +30,7 @@ impl Piece {
 impl Machine<'_> {
     /// The key of a scan that can match only one, given in full. None if that cannot be a key.
     #[inline]
-    pub fn only_key(&mut self, scan: &Scan, owner: &Expr, columns: &[Choice]) -> Ran<Option<Key>> {
+    pub fn only_key(&mut self, scan: &Scan, owner: &Expr, columns: &[Choice]) -> Result<Option<Key>> {
         let owner = match self.in_place(owner) {
             Some(name) => self.owner_named(name),
             None => self.value(owner).map(|name| self.owner_named(&name))?,
@@ -48,7 +48,7 @@ impl Machine<'_> {
         Ok(Some(key))
     }
 
-    pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Ran {
+    pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Result {
         for probe in &scan.probes {
             let prefixes = self.prefixes(scan, probe, held)?;
             if scan.index.is_none() && probe.columns.len() + 1 == scan.table.key.len() {
@@ -64,7 +64,7 @@ impl Machine<'_> {
     }
 
     /// Each combination of the probe's owners and known columns.
-    fn prefixes(&mut self, scan: &Scan, probe: &Probe, held: &mut Held) -> Ran<Prefixes> {
+    fn prefixes(&mut self, scan: &Scan, probe: &Probe, held: &mut Held) -> Result<Prefixes> {
         let mut prefixes = Prefixes::new();
         if let Some(choice) = &probe.owner {
             let names = self.choice(choice)?;
@@ -94,7 +94,14 @@ impl Machine<'_> {
         Ok(prefixes)
     }
 
-    fn ranges(&mut self, scan: &Scan, probe: &Probe, prefixes: Prefixes, pieces: &mut Pieces, held: &mut Held) -> Ran {
+    fn ranges(
+        &mut self,
+        scan: &Scan,
+        probe: &Probe,
+        prefixes: Prefixes,
+        pieces: &mut Pieces,
+        held: &mut Held,
+    ) -> Result {
         let mut ranges: SmallVec<[(Key, Key); 4]> =
             prefixes.iter().map(|start| (start.clone(), after(start))).collect();
         for bound in &probe.bounds {
@@ -135,7 +142,7 @@ impl Machine<'_> {
     }
 
     /// Whether the filter might pass rows of `owner`. If it fails on that name, the rows are left to show it.
-    pub fn may_own(&mut self, scan: &Scan, owner: OwnerId) -> Ran<bool> {
+    pub fn may_own(&mut self, scan: &Scan, owner: OwnerId) -> Result<bool> {
         self.set(scan.row + scan.table.key[0], Value::text(self.access.placement().owner_name(owner)));
         match self.passes(scan.owner_filter.as_ref()) {
             Err(Error::Sql(_)) => Ok(true),
@@ -143,7 +150,7 @@ impl Machine<'_> {
         }
     }
 
-    fn choice(&mut self, choice: &Choice) -> Ran<Value> {
+    fn choice(&mut self, choice: &Choice) -> Result<Value> {
         let (Choice::One(expr) | Choice::AnyOf(expr)) = choice;
         self.value(expr)
     }

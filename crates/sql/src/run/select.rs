@@ -13,13 +13,13 @@ use tidemark_value::{SqlState, Value};
 use super::expr::Values;
 use super::generator::Offer;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Ran, Sink, Visit};
-use crate::error::{fail, sqlstate};
+use super::{ALL, Buffer, Follow, Held, Machine, Sink, Visit};
+use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Expr, LateOutputs, Select, Slot, SortKey, Source};
 
 impl<'run> Machine<'run> {
     /// Gives `sink` the first `wanted` rows, and returns how many there were.
-    pub fn select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Ran<u64> {
+    pub fn select(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         select.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         let offset = self.row_count(&select.offset, "OFFSET", sqlstate::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?;
         let limit = self.row_count(&select.limit, "LIMIT", sqlstate::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)?;
@@ -45,7 +45,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Visits the rows of the source that pass the filter: at least the first `wanted`.
-    pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+    pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
         if !select.buffered {
             return self.source(select, direction, wanted, visit);
         }
@@ -62,7 +62,7 @@ impl<'run> Machine<'run> {
         })
     }
 
-    pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Ran {
+    pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Result {
         self.spend(rows.len() * rows.len().max(1).ilog2() as usize * 2)?;
         rows.sort_by(|left, right| {
             let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
@@ -73,7 +73,7 @@ impl<'run> Machine<'run> {
 
     /// Fills in the outputs that have waited for the sort and the limit.
     #[inline(never)]
-    fn complete(&mut self, late: &LateOutputs, row: &mut [Value]) -> Ran {
+    fn complete(&mut self, late: &LateOutputs, row: &mut [Value]) -> Result {
         let first_carried = row.len() - late.carried.len();
         for (&slot, value) in late.carried.iter().zip(&mut row[first_carried..]) {
             self.set(slot, std::mem::take(value));
@@ -85,7 +85,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline]
-    fn row_count(&mut self, clause: &Option<Expr>, name: &str, negative: SqlState) -> Ran<Option<u64>> {
+    fn row_count(&mut self, clause: &Option<Expr>, name: &str, negative: SqlState) -> Result<Option<u64>> {
         let Some(clause) = clause else { return Ok(None) };
         let count = self.value(clause)?.as_int().map(u64::try_from).transpose();
         Ok(count.map_err(|_| fail(negative, format!("{name} must not be negative")))?)
@@ -93,7 +93,12 @@ impl<'run> Machine<'run> {
 
     /// Gives `sink` the outputs of enough rows or groups for the first `wanted` of the result.
     #[inline]
-    fn project(&mut self, select: &Select, wanted: u64, sink: &mut impl FnMut(&mut Self, &mut [Value]) -> Ran) -> Ran {
+    fn project(
+        &mut self,
+        select: &Select,
+        wanted: u64,
+        sink: &mut impl FnMut(&mut Self, &mut [Value]) -> Result,
+    ) -> Result {
         let mut row = Values::new();
         let mut visit = |machine: &mut Self| {
             row.clear();
@@ -107,7 +112,7 @@ impl<'run> Machine<'run> {
     }
 
     #[inline(never)]
-    fn sorted(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Ran {
+    fn sorted(&mut self, select: &Select, wanted: u64, sink: Sink<'_, 'run>) -> Result {
         let keep = usize::try_from(wanted).unwrap_or(usize::MAX);
         let (mut buffer, mut distinct, mut held) = (Buffer::new(self.memory), BTreeSet::new(), Held::new(self.memory));
         self.project(select, wanted, &mut |machine, row| {
@@ -135,7 +140,7 @@ impl<'run> Machine<'run> {
         buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))
     }
 
-    fn source(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Ran {
+    fn source(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
         let filter = select.filter.as_ref();
         match &select.source {
             Source::Table(scan) => {
@@ -168,7 +173,7 @@ impl<'run> Machine<'run> {
         filter: Option<&Expr>,
         wanted: u64,
         follow: Follow<'_, 'run>,
-    ) -> Ran {
+    ) -> Result {
         let mut left = wanted;
         // Takes a row, and says whether more are wanted.
         let mut offer = |machine: &mut Self, row: &mut [Value]| {
@@ -211,7 +216,11 @@ impl<'run> Machine<'run> {
     }
 
     /// Runs a query until `offer` has had enough, when nobody can tell ahead how many rows that takes.
-    fn while_wanted(&mut self, offer: Offer<'_, 'run>, query: impl FnOnce(&mut Self, Sink<'_, 'run>) -> Ran) -> Ran {
+    fn while_wanted(
+        &mut self,
+        offer: Offer<'_, 'run>,
+        query: impl FnOnce(&mut Self, Sink<'_, 'run>) -> Result,
+    ) -> Result {
         let mut wants_more = true;
         let outcome = query(self, &mut |machine, row| {
             wants_more = offer(machine, row)?;

@@ -13,9 +13,9 @@ use tidemark_value::{SqlError, Value};
 use super::expr::Values;
 use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
-use super::{ALL, Buffer, Held, Machine, Ran, Sink};
+use super::{ALL, Buffer, Held, Machine, Sink};
 use crate::catalog::{Check, Table};
-use crate::error::{Checked, Error, fail, sqlstate, unsupported};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
@@ -38,7 +38,7 @@ impl Pending {
 
 impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
-    pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran<u64> {
+    pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
         self.require_unchanging(&write.table)?;
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
@@ -67,7 +67,7 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Ran<u64> {
+    fn insert(&mut self, write: &Write, insert: &Insert, sink: Sink<'_, 'run>) -> Result<u64> {
         let mut row = Values::new();
         if let (None, [exprs]) = (&insert.query, &insert.rows[..]) {
             self.values(exprs, &mut row)?;
@@ -101,7 +101,7 @@ impl<'run> Machine<'run> {
         given: &mut [Value],
         written: Option<&mut BTreeSet<Bytes>>,
         sink: Sink<'_, 'run>,
-    ) -> Ran<u64> {
+    ) -> Result<u64> {
         for (column, value) in insert.columns.iter().zip(given) {
             self.set(write.row + column, std::mem::take(value));
         }
@@ -152,7 +152,7 @@ impl<'run> Machine<'run> {
         insert: &Insert,
         key: &Bytes,
         entries: &mut Entries,
-    ) -> Ran<Option<(Bytes, Row)>> {
+    ) -> Result<Option<(Bytes, Row)>> {
         let occupant = self.occupant(key)?;
         if insert.arbiters.primary_key && occupant.is_some() {
             return Ok(occupant.map(|row| (key.clone(), row)));
@@ -165,7 +165,7 @@ impl<'run> Machine<'run> {
         occupant.map_or(Ok(None), |_| Err(self.duplicate(write, &write.table.key_name, &write.table.key)))
     }
 
-    fn update(&mut self, write: &Write, scan: &Scan, change: &Change, sink: Sink<'_, 'run>) -> Ran<u64> {
+    fn update(&mut self, write: &Write, scan: &Scan, change: &Change, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut all, mut held) = (SmallVec::<[Pending; 1]>::new(), Held::new(self.memory));
         let reading = Reading { scan, filter: change.filter.as_ref(), direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
@@ -190,7 +190,7 @@ impl<'run> Machine<'run> {
         Ok(count)
     }
 
-    fn delete(&mut self, write: &Write, scan: &Scan, filter: Option<&Expr>, sink: Sink<'_, 'run>) -> Ran<u64> {
+    fn delete(&mut self, write: &Write, scan: &Scan, filter: Option<&Expr>, sink: Sink<'_, 'run>) -> Result<u64> {
         let (mut rows, mut held) = (SmallVec::<[(Bytes, Entries); 1]>::new(), Held::new(self.memory));
         let reading = Reading { scan, filter, direction: Direction::Forward, writing: true };
         self.scan(&reading, ALL, &mut |machine, key| {
@@ -208,7 +208,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Turns the old row in the slots into the new one.
-    pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Ran<Pending> {
+    pub fn changed(&mut self, write: &Write, change: &Change, old_key: &[u8]) -> Result<Pending> {
         let mut values = Values::new();
         for (_, expr) in &change.assignments {
             values.push(self.value(expr)?);
@@ -226,7 +226,7 @@ impl<'run> Machine<'run> {
 
     /// Removes what a changed row leaves behind.
     #[inline]
-    pub fn leave(&mut self, pending: &mut Pending) -> Ran {
+    pub fn leave(&mut self, pending: &mut Pending) -> Result {
         if let Some(old_key) = &pending.moved_from {
             self.access.delete(old_key.clone())?;
         }
@@ -236,7 +236,7 @@ impl<'run> Machine<'run> {
     /// Writes a row. If it has moved or is to be returned, it must also be in the slots. If it has new entries, they
     /// come back with its key, for the caller to check that they are unique.
     #[inline]
-    pub fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Ran<Option<(Bytes, Entries)>> {
+    pub fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Result<Option<(Bytes, Entries)>> {
         let Pending { key, value, moved_from, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
             return Err(self.duplicate(write, &write.table.key_name, &write.table.key));
@@ -250,7 +250,7 @@ impl<'run> Machine<'run> {
         self.returning(write, sink).map(|()| indexed)
     }
 
-    pub fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Ran {
+    pub fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result {
         if write.returning.is_empty() {
             return Ok(());
         }
@@ -269,7 +269,7 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn check(&mut self, write: &Write) -> Ran {
+    fn check(&mut self, write: &Write) -> Result {
         let table = &write.table;
         if let Some((column, _)) =
             table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null())
@@ -292,11 +292,11 @@ impl<'run> Machine<'run> {
         &self.slots[self.frame + write.row..][..write.table.columns.len()]
     }
 
-    pub fn load(&mut self, write: &Write, key: &[u8], value: &[u8]) -> Ran {
+    pub fn load(&mut self, write: &Write, key: &[u8], value: &[u8]) -> Result {
         Ok(write.table.decode(key, value, self.access.placement(), &mut self.slots[self.frame + write.row..])?)
     }
 
-    pub fn encode_key(&mut self, write: &Write) -> Ran<Bytes> {
+    pub fn encode_key(&mut self, write: &Write) -> Result<Bytes> {
         self.scratch.clear();
         write.table.encode_key(&self.slots[self.frame + write.row..], self.access.placement(), &mut self.scratch)?;
         Ok(Bytes::copy_from_slice(&self.scratch))

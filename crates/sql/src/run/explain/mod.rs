@@ -7,7 +7,8 @@ mod owners;
 use tidemark_base::Direction;
 use tidemark_value::Value;
 
-use super::{Buffer, Machine, Ran};
+use super::{Buffer, Machine};
+use crate::error::Result;
 use crate::plan::{Change, Choice, Conflict, Data, Expr, Generator, Head, Input, Probe, Scan, Select, Source, Step};
 use crate::plan::{Write, WriteKind};
 use crate::stack;
@@ -26,7 +27,7 @@ struct Explainer<'explain, 'run, 'rows> {
 
 impl Machine<'_> {
     #[cold]
-    pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Ran {
+    pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Result {
         let (links, known_slots, shown) =
             (self.links, self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
         Explainer { machine: self, lines, depth: 0, links, known_slots, shown }.data(data)
@@ -34,7 +35,7 @@ impl Machine<'_> {
 }
 
 impl Explainer<'_, '_, '_> {
-    fn data(&mut self, data: &Data) -> Ran {
+    fn data(&mut self, data: &Data) -> Result {
         match data {
             Data::Select(select) if self.depth == 0 && matches!(select.source, Source::Nothing) => {
                 self.node("Result", |this| this.select(select))
@@ -44,7 +45,7 @@ impl Explainer<'_, '_, '_> {
         }
     }
 
-    fn select(&mut self, select: &Select) -> Ran {
+    fn select(&mut self, select: &Select) -> Result {
         let stages = [
             (select.limit.is_some(), "Limit"),
             (!select.sort.is_empty(), "Sort"),
@@ -64,7 +65,7 @@ impl Explainer<'_, '_, '_> {
     }
 
     /// `role` starts the title.
-    fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Ran {
+    fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Result {
         let title = match source {
             Source::Nothing => return self.exprs(filter),
             Source::Table(scan) => scan_title(scan, direction),
@@ -93,11 +94,11 @@ impl Explainer<'_, '_, '_> {
         })
     }
 
-    fn inputs(&mut self, inputs: &[Input]) -> Ran {
+    fn inputs(&mut self, inputs: &[Input]) -> Result {
         inputs.iter().enumerate().try_for_each(|(at, input)| self.input(input, at == 0))
     }
 
-    fn input(&mut self, input: &Input, is_first: bool) -> Ran {
+    fn input(&mut self, input: &Input, is_first: bool) -> Result {
         let role = match (&input.hashing, input.optional) {
             _ if is_first => "",
             (None, false) => "For each row: ",
@@ -110,7 +111,7 @@ impl Explainer<'_, '_, '_> {
         self.exprs(&input.after)
     }
 
-    fn scan(&mut self, scan: &Scan, filter: Option<&Expr>) -> Ran {
+    fn scan(&mut self, scan: &Scan, filter: Option<&Expr>) -> Result {
         if let Some(probe) = scan.probes.iter().min_by_key(|probe| reach(probe)).filter(|probe| reach(probe) > 0) {
             let mut columns = scan.table.column_names(&scan.key()[1..=reach(probe)]).join(", ");
             columns.push_str(if probe.bounds.is_empty() { "" } else { " (range)" });
@@ -126,7 +127,7 @@ impl Explainer<'_, '_, '_> {
         self.exprs(&scan.guard)
     }
 
-    fn write(&mut self, write: &Write) -> Ran {
+    fn write(&mut self, write: &Write) -> Result {
         let all = || (0..write.table.indexes.len()).collect();
         let (verb, indexes): (_, Vec<_>) = match &write.kind {
             WriteKind::Insert(_) => ("Insert", all()),
@@ -167,11 +168,11 @@ impl Explainer<'_, '_, '_> {
     }
 
     /// Shows the subqueries and calls in expressions.
-    fn exprs<'plan>(&mut self, exprs: impl IntoIterator<Item = &'plan Expr>) -> Ran {
+    fn exprs<'plan>(&mut self, exprs: impl IntoIterator<Item = &'plan Expr>) -> Result {
         exprs.into_iter().try_for_each(|expr| self.expr(expr))
     }
 
-    fn expr(&mut self, expr: &Expr) -> Ran {
+    fn expr(&mut self, expr: &Expr) -> Result {
         self.machine.spend(1)?;
         match expr {
             Expr::Subquery(subquery) if subquery.memo.is_some() => {
@@ -183,7 +184,7 @@ impl Explainer<'_, '_, '_> {
         }
     }
 
-    fn call(&mut self, callee: usize, arguments: &[Expr]) -> Ran {
+    fn call(&mut self, callee: usize, arguments: &[Expr]) -> Result {
         self.exprs(arguments)?;
         let at = self.links[callee];
         let (routine, links) = &self.machine.plan.routines[at];
@@ -201,7 +202,7 @@ impl Explainer<'_, '_, '_> {
     }
 
     /// All that the steps may do, whichever branches they take.
-    fn steps(&mut self, steps: &[Step]) -> Ran {
+    fn steps(&mut self, steps: &[Step]) -> Result {
         steps.iter().try_for_each(|step| match step {
             Step::Assign(_, expr) => self.expr(expr),
             Step::AssignElement(_, exprs) => self.exprs(exprs),
@@ -224,12 +225,12 @@ impl Explainer<'_, '_, '_> {
         })
     }
 
-    fn node(&mut self, title: &str, inside: impl FnOnce(&mut Self) -> Ran) -> Ran {
+    fn node(&mut self, title: &str, inside: impl FnOnce(&mut Self) -> Result) -> Result {
         self.nodes(&[title], inside)
     }
 
     /// Each title inside the one before.
-    fn nodes(&mut self, titles: &[&str], inside: impl FnOnce(&mut Self) -> Ran) -> Ran {
+    fn nodes(&mut self, titles: &[&str], inside: impl FnOnce(&mut Self) -> Result) -> Result {
         for title in titles {
             self.detail(if self.depth == 0 { (*title).to_owned() } else { format!("->  {title}") })?;
             self.depth += 1;
@@ -239,7 +240,7 @@ impl Explainer<'_, '_, '_> {
         Ok(())
     }
 
-    fn detail(&mut self, text: String) -> Ran {
+    fn detail(&mut self, text: String) -> Result {
         let indent = " ".repeat((6 * self.depth).saturating_sub(4));
         self.machine.spend(16 + indent.len())?;
         self.lines.push(&mut [Value::text(indent + &text)])

@@ -9,8 +9,8 @@ use tidemark_value::Volatility;
 
 use super::Explainer;
 use crate::catalog::Table;
+use crate::error::Result;
 use crate::plan::{Change, Choice, Expr, Scan, Source, Write, WriteKind};
-use crate::run::Ran;
 
 /// `exact` is false if only some of them may turn out to be meant.
 struct Owners {
@@ -19,7 +19,7 @@ struct Owners {
 }
 
 impl Explainer<'_, '_, '_> {
-    pub fn reads(&mut self, scan: &Scan) -> Ran {
+    pub fn reads(&mut self, scan: &Scan) -> Result {
         let Owners { all, exact } = self.scanned(scan)?;
         let describe = |owner| {
             let mode = self.holding(&scan.table, owner).map_or("not held here", |holding| holding.mode.as_str());
@@ -33,7 +33,7 @@ impl Explainer<'_, '_, '_> {
         self.detail(format!("{}: {list}", if exact { "Reads" } else { "Reads any of" }))
     }
 
-    pub fn writes(&mut self, write: &Write) -> Ran {
+    pub fn writes(&mut self, write: &Write) -> Result {
         let column = write.table.key[0];
         let mut owners = Owners { all: BTreeSet::new(), exact: true };
         let given: Vec<&Expr> = match &write.kind {
@@ -77,7 +77,7 @@ impl Explainer<'_, '_, '_> {
         Ok(())
     }
 
-    fn scanned(&mut self, scan: &Scan) -> Ran<Owners> {
+    fn scanned(&mut self, scan: &Scan) -> Result<Owners> {
         let mut owners = Owners { all: BTreeSet::new(), exact: true };
         let owner_slot = scan.row + scan.table.key[0];
         for probe in &scan.probes {
@@ -97,7 +97,7 @@ impl Explainer<'_, '_, '_> {
     }
 
     /// `expr` is a name or an array of names.
-    fn add_named(&mut self, expr: &Expr, table: &Table, owners: &mut Owners) -> Ran {
+    fn add_named(&mut self, expr: &Expr, table: &Table, owners: &mut Owners) -> Result {
         if self.is_known(expr, None) {
             let value = self.machine.value(expr)?;
             let names = value.as_array().unwrap_or(std::slice::from_ref(&value));
