@@ -1,16 +1,15 @@
-//! Functions and views in `FROM`.
+//! Functions in `FROM`, and the way to the [`super::views`].
 
-use tidemark_base::{Change, Changes, Fragment, Operation};
-use tidemark_value::{Function, Interval, Modifier, Numeric, SqlError, Type, Value, json};
+use tidemark_base::Fragment;
+use tidemark_value::{Function, Interval, Numeric, SqlError, Value};
 
 use super::Machine;
 use super::expr::Values;
-use crate::catalog::{Catalog, Table, TableColumn};
+use super::views::{describe_columns, describe_table};
+use crate::catalog::Catalog;
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Expr, Generator};
 use crate::syntax::tree::Name;
-
-const CHANGES_PAGE: u64 = 512;
 
 /// Takes a row, and says whether more are wanted.
 pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result<bool>;
@@ -94,116 +93,4 @@ impl<'run> Machine<'run> {
         }
         Ok(())
     }
-
-    fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
-        for table in Catalog::new(self.access).tables()? {
-            for owner in self.access.placement().owners() {
-                let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
-                let mut row = [
-                    Value::text(&table.name),
-                    Value::text(self.access.placement().owner_name(owner)),
-                    Value::text(state.mode.as_str()),
-                    Value::text(state.complete_through.to_string()),
-                    Value::Int(i64::try_from(state.lag_ms).unwrap_or(i64::MAX)),
-                ];
-                if !offer(self, &mut row)? {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// `describe` gives a table's rows, less the three columns that name it.
-    fn describe_schema(&mut self, describe: fn(&Table) -> Vec<Vec<Value>>, offer: Offer<'_, 'run>) -> Result {
-        for table in Catalog::new(self.access).tables()? {
-            for rest in describe(&table) {
-                let mut row: Vec<_> =
-                    ["tidemark", "public", &table.name].map(Value::text).into_iter().chain(rest).collect();
-                if !offer(self, &mut row)? {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn changes(
-        &mut self,
-        table: &Table,
-        fragment: Fragment,
-        mut after: u64,
-        mut left: u64,
-        offer: Offer<'_, 'run>,
-    ) -> Result {
-        while left > 0 {
-            let limit = left.min(CHANGES_PAGE);
-            let page = match self.access.changes(fragment, after, limit as usize)? {
-                Changes::Found(page) => page,
-                Changes::Gone { through_seq } => {
-                    return Err(fail(
-                        sqlstate::CHANGES_TRIMMED,
-                        format!("changes up to seq {through_seq} are no longer kept"),
-                    )
-                    .with_hint("Read the table afresh, and follow its changes from there.")
-                    .into());
-                }
-            };
-            for change in &page {
-                after = change.seq;
-                self.spend(64 + change.value.len())?;
-                let mut row = self.change_row(table, change)?;
-                if !offer(self, &mut row)? {
-                    return Ok(());
-                }
-            }
-            left = if (page.len() as u64) < limit { 0 } else { left - limit };
-        }
-        Ok(())
-    }
-
-    fn change_row(&self, table: &Table, change: &Change) -> Result<[Value; 5]> {
-        let mut row = vec![Value::Null; table.columns.len()];
-        let (operation, deleted) = match change.operation {
-            Operation::Insert => ("insert", false),
-            Operation::Update => ("update", false),
-            Operation::Delete => ("delete", true),
-        };
-        table.decode_key(&change.key, self.access.placement(), &mut row)?;
-        // The key is made first, so that it reads the same for a delete, which has no stored columns.
-        let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
-            let field = |index: usize| (table.columns[index].name.as_str(), table.columns[index].of, &row[index]);
-            json::object(Type::Json, columns.map(field))
-        };
-        let key = object(&row, &mut table.key.iter().copied());
-        let mut new_row = Value::Null;
-        if !deleted {
-            table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;
-            new_row = object(&row, &mut (0..row.len()));
-        }
-        Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
-    }
-}
-
-fn describe_table(_: &Table) -> Vec<Vec<Value>> {
-    vec![vec!["BASE TABLE".into()]]
-}
-
-fn describe_columns(table: &Table) -> Vec<Vec<Value>> {
-    let describe = |(column, number): (&TableColumn, i32)| {
-        let type_name = match (column.of, column.modifier) {
-            (Type::Array(_), _) => "ARRAY".to_owned(),
-            (_, Modifier::Length(_)) => "character varying".to_owned(),
-            (of, _) => of.to_string(),
-        };
-        let is_nullable = if column.not_null { "NO" } else { "YES" };
-        vec![
-            Value::text(&column.name),
-            number.into(),
-            column.default.clone().into(),
-            is_nullable.into(),
-            type_name.into(),
-        ]
-    };
-    table.columns.iter().zip(1..).map(describe).collect()
 }

@@ -2,8 +2,17 @@
 //!
 //! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
 //! that is collected is counted by a [`Held`], new values pass through [`Machine::made`], and calls go only so deep.
+//!
+//! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
+//!
+//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `generator`
+//!   and `views` make the other rows.
+//! - Queries: `select` filters, sorts and limits them, and `group` aggregates them.
+//! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
+//! - `expr` evaluates expressions, and `routine` the steps of a function.
 
 mod combination;
+mod constraints;
 mod explain;
 mod expr;
 mod generator;
@@ -17,6 +26,7 @@ mod routine;
 mod scan;
 mod seek;
 mod select;
+mod views;
 mod write;
 
 use std::cell::Cell;

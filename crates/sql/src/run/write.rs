@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Direction, Fragment, Row, Stop};
-use tidemark_value::{SqlError, Value};
+use tidemark_value::Value;
 
 use super::expr::Values;
 use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
-use crate::catalog::{Check, Table};
-use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
+use crate::catalog::Table;
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
@@ -269,25 +269,6 @@ impl<'run> Machine<'run> {
         }
     }
 
-    fn check(&mut self, write: &Write) -> Result {
-        let table = &write.table;
-        if let Some((column, _)) =
-            table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null())
-        {
-            let (name, table) = (&column.name, &table.name);
-            let message =
-                format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
-            return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
-        }
-        for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
-            if self.truth(check)? == Some(false) {
-                let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
-                return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
-            }
-        }
-        Ok(())
-    }
-
     pub fn row(&self, write: &Write) -> &[Value] {
         &self.slots[self.frame + write.row..][..write.table.columns.len()]
     }
@@ -307,20 +288,5 @@ impl<'run> Machine<'run> {
         write.table.encode_value(&self.slots[self.frame + write.row..], &mut self.scratch);
         self.owed += 8 + self.scratch.len() / 16;
         Bytes::copy_from_slice(&self.scratch)
-    }
-
-    #[cold]
-    fn violation(&self, write: &Write, error: SqlError) -> Error {
-        let values: Vec<_> = self.row(write).iter().map(|value| format!("{:.64}", value.to_string())).collect();
-        error.with_table(&write.table.name).with_detail(format!("Failing row contains ({}).", values.join(", "))).into()
-    }
-
-    #[cold]
-    pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
-        fail(sqlstate::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{constraint}\""))
-            .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
-            .with_table(&write.table.name)
-            .with_constraint(constraint)
-            .into()
     }
 }

@@ -1,0 +1,44 @@
+//! `NOT NULL` and `CHECK`, and the errors for a row that breaks a constraint. The row is the one in the write's slots.
+
+use tidemark_value::SqlError;
+
+use super::Machine;
+use crate::catalog::Check;
+use crate::error::{Error, Result, fail, sqlstate};
+use crate::plan::Write;
+
+impl Machine<'_> {
+    pub fn check(&mut self, write: &Write) -> Result {
+        let table = &write.table;
+        if let Some((column, _)) =
+            table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null())
+        {
+            let (name, table) = (&column.name, &table.name);
+            let message =
+                format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
+            return Err(self.violation(write, fail(sqlstate::NOT_NULL_VIOLATION, message).with_column(name)));
+        }
+        for (check, Check { name, .. }) in write.checks.iter().zip(&table.checks) {
+            if self.truth(check)? == Some(false) {
+                let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
+                return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
+        fail(sqlstate::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{constraint}\""))
+            .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
+            .with_table(&write.table.name)
+            .with_constraint(constraint)
+            .into()
+    }
+
+    #[cold]
+    fn violation(&self, write: &Write, error: SqlError) -> Error {
+        let values: Vec<_> = self.row(write).iter().map(|value| format!("{:.64}", value.to_string())).collect();
+        error.with_table(&write.table.name).with_detail(format!("Failing row contains ({}).", values.join(", "))).into()
+    }
+}
