@@ -19,6 +19,8 @@ const STEP_MAX: Duration = Duration::from_secs(1);
 const SETTLING_READINGS: u16 = 512;
 /// How long after its start a node may wait for another's reading, rather than lead by a wall clock that is in doubt.
 const DOUBT_MAX: Duration = Duration::from_secs(1);
+/// While it is ahead of a plausible wall clock, it loses one part in this many. That is more than a crystal's error.
+const EASING: u64 = 5_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NetworkTime {
@@ -31,12 +33,13 @@ pub(crate) struct NetworkTime {
     /// How many of [`SETTLING_READINGS`] are left.
     settling: u16,
     started: Moment,
+    wall_read_at: Moment,
 }
 
 impl NetworkTime {
     pub fn from_wall(now: Moment, wall: Tick) -> Self {
         let offset = wall.0.wrapping_sub(now.0);
-        Self { offset, wall_offset: offset, is_shared: false, settling: 0, started: now }
+        Self { offset, wall_offset: offset, is_shared: false, settling: 0, started: now, wall_read_at: now }
     }
 
     pub fn at(self, moment: Moment) -> Tick {
@@ -81,10 +84,15 @@ impl NetworkTime {
 
     /// Keeps up with a wall clock that gains on the monotonic one. Otherwise the next node to start would bring the
     /// whole gain at once, and distant sites, which hear of it late, would understate their lag from then on.
+    ///
+    /// It also eases back to one that it is ahead of. Hearing only moves it forward, so every wobble of every clock
+    /// would add up, with the same effect, even though the wall clocks all agree.
     pub fn follow_wall(&mut self, now: Moment, wall: Tick) {
+        let (own, before) = (self.at(now), std::mem::replace(&mut self.wall_read_at, now));
         self.wall_offset = wall.0.wrapping_sub(now.0);
-        if wall > self.at(now) && wall.since(self.at(now)) <= LEAD_MAX {
-            self.offset = self.wall_offset;
+        if wall.since(own).max(own.since(wall)) <= LEAD_MAX {
+            let eased = own.0.saturating_sub((now.0 / EASING).saturating_sub(before.0 / EASING));
+            self.offset = eased.max(wall.0).wrapping_sub(now.0);
         }
     }
 
@@ -113,6 +121,26 @@ mod tests {
             time.follow_wall(Moment(100), Tick(wall));
             assert_eq!(time.at(Moment(100)), Tick(expected));
         }
+    }
+
+    #[test]
+    fn wobbling_wall_clocks_do_not_drive_it_ever_further_ahead() {
+        const WOBBLE: u64 = 500;
+        let mut members = [NetworkTime::from_wall(Moment(0), Tick(0)); 2];
+        let (mut now, mut latest) = (0, Tick(0));
+        for step in 0..10_000 {
+            now += 100_000;
+            // Each in turn runs ahead for two seconds, and is then slewed back, its monotonic clock with it.
+            let rise = |phase: u64| (phase % 40).min(40 - phase % 40) * WOBBLE / 20;
+            let moments = [step, step + 20].map(|phase| Moment(now + rise(phase)));
+            for (own, other) in [(0, 1), (1, 0)] {
+                members[own].follow_wall(moments[own], Tick(moments[own].0));
+                let reading = members[other].at(moments[other]);
+                members[own].hear(moments[own], Tick(reading.0 - WOBBLE / 2), Duration::ZERO);
+            }
+            assert!(members[0].at(moments[0]) > std::mem::replace(&mut latest, members[0].at(moments[0])));
+        }
+        assert!(latest.0 <= now + 2 * WOBBLE, "{} µs ahead", latest.0 - now);
     }
 
     #[test]
