@@ -69,7 +69,7 @@ impl Simulation {
         })
     }
 
-    pub(crate) fn submit_with(&mut self, node: NodeId, ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
+    pub fn submit_with(&mut self, node: NodeId, ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
         let Terms { freshness, timeout, queueing } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };

@@ -43,6 +43,7 @@ mod trace;
 mod workload;
 
 pub use check::{Concern, Violation};
+pub use clients::Terms;
 pub use clock::EPOCH;
 pub use coverage::{Coverage, Path};
 pub use fault::{Fault, Return};

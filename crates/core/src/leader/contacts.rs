@@ -35,6 +35,8 @@ struct Contact {
     echo: Moment,
     /// When that echo came: the last proof that messages get through both ways.
     answered_at: Moment,
+    /// When an echo last ended a silence.
+    returned_at: Moment,
     round_trip: Option<Duration>,
     visible_through: Tick,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
@@ -122,9 +124,13 @@ impl Contacts {
 
     /// Whether `site` is known to be unreachable, in one direction or the other.
     pub fn is_silent(&self, now: Moment, site: SiteId) -> bool {
-        let is_silent =
-            |it: &Contact| now < it.needed_until && now.since(it.answered_at) >= self.context.tuning.silence;
-        self.sites.get(&site).is_some_and(is_silent)
+        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, self.context.tuning.silence))
+    }
+
+    /// Whether it is, or has been at any time after `moment`.
+    pub fn has_been_silent(&self, now: Moment, moment: Moment, site: SiteId) -> bool {
+        let silence = self.context.tuning.silence;
+        self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, silence) || contact.returned_at > moment)
     }
 
     /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered.
@@ -170,7 +176,7 @@ impl Contacts {
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
     pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
-        let (term, wanted_until) = (self.term, now + 2 * self.context.tuning.silence);
+        let (term, silence) = (self.term, self.context.tuning.silence);
         let contact = self.contact(from.site);
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
@@ -181,11 +187,14 @@ impl Contacts {
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         contact.interest.clone_from(&ping.interest);
         if ping.wants_reply {
-            contact.wanted_until = wanted_until;
+            contact.wanted_until = now + 2 * silence;
         }
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
         if echo > contact.echo {
+            if contact.is_silent(now, silence) {
+                contact.returned_at = now;
+            }
             (contact.echo, contact.answered_at) = (echo, now);
             contact.round_trip = Some(now.since(echo).saturating_sub(held));
         }
@@ -248,5 +257,9 @@ impl Contacts {
 impl Contact {
     fn is_active(&self, now: Moment) -> bool {
         now < self.needed_until.max(self.wanted_until)
+    }
+
+    fn is_silent(&self, now: Moment, silence: Duration) -> bool {
+        now < self.needed_until && now.since(self.answered_at) >= silence
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_base::{LayoutId, Placement, PlacementSpec, Plan, SiteId};
 use tidemark_core::{Freshness, Outcome, Refusal};
-use tidemark_simulator::{Fault, Observation, Op, Path, Return, Simulation, Violation};
+use tidemark_simulator::{Fault, Observation, Op, Path, Return, Simulation, Terms, Violation};
 
 use crate::cluster::*;
 
@@ -62,6 +62,26 @@ fn a_write_that_starts_500_ms_after_its_eager_peer_is_cut_off_is_refused_at_once
         cluster.finish()?;
     }
     Ok(())
+}
+
+/// The clocks stand still here, so a write that wants the present does not run, or show whom it needs, until the heal.
+#[test]
+fn a_write_that_waits_out_its_eager_peers_absence_is_still_refused() -> Script {
+    let mut mix = mix();
+    Arc::get_mut(&mut mix.plan).expect("it is new").settings.leave_behind = false;
+    let mut cluster = start_with(mix)?;
+    let (slots, notes, node) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), members(LOW)[0]);
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(500))?;
+    let freshness = Freshness { max_lag: Some(Duration::ZERO), after: None };
+    let [eager, local] = [slots, notes]
+        .map(|place| cluster.submit_with(node, vec![Op::put(place, 0)], Terms { freshness, ..Terms::default() }));
+    cluster.run_for(millis(700))?;
+    cluster.heal()?;
+    assert_eq!(cluster.await_outcome(eager?)?, Outcome::Refused(Refusal::Unreachable(TOP)));
+    assert!(matches!(cluster.await_outcome(local?)?, Outcome::Finished(_)));
+    cluster.commit(node, slots, 1)?;
+    cluster.finish().map(drop)
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Scheduler {
         }
         let is_overloaded = waiting >= self.context.tuning.requests_max
             || !self.admission.admits(turn.now, waiting.saturating_sub(self.parked));
-        turn.lost_among(&request.peers).or(is_overloaded.then_some(Refusal::Overloaded))
+        turn.lost_among(&request.peers, turn.now).or(is_overloaded.then_some(Refusal::Overloaded))
     }
 
     /// Counts the transactions that are no work for the near future: those in a queue, which run one by one, and those
@@ -61,7 +61,8 @@ impl Scheduler {
 
     /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
     pub(super) fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
-        if let Some(refusal) = turn.lost_among(&transaction.peers) {
+        // Only a run shows which peers are needed, and the run may have had to wait until the peer was back.
+        if let Some(refusal) = turn.lost_among(&transaction.peers, transaction.arrived) {
             return Some(refusal);
         }
         if let Some(site) = turn.clock.stopped_by(turn.now).filter(|_| !transaction.peers.is_empty()) {
@@ -93,8 +94,9 @@ impl Scheduler {
 }
 
 impl Turn<'_> {
-    fn lost_among(&self, peers: &[SiteId]) -> Option<Refusal> {
-        let is_lost = |&peer: &SiteId| self.contacts.is_silent(self.now, peer) || self.sender.is_reseeding(peer);
+    fn lost_among(&self, peers: &[SiteId], since: Moment) -> Option<Refusal> {
+        let is_lost =
+            |&peer: &SiteId| self.contacts.has_been_silent(self.now, since, peer) || self.sender.is_reseeding(peer);
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
     }
 
