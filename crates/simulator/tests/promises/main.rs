@@ -7,5 +7,6 @@ mod clocks;
 mod cluster;
 mod hot_rows;
 mod restarts;
+mod schema_changes;
 mod tides;
 mod within_a_site;
