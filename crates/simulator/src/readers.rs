@@ -149,9 +149,13 @@ impl Simulation {
         }
         reader.held += 1;
         if reader.held == reader.statements.len() {
-            let Answer { position, lag, went_back_for, .. } = snapshot.answer(view);
+            let Answer { position, lag, went_back_for, stalled_schema, .. } = snapshot.answer(view);
             self.coverage.reach(Path::SnapshotAnswered);
-            self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
+            self.record(
+                node,
+                reader,
+                Answer { value: reader.answers.concat(), position, lag, went_back_for, stalled_schema },
+            );
             return Ok(None);
         }
 
@@ -166,7 +170,7 @@ impl Simulation {
     }
 
     fn record(&mut self, node: NodeId, reader: &Reader, answer: Answer<Transcript>) -> &Read {
-        let Answer { value: transcript, position, lag, went_back_for } = answer;
+        let Answer { value: transcript, position, lag, went_back_for, .. } = answer;
         tracing::debug!("R{} at {} reads at {position}, lag {lag:?}: {transcript:?}", reader.id, self.name(node));
         self.note(&position);
         self.coverage.reach(Path::ReadAnswered);

@@ -40,4 +40,7 @@ pub struct Answer<T> {
     pub lag: Duration,
     /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
     pub went_back_for: Option<SiteId>,
+    /// What a write would be told, if the read stands before a change to the schema whose outcome is overdue here.
+    /// That change may have been acknowledged.
+    pub stalled_schema: Option<Refusal>,
 }

@@ -104,7 +104,11 @@ impl View {
 
     pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
-        Answer { value, position: at, lag: self.time.at(request.began).since(at.tick), went_back_for }
+        let began = self.time.at(request.began);
+        let stalled =
+            limit.filter(|limit| limit.fragment.is_schema() && self.has_stalled(request.began, limit.through));
+        let stalled_schema = stalled.map(|limit| limit.refusal(began));
+        Answer { value, position: at, lag: began.since(at.tick), went_back_for, stalled_schema }
     }
 
     pub(crate) fn copy_state(&self, now: Moment, fragment: Fragment) -> Option<CopyState> {

@@ -3,18 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Access, Position, Stop};
-use tidemark_core::{ReadRequest, Snapshot, Step};
+use tidemark_base::{Access, Stop};
+use tidemark_core::{ReadRequest, Refusal, Snapshot, Step};
 use tidemark_sql::{Description, Error};
-use tidemark_value::{Result, sqlstate};
+use tidemark_value::{Result, SqlError, sqlstate};
 
-use super::Session;
 use super::compute::{Look, Patience, Try};
+use super::{Session, Standing};
 use crate::panics::catch_panic;
 use crate::program::{End, Guard, Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
+/// The class of SQLSTATEs that compiling a statement gives.
+const NAMES_AND_TYPES: &str = "42";
 
 #[derive(Clone)]
 struct Question {
@@ -26,7 +28,7 @@ struct Question {
 }
 
 /// The description of the last statement that was looked at, and where.
-type Finding = (Result<Arc<Description>>, Position);
+type Finding = (Result<Arc<Description>>, Standing);
 
 impl Session {
     pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
@@ -51,11 +53,23 @@ impl Session {
         Ok(Box::pin(self.ask(question, patience)).await?.is_ok_and(|description| description.can_write))
     }
 
+    /// The refusal to give in place of an error about names or types, if that came from a schema that has stalled. It
+    /// is right for the older prefix, but a transaction that may write belongs at the present, which nobody here knows.
+    pub(super) fn doubt(&self, error: &SqlError, stalled_schema: Option<Refusal>) -> Option<SqlError> {
+        let may_write = !self.is_read_only() && self.settings.at.is_none();
+        let refusal = stalled_schema.filter(|_| may_write && error.code.as_str().starts_with(NAMES_AND_TYPES))?;
+        let detail = format!("A change to the schema is undecided here. Before that change, {}.", error.message);
+        Some(self.explain(&refusal).with_detail(detail))
+    }
+
     /// The inner error is the statement's own.
     async fn ask(&mut self, question: Question, patience: Patience) -> Result<Result<Arc<Description>>> {
         let is_long =
             question.statements.iter().map(|statement| statement.text.len()).sum::<usize>() > Look::INLINE_BYTES_MAX;
-        let (mut question, (found, _)) = self.compute(question, is_long, patience, answer).await?;
+        let (mut question, (found, standing)) = self.compute(question, is_long, patience, answer).await?;
+        if let Some(refusal) = found.as_ref().err().and_then(|error| self.doubt(error, standing.stalled_schema)) {
+            return Err(refusal);
+        }
         let missing = [sqlstate::UNDEFINED_TABLE, sqlstate::UNDEFINED_FUNCTION, sqlstate::UNDEFINED_COLUMN];
         if !found.as_ref().is_err_and(|error| missing.contains(&error.code)) {
             return Ok(found);
@@ -64,8 +78,8 @@ impl Session {
         question.request.freshness.max_lag = Some(Duration::ZERO);
         let timeout = Some(patience.timeout.map_or(SECOND_LOOK_TIME_MAX, |timeout| timeout.min(SECOND_LOOK_TIME_MAX)));
         match self.compute(question, is_long, Patience { timeout, ..patience }, answer).await {
-            Ok((_, (Ok(description), position))) => {
-                self.floor = self.floor.max(position);
+            Ok((_, (Ok(description), standing))) => {
+                self.floor = self.floor.max(standing.position);
                 Ok(Ok(description))
             }
             _ => Ok(found),
@@ -76,13 +90,16 @@ impl Session {
 fn answer(question: &mut Question, look: &Look) -> Try<Finding> {
     let mut describe = |access: &mut dyn Access| question.describe(look, access);
     if question.schema_changes.is_none() {
-        return look.read(question.request, describe).map(|answer| (answer.value, answer.position));
+        return look.read(question.request, describe).map(|answer| {
+            let standing = Standing::of(&answer);
+            (answer.value, standing)
+        });
     }
     // A snapshot of its own, so that a transaction that is still in one piece stays so.
     let mut scratch = Snapshot::new(question.request, true);
     loop {
         return match scratch.run(look.view, look.now, look.budget, &mut describe) {
-            Step::Done(found) => Try::Done((found, scratch.position().unwrap_or_default())),
+            Step::Done(found) => Try::Done((found, Standing::of(&scratch.answer(look.view)))),
             Step::Replay => continue,
             Step::Wait(refusal) => Try::Wait(refusal),
             Step::Refused(refusal) => Try::Refused(refusal),

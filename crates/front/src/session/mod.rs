@@ -42,6 +42,7 @@ use std::time::Duration;
 use pgwire::messages::response::TransactionStatus;
 use rustc_hash::FxHashMap;
 use tidemark_base::{Moment, Plan, Position, SiteId};
+use tidemark_core::Refusal;
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use self::extended::{Portal, Prepared};
@@ -132,6 +133,7 @@ struct Standing {
     lag: Duration,
     waited_for: Vec<SiteId>,
     went_back_for: Option<SiteId>,
+    stalled_schema: Option<Refusal>,
 }
 
 /// Why a message was not carried out.

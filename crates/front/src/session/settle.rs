@@ -143,6 +143,9 @@ impl Session {
             }
             End::Done if ending == Ending::Commit => self.last = Some(standing),
             End::Done => {}
+            End::Failed(error) if work.open.is_some() => {
+                return (answers, Some(self.doubt(&error, standing.stalled_schema).unwrap_or(error)));
+            }
             End::Failed(error) => return (answers, Some(error)),
             End::Untried { .. } => unreachable!("a run is repeated until its trials are over"),
             End::Changed { call, reads } => return (Vec::new(), Some(self.answer_changed(*work, call, &reads))),
@@ -219,6 +222,12 @@ fn bytes_of(answers: &[Answer]) -> usize {
 
 impl Standing {
     pub fn of<T>(answer: &tidemark_core::Answer<T>) -> Self {
-        Self { position: answer.position, lag: answer.lag, waited_for: Vec::new(), went_back_for: answer.went_back_for }
+        Self {
+            position: answer.position,
+            lag: answer.lag,
+            waited_for: Vec::new(),
+            went_back_for: answer.went_back_for,
+            stalled_schema: answer.stalled_schema.clone(),
+        }
     }
 }

@@ -28,6 +28,7 @@ impl Session {
                     lag: finished.lag,
                     waited_for: finished.waited_for,
                     went_back_for: None,
+                    stalled_schema: None,
                 },
             }),
             Outcome::Refused(Refusal::TimedOut) if cancelled => Err(errors::cancelled()),
