@@ -2,9 +2,13 @@
 
 mod support;
 
+use std::time::{Duration, Instant};
+
 use support::wire::Wire;
 use support::{Cluster, eventually};
 
+/// How long a client keeps its place in a row's queue.
+const PLACE_MAX: Duration = Duration::from_secs(1);
 const SCHEMA: &str = "CREATE TABLE pools (owner text, id integer, free integer, PRIMARY KEY (owner, id));";
 const TWO_IN_A_GROUP: &str = r#"
 [sites]
@@ -32,25 +36,34 @@ fn set(id: u32, free: u32) -> String {
     format!("UPDATE pools SET free = {free} WHERE owner = 'A' AND id = {id}")
 }
 
+/// All 200 turns of a round must commit. Only a turn that outlasts a place excuses a round, which then does not count.
 #[test]
 fn clients_that_select_for_update_take_turns() {
     let cluster = one_site();
     let client = || {
         let mut wire = Wire::connect(&cluster.dsn("A"));
         let mut add_one = || {
+            let began = Instant::now();
             let free: u32 = wire.value(&format!("BEGIN; {}", lock(1))).parse().unwrap();
             wire.check(&set(1, free + 1), "UPDATE 1; open");
-            wire.query("COMMIT").replies() == "COMMIT; idle"
+            (wire.query("COMMIT").replies() == "COMMIT; idle", began.elapsed())
         };
-        (0..25).filter(|_| add_one()).count()
+        (0..25).map(|_| add_one()).collect::<Vec<_>>()
     };
-    let commits: usize = std::thread::scope(|scope| {
-        let clients: Vec<_> = (0..8).map(|_| scope.spawn(client)).collect();
-        clients.into_iter().map(|client| client.join().unwrap()).sum()
-    });
-    assert_eq!(cluster.try_sql("A", &lock(1)).unwrap(), commits.to_string());
-    // Without the queue most would fail. With it, only a client that the machine stalls for a second can.
-    assert!(commits >= 190, "only {commits} of 200 committed");
+    let mut total = 0;
+    let round = || {
+        let turns: Vec<_> = std::thread::scope(|scope| {
+            let clients: Vec<_> = (0..8).map(|_| scope.spawn(client)).collect();
+            clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+        });
+        let commits = turns.iter().filter(|(has_committed, _)| *has_committed).count();
+        total += commits;
+        assert_eq!(cluster.try_sql("A", &lock(1)).unwrap(), total.to_string());
+        let was_stalled = turns.iter().any(|(_, took)| *took >= PLACE_MAX);
+        assert!(commits == 200 || was_stalled, "only {commits} of 200 committed, though no place can have expired");
+        commits
+    };
+    eventually(round, |&commits| commits == 200);
 }
 
 #[test]
