@@ -56,6 +56,12 @@ pub enum Failure {
     Lost(io::Error),
 }
 
+/// Whether a SQLSTATE says that a statement had no effect, because of a fault or a busy machine, and may succeed later.
+/// `57P03` is PostgreSQL's "starting up".
+pub fn is_passing_refusal(code: &str) -> bool {
+    ["55T01", "55T02", "53T01", "57014", "57P03"].contains(&code)
+}
+
 impl Answer {
     /// The first value that the first statement returned.
     pub fn value(&self) -> Option<&str> {

@@ -11,7 +11,7 @@ mod socket;
 mod topology;
 mod writer;
 
-pub use connection::{Answer, Connection, Failure, Outcome, Row};
+pub use connection::{Answer, Connection, Failure, Outcome, Row, is_passing_refusal};
 pub use control::{Control, Interrupted, TemporaryCluster, interrupted};
 pub use endpoints::{Address, Endpoints, Login, Protocol, Target};
 pub use socket::{Socket, open_socket};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Connection, Failure, Target};
+use crate::{Connection, Failure, Target, is_passing_refusal};
 
 const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -54,6 +54,7 @@ impl Writer {
 
 /// Whether the same request may succeed if it is sent again.
 fn may_pass(failure: &Failure) -> bool {
-    const PASSING: [&str; 9] = ["40001", "40P01", "53200", "53T01", "55T01", "55T02", "57014", "57P01", "57P03"];
-    failure.outcome_unknown() || PASSING.contains(&failure.code())
+    // A conflict, a deadlock, a lack of memory, or a node that is stopping: a long load must outlast these too.
+    const SETBACKS: [&str; 4] = ["40001", "40P01", "53200", "57P01"];
+    failure.outcome_unknown() || is_passing_refusal(failure.code()) || SETBACKS.contains(&failure.code())
 }

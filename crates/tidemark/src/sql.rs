@@ -4,14 +4,16 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use tidemark_harness::{Target, open_socket};
+use tidemark_harness::{Target, is_passing_refusal, open_socket};
 use tokio_postgres::error::ErrorPosition;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 
+use crate::output::note;
 use crate::source::Source;
 
 /// How long to repeat a refused transaction. Many nodes on few cores can miss each other's heartbeats for a while.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+const ALREADY_COMMITTED: &str = "55T05";
 
 pub type Rows = Vec<Vec<String>>;
 
@@ -47,15 +49,7 @@ impl Connection {
 
     /// Sends it again for as long as it is refused with no effect.
     pub async fn run(&self, sql: &str) -> Result<Rows, tokio_postgres::Error> {
-        let start = Instant::now();
-        loop {
-            match self.attempt(sql).await {
-                Err(error) if is_refusal(&error) && start.elapsed() < PATIENCE => {
-                    tokio::time::sleep(Duration::from_millis(200)).await
-                }
-                outcome => return outcome,
-            }
-        }
+        insist(|| self.attempt(sql)).await
     }
 
     /// The first column of the first row.
@@ -64,11 +58,19 @@ impl Connection {
         rows.into_iter().flatten().next().with_context(|| format!("`{sql}` gave no row"))
     }
 
-    /// Runs a whole file as one transaction.
-    pub async fn apply(&self, file: &Source) -> anyhow::Result<()> {
+    /// Runs a whole file as one transaction, unless one with this request id has committed.
+    pub async fn apply(&self, file: &Source, request_id: &str) -> anyhow::Result<()> {
         self.run(&format!("SET statement_timeout = {}", PATIENCE.as_millis())).await?;
-        let Err(error) = self.run(&file.text).await else { return Ok(()) };
+        let attempt = || async {
+            self.attempt(&format!("SET tidemark.request_id = '{request_id}'")).await?;
+            self.attempt(&file.text).await
+        };
+        let Err(error) = insist(attempt).await else { return Ok(()) };
         let Some(refusal) = error.as_db_error() else { return Err(error).context(file.name.clone()) };
+        if refusal.code().code() == ALREADY_COMMITTED {
+            note!("warning: {} has been run before, at least to its first COMMIT, so it is not run again.", file.name);
+            return Ok(());
+        }
         let hint = refusal.hint().map_or(String::new(), |hint| format!(" {hint}"));
         let message = format!("{} ({}).{hint}", refusal.message(), refusal.code().code());
         Err(match refusal.position() {
@@ -83,5 +85,17 @@ impl Connection {
 
 /// Whether the transaction had no effect, and may succeed later.
 pub fn is_refusal(error: &tokio_postgres::Error) -> bool {
-    error.code().is_some_and(|state| ["55T01", "55T02", "53T01", "57014", "57P03"].contains(&state.code()))
+    error.code().is_some_and(|state| is_passing_refusal(state.code()))
+}
+
+async fn insist<F: Future<Output = Result<Rows, tokio_postgres::Error>>>(attempt: impl Fn() -> F) -> F::Output {
+    let start = Instant::now();
+    loop {
+        match attempt().await {
+            Err(error) if is_refusal(&error) && start.elapsed() < PATIENCE => {
+                tokio::time::sleep(Duration::from_millis(200)).await
+            }
+            outcome => return outcome,
+        }
+    }
 }

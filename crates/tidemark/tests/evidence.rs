@@ -2,8 +2,12 @@
 
 mod support;
 
+use std::io::Read;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::Cluster;
+use support::{Cluster, eventually};
 
 /// Three ports in a cycle, with a group, in the shape that the freight workload needs.
 const SMALL_FREIGHT: &str = r#"
@@ -72,8 +76,24 @@ fn every_promise_holds_while_fences_open_and_close() {
     let cluster = Cluster::start(SMALL_FREIGHT, "");
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.run("verify --dir data --beside --open-fences --seconds 16 --record history"));
-        support::eventually(|| cluster.status().to_string(), |status| status.contains(r#""fences_open":1"#));
+        eventually(|| cluster.status().to_string(), |status| status.contains(r#""fences_open":1"#));
     });
     let said = cluster.run("verify --judge history");
     assert!(said.ends_with("no anomaly\n"), "{said}");
+}
+
+#[test]
+fn a_run_under_nohup_outlives_a_hang_up() {
+    let cluster = Cluster::start(SMALL_FREIGHT, "");
+    let script = r#"echo; exec "$0" verify --dir data --beside --seconds 3 --clients 1 --record history"#;
+    let mut command = Command::new("nohup");
+    command.args(["sh", "-c", script, env!("CARGO_BIN_EXE_tidemark")]).current_dir(cluster.path(""));
+    let mut verify = command.stdout(Stdio::piped()).spawn().unwrap();
+    // The first line shows that nohup has done its part.
+    verify.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let hang_up = || {
+        kill_process(Pid::from_child(&verify), Signal::HUP).unwrap();
+        verify.try_wait().unwrap()
+    };
+    assert!(eventually(hang_up, Option::is_some).unwrap().success());
 }

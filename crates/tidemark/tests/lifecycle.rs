@@ -47,6 +47,21 @@ fn a_cluster_resumes_with_its_data_and_its_ports() {
 }
 
 #[test]
+fn a_schema_that_committed_just_before_up_was_killed_is_not_run_again() {
+    for schema in [NOTES, &format!("BEGIN; {NOTES} COMMIT;")] {
+        let cluster = Cluster::start("[sites]\nA = 1", schema);
+        cluster.save_note("A", 1);
+        cluster.run("down");
+        let mut state: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(cluster.path("data/state.json")).unwrap()).unwrap();
+        assert!(!state["schema"].take().is_null());
+        cluster.write("data/state.json", &state.to_string());
+        cluster.run(&up());
+        cluster.await_notes("A", "A", &[1]);
+    }
+}
+
+#[test]
 fn ctrl_c_leaves_no_process() {
     let cluster = Cluster::new(THREE_SITES, NOTES);
     let mut up = up_in_the_foreground(&cluster);

@@ -160,7 +160,9 @@ impl Running {
             }
             None => {
                 let connection = Connection::open(&self.roster.dsn(&self.roster.members[0].site)).await?;
-                connection.apply(schema).await.context("cannot apply the schema")?;
+                // An earlier `up` may have been killed between the commit and the note of it.
+                let request_id = format!("tidemark up: schema {checksum:08x}");
+                connection.apply(schema, &request_id).await.context("cannot apply the schema")?;
                 self.folder.change_state(&self.folder.lock()?, |state| state.schema = Some(checksum))?;
             }
         }

@@ -21,7 +21,7 @@ mod views;
 
 pub use self::history::ALREADY_COMMITTED;
 use self::history::History;
-pub use self::refusals::PASSING_CODES;
+pub use self::refusals::is_excusable;
 use crate::record::{Record, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,15 +1,20 @@
 //! What must be refused, and what a refusal may say.
 
+use tidemark_harness::is_passing_refusal;
+
 use super::history::{ALREADY_COMMITTED, History};
 use super::{Promise, Verdict, reach};
 use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SECOND, SiteIndex, Time};
 
-/// The codes that a fault or a busy machine excuses for any statement. `57P03` is PostgreSQL's "starting up".
-pub const PASSING_CODES: [&str; 6] = ["55T01", "55T02", "53T01", "57014", "57P03", "40003"];
 /// How long after a cut writes may still commit.
 const CUT_NOTICE: Time = 500 * MILLISECOND;
 /// How long a request may stay unanswered at a node that runs.
 const SILENCE_MAX: Time = 5 * SECOND;
+
+/// Whether a fault or a busy machine excuses this code for any statement.
+pub fn is_excusable(code: &str) -> bool {
+    is_passing_refusal(code) || code == "40003"
+}
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for attempt in &history.record.attempts {
@@ -46,7 +51,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let write = Write { node: change.node, start: change.start, end: change.end, outcome: &change.outcome };
         check_cut(history, &write, &every_site, describe, verdict);
         if let Outcome::Refused { code, message } = &change.outcome {
-            verdict.require(Promise::DocumentedErrors, PASSING_CODES.contains(&code.as_str()), change.end, || {
+            verdict.require(Promise::DocumentedErrors, is_excusable(code), change.end, || {
                 format!("{} failed with {code}: {message}.", describe())
             });
         }
@@ -116,7 +121,7 @@ fn is_documented(history: &History, attempt: &Attempt, code: &str) -> bool {
         "40001" | ALREADY_COMMITTED => !request.in_one_piece(),
         "42501" | "55T03" => request.purpose == Purpose::Trespass,
         "55T01" | "55T02" | "57P03" if request.is_plain_read() => !serving,
-        _ => PASSING_CODES.contains(&code),
+        _ => is_excusable(code),
     }
 }
 

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::requests::Requests;
 use super::session::{Failed, Session};
 use super::{Run, sql};
-use crate::judge::{ALREADY_COMMITTED, PASSING_CODES};
+use crate::judge::{ALREADY_COMMITTED, is_excusable};
 use crate::record::{Change, Commit, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Request, SchemaChange, Style};
 
 const FEED_PAGE: usize = 500;
@@ -146,7 +146,7 @@ pub async fn read_feed(
     let statement = sql::changes(&run.layout.fragments[fragment], after_seq, FEED_PAGE);
     let answer = match session.query(&statement).await {
         Ok(answer) => answer,
-        Err(Outcome::Refused { code, message }) if !PASSING_CODES.contains(&code.as_str()) => {
+        Err(Outcome::Refused { code, message }) if !is_excusable(&code) => {
             bail!("{} refused {statement} with {code}: {message}", session.name());
         }
         Err(failed) => return Ok(Err(failed)),

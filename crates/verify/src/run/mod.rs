@@ -24,7 +24,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidemark_harness::{Control, Target, Topology, interrupted};
+use tidemark_harness::{Control, Target, Topology, interrupted, is_passing_refusal};
 use tokio::task::JoinSet;
 
 use self::clients::{Client, Role};
@@ -203,7 +203,7 @@ impl Run {
             (self.targets[0].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
         loop {
             match connection.query(&statements.join("; ")).await {
-                Err(failure) if matches!(failure.code(), "55T01" | "55T02" | "57014") && Instant::now() < deadline => {
+                Err(failure) if is_passing_refusal(failure.code()) && Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(200)).await;
                 }
                 created => {

@@ -7,7 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, HashSet};
 
 use super::history::{History, seconds};
-use super::{PASSING_CODES, Promise, Verdict};
+use super::{Promise, Verdict, is_excusable};
 use crate::record::{FragmentIndex, Outcome};
 use crate::tags::{BUCKETS, FIRST_COLUMNS, TagAction, TagAttempt, TagChange, Tagged};
 
@@ -74,12 +74,9 @@ fn check_refusals<'a>(history: &History, changes: impl Iterator<Item = &'a TagCh
     for attempt in &history.record.tag_attempts {
         let Outcome::Refused { code, .. } = &attempt.outcome else { continue };
         let is_conflict = code == UNIQUE_VIOLATION && matches!(attempt.action, TagAction::Put { .. });
-        verdict.require(
-            Promise::DocumentedErrors,
-            is_conflict || PASSING_CODES.contains(&code.as_str()),
-            attempt.end,
-            || format!("{} failed with {code}, which is not documented for it.", describe(history, attempt)),
-        );
+        verdict.require(Promise::DocumentedErrors, is_conflict || is_excusable(code), attempt.end, || {
+            format!("{} failed with {code}, which is not documented for it.", describe(history, attempt))
+        });
         verdict.require(Promise::NoEffect, !writers.contains(&(attempt.id as i64)), attempt.end, || {
             format!("{} was refused with {code}, but the feed has its write.", describe(history, attempt))
         });
