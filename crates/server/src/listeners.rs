@@ -1,12 +1,15 @@
 //! A node's three ports. They are bound before the data folder is touched, so a port in use changes nothing.
 //! They listen only once it is open: until then a client is better refused, and sent on to its next host, than kept waiting.
 
+use std::io::ErrorKind;
 use std::net::ToSocketAddrs;
 
 use anyhow::{Context, ensure};
 use socket2::{Domain, Socket, Type};
 use tidemark_plan::{Address, NodeAddresses};
 use tokio::net::TcpListener;
+
+use crate::process::after_predecessor;
 
 /// Thousands of terminals reconnect at once after a failure. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 65_535;
@@ -46,7 +49,8 @@ impl Port {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
-        socket.bind(&address.into()).context("stop what is using it, or change the address in the cluster file")?;
+        after_predecessor(|| socket.bind(&address.into()), |error| error.kind() == ErrorKind::AddrInUse)
+            .context("stop what is using it, or change the address in the cluster file")?;
         Ok(Self(socket))
     }
 
@@ -72,6 +76,14 @@ mod tests {
         let first = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let taken = Address::loopback(first.local_addr().unwrap().port());
         assert!(format!("{:#}", Port::bind(&taken, false).unwrap_err()).contains("in use"));
+    }
+
+    #[test]
+    fn a_port_that_is_given_up_meanwhile_is_taken() {
+        let mut first = Some(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = first.as_ref().unwrap().local_addr().unwrap();
+        let bind_and_release = || std::net::TcpListener::bind(address).inspect_err(|_| first = None);
+        after_predecessor(bind_and_release, |error| error.kind() == ErrorKind::AddrInUse).unwrap();
     }
 
     #[test]

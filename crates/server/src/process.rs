@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,6 +21,9 @@ pub const STACK_BYTES: usize = 16 << 20;
 pub const CLIENT_THREAD: &str = "client";
 
 const URGENT_NICENESS: i32 = -15;
+
+const PREDECESSOR_PAUSE: Duration = Duration::from_millis(50);
+const PREDECESSOR_TRIES: u32 = 40;
 
 pub fn prepare(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
@@ -55,6 +59,18 @@ pub fn prepare(format: LogFormat) {
 
 pub fn open_files_max() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Tries again for two seconds while something is in use. A node that has logged "stopped", and even shows as a zombie,
+/// keeps its ports and its folder until its last thread has gone, and a script may have started this one by then.
+pub fn after_predecessor<T, E>(mut take: impl FnMut() -> Result<T, E>, is_in_use: impl Fn(&E) -> bool) -> Result<T, E> {
+    for _ in 0..PREDECESSOR_TRIES {
+        match take() {
+            Err(error) if is_in_use(&error) => std::thread::sleep(PREDECESSOR_PAUSE),
+            taken => return taken,
+        }
+    }
+    take()
 }
 
 /// Starts a thread that nobody joins.

@@ -48,7 +48,8 @@ impl Disk {
         let identity = Identity { node: config.name_of(config.node), placement: config.plan.placement.spec().clone() };
         let is_replicated = config.is_replicated();
         let open = || loop {
-            match DataFolder::open(path, &identity, config.memory.store_bytes()) {
+            let take = || DataFolder::open(path, &identity, config.memory.store_bytes());
+            match process::after_predecessor(take, |error| matches!(error, OpenError::InUse(_))) {
                 Err(OpenError::Disk(error @ DiskError::Full(_))) => warn!(%error, "waiting for room on the disk"),
                 opened => return opened,
             }
