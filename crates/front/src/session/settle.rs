@@ -104,8 +104,10 @@ impl Session {
         }
         self.may_write = true;
         let queueing = work.place.as_mut().and_then(Place::leave);
-        // A replay stops at the first answer that has changed, and would invite a retry that cannot succeed.
-        let written = work.open.as_ref().filter(|_| work.program.commit);
+        // A replay stops at the first answer that has changed, and would invite a retry that cannot succeed. But a
+        // compare-and-set that has lost is told so, whatever other sites are doing.
+        let compares = || work.program.calls.iter().any(|call| call.won.is_some());
+        let written = work.open.as_ref().filter(|_| work.program.commit && !compares());
         let peers = written.map_or_else(Vec::new, |open| open.snapshot.peers(&self.plan.placement, self.site));
         let request = Request { freshness: work.request.freshness, queueing, peers, ..work.program.request() };
         let ran = self.submit(request, patience).await?;
