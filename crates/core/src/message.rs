@@ -52,6 +52,8 @@ pub(crate) struct Reply {
     pub term: Term,
     /// When its latest ping was sent, and how long the sender has held it.
     pub echo: (Moment, Duration),
+    /// How long before that ping came the sender last knew that it had a majority. It goes on answering for a while without.
+    pub doubt: Duration,
     pub progress: Progress,
 }
 

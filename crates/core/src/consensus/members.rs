@@ -98,6 +98,13 @@ impl Members {
         1 + self.others().filter(|&member| self.is_reachable(now, member)).count() >= self.majority()
     }
 
+    /// The last time at which a majority is known to have been there, and to have heard this node.
+    pub fn majority_at(&self, now: Moment) -> Moment {
+        let echoes = || self.known.iter().flatten().map(|known| known.hello.echo);
+        let is_backed = |&at: &Moment| 1 + echoes().filter(|&echo| echo >= at).count() >= self.majority();
+        echoes().chain([now]).filter(is_backed).max().unwrap_or_default()
+    }
+
     /// Takes in a hello, and says whether it comes from what is now the member's current run.
     ///
     /// A run replaces the known one only by echoing a hello sent since the known one was adopted. An earlier run had

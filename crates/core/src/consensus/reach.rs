@@ -13,6 +13,10 @@ impl Consensus {
         is_reachable.then_some(leader)
     }
 
+    pub fn majority_at(&self, now: Moment) -> Moment {
+        self.members.majority_at(now)
+    }
+
     pub fn reaches_majority(&self, now: Moment) -> bool {
         self.members.reaches_majority(now)
     }

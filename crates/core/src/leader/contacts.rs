@@ -33,6 +33,8 @@ struct Contact {
     heard: Option<Heard>,
     /// When the latest of our pings that it has echoed was sent.
     echo: Moment,
+    /// The last time at which its whole site, and not only its leader, is known to have been within reach.
+    reachable_at: Moment,
     /// When that echo came: the last proof that messages get through both ways.
     answered_at: Moment,
     /// When an echo last ended a silence.
@@ -133,9 +135,9 @@ impl Contacts {
         self.sites.get(&site).is_some_and(|contact| contact.is_silent(now, silence) || contact.returned_at > moment)
     }
 
-    /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered.
+    /// Whether a ping sent to `site` shortly before `moment`, or since, has been answered for a majority.
     pub fn was_reachable_at(&self, moment: Moment, site: SiteId) -> bool {
-        self.sites.get(&site).is_some_and(|contact| moment.since(contact.echo) < self.context.tuning.silence)
+        self.sites.get(&site).is_some_and(|contact| moment.since(contact.reachable_at) < self.context.tuning.silence)
     }
 
     /// Whether `site` is so far away that no hold at a tide would last until its answer. Waiting for it, or lengthening
@@ -191,6 +193,7 @@ impl Contacts {
         }
         let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
         let (echo, held) = reply.echo;
+        contact.reachable_at = contact.reachable_at.max(echo - reply.doubt);
         if echo > contact.echo {
             if contact.is_silent(now, silence) {
                 contact.returned_at = now;
@@ -227,7 +230,8 @@ impl Contacts {
                     gap: for_leader(contact.gap),
                     relayed: for_leader(contact.relayed),
                 };
-                Reply { term: heard.term, echo: (heard.sent, now.since(heard.at)), progress }
+                let doubt = heard.at.since(around.majority_at);
+                Reply { term: heard.term, echo: (heard.sent, now.since(heard.at)), doubt, progress }
             });
             let wants_reply = now < contact.needed_until;
             let ping = Ping {

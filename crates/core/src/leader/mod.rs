@@ -74,6 +74,8 @@ pub(crate) struct Surroundings<'a> {
     pub time: NetworkTime,
     pub replica: &'a Replica,
     pub can_propose: bool,
+    /// When a majority of the site last showed that it is there.
+    pub majority_at: Moment,
     /// Too much is on its way through the log, so nothing more should be taken on.
     pub is_congested: bool,
     pub is_disk_full: bool,

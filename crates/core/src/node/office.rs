@@ -66,6 +66,7 @@ impl Node {
             replica: &self.replica,
             can_propose: self.consensus.can_propose()
                 && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
+            majority_at: self.consensus.majority_at(now),
             is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
             is_disk_full: !self.consensus.has_room(),
             outputs: &mut self.outbox,

@@ -40,6 +40,25 @@ fn a_write_500_ms_after_a_cut_is_refused_though_a_standing_or_open_fence_was_gra
 }
 
 #[test]
+fn a_write_500_ms_after_its_peer_loses_its_majority_is_refused_though_that_leader_still_answers() -> Script {
+    for phase in 0..8 {
+        let mut cluster = start()?;
+        let (slots, writer) = (cluster.place("slots", "LOW"), leader(&cluster, LOW));
+        let load = |_| vec![(LOW, vec![Op::put(slots, 0)])];
+        offer(&mut cluster, 150 + 5 * phase, load)?;
+        let [_, followers @ ..] = cluster.roles(TOP);
+        followers.into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
+        offer(&mut cluster, 50, load)?;
+        assert_eq!(writer, leader(&cluster, LOW));
+        for (id, _) in offer(&mut cluster, 80, load)? {
+            assert_eq!(cluster.await_outcome(id)?, Outcome::Refused(Refusal::Unreachable(TOP)));
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_commit_500_ms_after_a_cut_is_refused_though_select_for_update_has_its_fence() -> Script {
     for delay in (340..500).step_by(10) {
         let mut cluster = start()?;
