@@ -17,12 +17,12 @@ use crate::Backend;
 use crate::program::{Call, Input, Program, Report, Statement};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
-/// At a busy site, a step is one page and a pause follows. It writes as much as a hundred bookings do, on every node that
-/// holds the rows. At a quiet one, steps are this many pages, and follow each other at once.
+/// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
+/// with this many writes a second, and more in proportion at a quieter one.
+const BUSY_RATE: f64 = 1000.0;
+const PAGES_MAX: f64 = 32.0;
+/// After a step of one page. Larger ones get less.
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
-const QUIET_PAGES: i64 = 32;
-/// A site is quiet while its writes are further apart than this, on average.
-const QUIET_GAP: Duration = Duration::from_millis(10);
 const STEP: &str = "SELECT rows_built, advanced FROM tidemark.build_index($1, $2, $3, $4)";
 
 /// Never returns.
@@ -34,11 +34,9 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
         for (index, owner) in backend.list(unbuilt_indexes) {
             let mut rows_built = 0;
             // After a refusal too it goes on to the next, and comes back to this one with the next look.
-            while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built, load.pages()).await {
+            while let Some((rows, advanced)) = step(&*backend, &index, &owner, rows_built, load.pages().into()).await {
                 rows_built = rows;
-                if !advanced || !load.is_quiet {
-                    sleep(if advanced { BUSY_PAUSE } else { 2 * LOOK_INTERVAL }).await;
-                }
+                sleep(if advanced { BUSY_PAUSE / load.pages() } else { 2 * LOOK_INTERVAL }).await;
                 load.measure(&*backend);
             }
         }
@@ -48,7 +46,7 @@ pub async fn build_indexes(backend: Arc<dyn Backend>) {
 /// How busy the whole site is with writes.
 #[derive(Default)]
 struct Load {
-    is_quiet: bool,
+    per_second: f64,
     /// When it was last measured, and the count of requests then.
     last: (Moment, u64),
 }
@@ -58,12 +56,12 @@ impl Load {
         let (now, count) = (backend.now(), backend.view().map_or(0, |view| view.requests_ended()));
         let (elapsed, requests) = (now.since(self.last.0), count.saturating_sub(self.last.1));
         if elapsed >= LOOK_INTERVAL {
-            (self.is_quiet, self.last) = (QUIET_GAP.mul_f64(requests as f64) < elapsed, (now, count));
+            (self.per_second, self.last) = (requests as f64 / elapsed.as_secs_f64(), (now, count));
         }
     }
 
-    fn pages(&self) -> i64 {
-        if self.is_quiet { QUIET_PAGES } else { 1 }
+    fn pages(&self) -> u32 {
+        (BUSY_RATE / self.per_second).clamp(1.0, PAGES_MAX) as u32
     }
 }
 
