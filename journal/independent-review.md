@@ -17,7 +17,7 @@ grew, and 10 of 92 checks that unaffected writes go on failed, which is finding 
 | With no fault, 6 of 12 read-only blocks that read a hot row and then a report copy got `40001`. | The statement waits for a healthy copy, and moves back only if it has stalled or time is short. Now 0 of 12. | `a_block_waits_for_a_healthy_copy_rather_than_change_an_earlier_answer` |
 | `BETWEEN SYMMETRIC` was a syntax error. | `0A000`, with a hint. | `tests/sql/tidemark/refused.slt` |
 | Four indexes took 100,000 rows past the limit of 400,000 keys. | See below. | `index_entries_do_not_use_up_the_promised_rows`, `a_leader_that_a_large_commit_keeps_silent_is_not_replaced_unless_it_dies` |
-| A COMMIT that needs a cut-off peer may get `40001` rather than `55T01`. | Documented, not changed. The answer really has changed, and only the leader knows which peers are reachable. | |
+| A COMMIT that needs a cut-off peer may get `40001` rather than `55T01`. | At first only documented. A COMMIT now names the peers of its answered writes, and the leader looks at those first. | `a_commit_that_needs_a_lost_peer_is_told_so_though_its_answers_have_changed` |
 | The list of missing SQL was out of date. Nothing said that a statement with no owner leaves out report copies unless it is read-only, what `leave_behind = false` does to eager writes, or that a copy over 5 s behind is read frozen. | The documents say so. | |
 
 The reviewer's directed cases all pass with the first four fixes. 

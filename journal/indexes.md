@@ -9,7 +9,7 @@ an index nor rewrite a row for anyone else, and cannot even see most of the rows
 
 It has the layout of its table and a serial of its own, and its entries are written in the row's transaction. The core
 then fences, replicates and versions them without knowing. Since fences name index keys, a UNIQUE check is a read of a
-small range, and need not overlap every fence in the fragment. The price is a change feed for entries that nobody reads.
+small range, and need not overlap every fence in the fragment. One bit of the serial tells the core that entries need no change feed.
 
 A plan depends only on its table's catalog entry, which holds the indexes, so a booking reads no more keys than before.
 `booking_cost`, best of 21 rounds, three runs each by turns: `book` took 4.62 to 4.69 µs before and 4.66 to 4.72 after,
@@ -26,7 +26,7 @@ takes), and building at each holder as it applies updates (the core would have t
 
 **The first design let a writer scan too, to check UNIQUE, and that was wrong.** On 12 idle nodes it looked harmless: 125 ms
 for an insert beside 200,000 rows. Under the freight workload every booking scanned 84,000 rows, and the site choked.
-Now a write scans at most 10,000, and beside a larger table is refused at once with `55000`. All runs below are 42 nodes,
+Then a write scanned at most 10,000, and beside a larger table was refused; since trials (below), none scans. All runs below are 42 nodes,
 6 million rows and 3,000 transactions a second, on 32 shared cores, with the DDL 3 s into the window. They are single runs.
 
 | during the window | load average | booking p99 | quotes answered a second, and p50 |
@@ -40,17 +40,34 @@ Now a write scans at most 10,000, and beside a larger table is refused at once w
 | nothing, with both indexes built | 87 | 168 ms | 1,364, 0.6 ms |
 
 The load differed too much for the rows to give ratios. What they show is that building needs spare CPU: 14 sites at 8,000
-rows a second each took 3 to 4 more cores. The pace is fixed, and should rather yield to load. At this pace a port with 40
-million rows takes 80 minutes, and new unique values are refused for all that time. Behind a backedge it is slower still, a
-round trip for each step: 3,500 rows a second at 50 ms.
+rows a second each took 3 to 4 more cores. So the pace yields to load: a step is 256 rows at a busy site, which takes a port with 40
+million rows 80 minutes, and up to 8,192 at a quiet one. The load is the whole site's, from its log, since all clients may be on
+another node. A unique index on a million rows, on six nodes and 8 cores, took 13.5 s at an idle site, and 24 s beside one busy
+writer. The fixed pace would have taken two minutes. A first version had only two paces, and took 16 s or 48 s as that writer fell either side of the line.
 
 ## Duplicates that predate a unique index
 
-PostgreSQL refuses the index. We could do that only by a second round through all sites after they have built, which would
-make a DDL statement last for hours and be undone by someone else. Instead the statement compares what it can, says in a
-NOTICE that this was not all, and binds every later write. An entry's key includes the primary key even in a unique index,
-so older duplicates fit, queries find both, and `tidemark.indexes` names them. The planner never relies on uniqueness for
-an answer. A UNIQUE without the owner column is refused, as it would mean less than it says.
+**The first answer was wrong.** The statement compared the rows that its own site writes, said in a NOTICE that this was not all,
+and succeeded. A unique index could then hold duplicates. We had feared that the cure would make DDL a thing in several steps,
+which a crash could leave half done.
+
+It does not, if the proof comes *before* the transaction (`sql/src/trial.rs`). The statement asks for a trial: the same index,
+hidden, added by a transaction of its own. Each owner builds its part and writes a verdict into the catalog, the one place that
+all sites both write and read. The session then runs the client's transaction again, and the statement adopts the trial or
+fails with `23505`. The core needed no change, and the transaction is still all or nothing, in a BEGIN block too.
+
+- A write during the trial checks only the entries that are there. If it misses an older row, the building finds the pair and the
+  statement fails. So no write scans, and a large table no longer refuses all new values while it builds.
+- A write that does find a rival gets `55000`, not `23505`, since the index may never be made. For the same reason a trial is no
+  arbiter for ON CONFLICT.
+- A session that dies cannot end its trial, so it renews a lease, and any node ends a trial whose lease has stood for 8 s.
+
+Not chosen: committing the index as "invalid" and dropping it on failure, as CREATE INDEX CONCURRENTLY does. That cannot be part of a
+larger transaction. On 42 nodes and 8 cores a trial takes 1.2 s for an empty table, against 0.5 s for a CREATE TABLE. On `bookings`, with 21,000 rows at
+the site that asked, it took 3.4 s when idle, and 5.4 s under 5,000 transactions a second. None was refused; their p99 over those 25 s was 233 ms, where about 120 is usual.
+
+ADD COLUMN has no such gap: what it accepts holds for any row, seen or not. A UNIQUE without the owner column is refused, as it
+would mean less than it says.
 
 ## Added columns
 

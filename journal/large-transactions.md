@@ -35,3 +35,4 @@ the batch is stored: the worst took 1 to 2.5 s. The cure for both is to carry a 
 
 **Later.** Index entries count toward that limit, so four indexes broke the promise of 100,000 rows. It is now 2,000,000, and
 the leader announces a large commit so that nobody replaces it: see [the independent review](independent-review.md).
+Beyond 100,000 rows it must now also [fit the memory budget](memory-and-loading.md), which bounds the stall too.

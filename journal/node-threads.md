@@ -59,6 +59,8 @@ with a restart while full. No acknowledged row of 38,714 was lost and no refused
 
 - A leader with a full disk kept leading, so one disk refused the whole site's writes. Members now say whether they have
   room; such a leader hands over, and a leader refuses writes only when it, or too many others, have none.
+- It still said that it was ready, so a balancer kept sending it writes to refuse. `/ready` now says "disk full". Filled again under three
+  writers, the leader handed over, the other two nodes refused one write each, and none of 2,961 acknowledged rows was lost.
 - A follower with a full disk asked for a snapshot four times a second, and each try made the leader flush. It now waits
   for room, and failed tries back off.
 - A node that waited for room at its start left callers hanging in its listen queue. Ports are now bound first and

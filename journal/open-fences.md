@@ -24,3 +24,8 @@ within the round trip, and its next read must wait for the copies to pass its ow
 The other price is paid by the first writer upstream to read an open fragment: it waits one more round trip for the fence to
 close. Counting only reads that were actually *blocked* was rejected on paper. A transaction notes only the first fence in its way, so the
 others would look unwanted, open, and close again for ever.
+
+**What it hid.** A write behind a standing fence needs recent proof that its peer is there, and an answered ping was taken for that. But a leader
+whose followers have died goes on answering until it steps down, 0.4 to 0.8 s later. `verify` saw three writes commit a second after their peer had
+lost its majority, where 500 ms is promised; no answer was wrong. A script with an open fence shows it at once. An answer now says how long before
+the ping its sender last heard from a majority, and proves only that much.

@@ -18,6 +18,14 @@ Offered 110,000 a second, the cluster did 87,000, and offered 220,000 it did 137
 reads are cheap and mostly get through while writes are shed: of bookings, over a third and then three quarters were refused. At 220,000 the driver had no idle
 terminals, so refusals were not "at once" as its clock saw them.
 
+**Waiters that are no work.** The leader counted all its transactions, so a long queue for one row, or for one slow port, could have a write shed
+that needed neither. Those are now left out.
+
+**A machine that is short of CPU is not noticed.** All 42 nodes on 8 cores, offered 60,000 a second, did 32,000, a quarter of them bookings. But only
+4,725 were shed in 12 s: both signals measure one thread's own queue, and here the time went into waiting for a core at every step. With all 30,000 terminals
+waiting about a second each, the rest queued in the driver. Shedding by latency or by the kernel's run queue would see that, but would also fire on a slow
+link or a crowd logging in, where a refusal does harm. It was not tried.
+
 **Cold reads.** A first run spends about half its time in RocksDB seeks. When the store finds itself waiting for the disk, or the leader is strained, a
 transaction is first run on another thread for nothing but its reads (`leader/warming.rs`). Its own effect was not measured apart.
 

@@ -70,12 +70,12 @@ no wrong row and no lost write. Each script below failed before its fix:
 Timetable news was also believed however far ahead it spoke of, and one wrong ping would have kept every clock brisk for good.
 Such news is now ignored; no sound node is known to send it.
 
-Two weaknesses were seen in the code, and neither tried nor mended. With leaving behind turned off, a writer whose clock has stalled
-turns no tide, so its standing fences stay and stop their holders' writers. And shedding counts every waiting transaction, so
-many that wait for one slow peer can have a write shed that needs none.
+Two weaknesses were seen in the code, and later shown by scripts and mended. With leaving behind turned off, a writer whose clock had stalled
+turned no tide, so its standing fences stopped their holders' writers; it now lifts them. Its own eager writes cannot be helped: its peers have read
+past the only position at which it could commit. And shedding counted every waiting transaction ([overload](overload.md)).
 
 `tidemark verify`'s default load does reach standing fences: `tidemark status` showed some in each of 30 samples, a second apart,
-during a run with faults. That was with readers upstream, and no sample that was looked at showed an open fence.
+during a run with faults. That was with readers upstream, and no sample that was looked at showed an open fence; `--open-fences` is for those.
 
 ## Can it fail?
 
