@@ -70,3 +70,47 @@ Found and left: an expired `tidemark.at` gets the right code with a message that
 as "WHERE is not supported". As before, full scale, power loss, full disks, wrong clocks and reseeding were outside this review.
 
 One more new seed passed on de0e792, the last change to the code: 127,715 acknowledged writes through 29 fault episodes.
+
+## A second review, at peak load
+
+Another reviewer started again from the documents, with a recorder and a checker of their own. The checker replays every commit, by
+position, on a model of the tables, and compares every answer and every site's change feed. It plants a dozen faults in each record,
+and must catch them.
+
+**What was checked.** 7 runs on 7 sites and 23 nodes, offering up to 25,000 transactions a second: 16.1 million attempts and 99 fault
+episodes, with DDL, indexes, joins and groups in the workload. Some runs had reseeding, the paper's plan, `fences = "own"`, jumping
+clocks or `leave_behind = false`. No write was lost or repeated, no answer differed from the replay, and no feed had a gap. The machine had 32 cores
+and a load average of 30 to 80, so its limits on time say little: in three runs some answers took over 5 s, and in one of those reads and lag missed their limits
+in one episode. We did not trace those. Power loss, bad disks, 14 sites and full scale were not checked.
+
+| what was found | what was done | its test |
+| --- | --- | --- |
+| A cut during DDL freezes that table at other sites until the heal, even if the DDL is refused. | Documented. A holder cannot know whether it committed. In 180 simulated cuts, no site that could still reach the DDL's own was blocked, nor any other table. We found no simple way to shorten the risk, which is the round trip that the fences need. | `a_cut_during_ddl_blocks_only_its_table_and_only_at_sites_parted_from_the_one_that_ran_it` |
+| At such a site, a write to a column whose ADD had been acknowledged got `42703`. A statement that did not compile was taken for a read. | It gets `55T02`, in a query string, at Parse and in a block. | `a_site_cut_off_during_ddl_does_not_tell_a_writer_that_the_column_is_missing` |
+| With `leave_behind = false`, a write that began 5.4 s into its eager peer's outage waited 1.2 s, and committed after the heal. | See below. | `a_write_that_waits_out_its_eager_peers_absence_is_still_refused` |
+| With clocks that jumped by seconds, 1,540 of 779,687 lags were too small, and `max_lag` was missed twice. | The documents said that a wrong clock never costs a right answer. They now say what rests on clocks. | |
+| The README said that a transaction writes one owner's rows. | It may write its site's and its groups' together. | |
+
+### Writes that outlasted a cut
+
+Fifteen writes were sent over 500 ms into a cut, and committed after the heal. A position less its reported lag tells when the node took the
+request, and for 14 that was after the heal. Thirteen of them went to one node within 100 ms, and took 1.4 s to get from the client into it; just afterwards, the fastest read
+there took a second. That is a starved machine. The fifteenth was a fault of ours.
+
+Only a run shows which peers a write needs. This one first read another site's rows, and wrote only if it found nothing. While the clocks stood, its run
+could be no more than a guess, and it waited. After the heal it ran again and wrote, and by then the peer answered. That is our reading
+of the record; the simulator showed the same end with a write that waits for `max_lag`. No answer was wrong, but the promise is a refusal. A leader now
+remembers when each peer's silence ended, and refuses a write that needs it and came before then. A new leader has no such memory.
+
+### The checks' own changes
+
+Someone who had written none of them read each.
+
+- **A restarted node that is behind** failed as safety, though in all 128 cases two sites were answering at one and the same position, a third site's,
+  and nodes that had not restarted did so too. The check blamed the wrong thing. Those cases now fail under a name of their own, and the rest as before.
+- **A write held until the heal** was moved from safety to timing, with the same limits. The old check was not wrong: it found the fault above. The same
+  records fail either way, so it is as strict only if a failure of timing is read rather than put down to the machine.
+- **A planted stale read with its lag set to 0** was missed once, since that read lacked no acknowledged write. It is now chosen to miss an acknowledged write. The check itself is the same.
+- **The simulator's check of what a node applied** [now looks at its unsynced log too](slow-disks.md). Side by side over 1,000 seeds, the new one never saw fewer entries than the
+  old, and always saw all that were applied. Where they differed, 9 times, the old one had read an entry that was about to be overwritten. With a node
+  made to apply one entry too early, and the check of majorities turned off, it failed 30 of 200 seeds.
