@@ -36,3 +36,25 @@ the batch is stored: the worst took 1 to 2.5 s. The cure for both is to carry a 
 **Later.** Index entries count toward that limit, so four indexes broke the promise of 100,000 rows. It is now 2,000,000, and
 the leader announces a large commit so that nobody replaces it: see [the independent review](independent-review.md).
 Beyond 100,000 rows it must now also [fit the memory budget](memory-and-loading.md), which bounds the stall too.
+
+
+## Fourteen bulk loads at once
+
+Freight's large tables have one copy or none. To see what other schemas would meet, I made a ledger whose one large table is copied along all 51 edges,
+and loaded it with the outside driver: COPYs of 100,000 rows, at every port at once, with no retries. **It failed every time**, with `55T01`. By
+profile a holder's thread spends about 3 µs on each row, spread evenly over decoding, the overlay, the log entry and the feed. So one batch keeps it silent for
+0.3 s, and a port with seven partners gets several at once.
+
+- *Make a row cheaper.* No part was over a fifth, and twice as fast would only move the cliff.
+- *Carry a large update in pieces.* Still the real cure, and still a change to the log, the stream and reseeding at once.
+- *Let large writes wait for any silent peer.* That breaks the promise to refuse a write that starts 500 ms after a cut.
+- **Let a peer say beforehand that it will be busy** (`leader/strain.rs`). A site that is already cut off has said nothing, so the promise stands except
+  for a COPY, when the cut falls within seconds of a large commit. It marks COPY and not size, since a load's last batch may be small.
+
+| on one 8-core machine | before | first version | final |
+| --- | --- | --- | --- |
+| 14 nodes, 2.8 to 4.3 million rows | failed 1 of 1 | loaded 3 of 3 | not run again |
+| 42 nodes, 1.4 to 2.9 million rows | failed 2 of 2 | loaded 1 of 2 | loaded 4 of 4, at 2.9 million |
+
+The first version's warning could run out while the entry was still on its way through a starved site, which then held an election. It is now renewed as the entry enters
+and leaves the log, and a gateway puts off a COPY's deadline meanwhile.

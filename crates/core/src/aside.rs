@@ -71,12 +71,6 @@ impl AsideJob {
     }
 }
 
-impl AsideResult {
-    pub(crate) fn rows_written(&self) -> usize {
-        if let Ok(Done::Long(result)) = &self.done { result.ran.writes.len() } else { 0 }
-    }
-}
-
 impl LongJob {
     fn run(self, clock: &dyn Fn() -> Moment) -> Result<LongResult, DiskError> {
         let began = clock();

@@ -52,6 +52,8 @@ struct Open {
     request: Request,
     began: Tick,
     deadline: Moment,
+    /// How far the deadline may be put off while the site is strained.
+    last_deadline: Moment,
     is_cancelled: bool,
 }
 
@@ -83,7 +85,9 @@ impl Gateway {
         let (tuning, is_joining) = (&self.context.tuning, matches!(request.queueing, Some(Queueing::Join(..))));
         let usual = if is_joining { tuning.wait_max.min(tuning.queue_max) } else { tuning.wait_max };
         let deadline = now + request.timeout.unwrap_or(usual);
-        self.held.push_back(Open { ticket, request, began, deadline, is_cancelled: false });
+        let is_patient = request.is_bulk && request.timeout.is_none();
+        let last_deadline = if is_patient { now + tuning.aside_time_max } else { deadline };
+        self.held.push_back(Open { ticket, request, began, deadline, last_deadline, is_cancelled: false });
     }
 
     pub fn cancel(&mut self, ticket: Ticket) -> Option<Errand> {
@@ -150,9 +154,10 @@ impl Gateway {
         for _ in 0..count {
             let open = self.held.pop_front().expect("they were counted");
             let is_late = now >= open.deadline;
+            let may_wait = reach.has_majority || open.request.is_bulk && reach.is_strained;
             if open.is_cancelled || is_late && open.request.timeout.is_some() {
                 outputs.push(refuse(open.ticket, Refusal::TimedOut));
-            } else if is_late || !reach.has_majority {
+            } else if is_late || !may_wait {
                 outputs.push(refuse(open.ticket, Refusal::Unreachable(self.context.site)));
             } else if let Some(term) = leader {
                 requests.push(open.forward(now, self.next_sequence));
@@ -188,6 +193,11 @@ impl Gateway {
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {
         let tuning = &self.context.tuning;
+        if reach.is_strained {
+            for open in self.held.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.open)) {
+                open.deadline = open.deadline.max(open.last_deadline.min(now + tuning.wait_max));
+            }
+        }
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Moment, NodeId, Tick};
 
 use crate::consensus::{Addressed, Incarnation};
-use crate::leader::TimetableNews;
+use crate::leader::{StrainWarning, TimetableNews};
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
 use crate::{Output, Request, Term};
 
@@ -38,6 +38,7 @@ pub(crate) struct Ping {
     pub sent: Moment,
     pub time: Tick,
     pub timetable: TimetableNews,
+    pub strain: StrainWarning,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
     pub interest: Vec<Fragment>,
     /// Asks for pings in return, from a site that would not send any for its own sake.

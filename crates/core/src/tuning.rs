@@ -45,7 +45,7 @@ pub struct Tuning {
     /// Index entries count too.
     pub transaction_rows_max: usize,
     /// Committing costs each node's own thread a microsecond or more a row, which could outlast [`Self::election`]. From
-    /// this many rows on, the leader first tells the others to expect its silence.
+    /// this many rows on, the leader first warns its members and neighbours.
     pub strain_from_rows: usize,
     pub transaction_bytes_max: usize,
     /// The memory that one transaction may take at the leader, from its run until it is stored...
@@ -108,7 +108,7 @@ impl Default for Tuning {
             aside_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
             transaction_rows_max: 2_000_000,
-            strain_from_rows: 100_000,
+            strain_from_rows: 20_000,
             transaction_bytes_max: 64 << 20,
             transaction_memory_max: 576 << 20,
             promised_rows: 101_000,

@@ -9,10 +9,8 @@ use tidemark_base::Moment;
 use super::members::Condition;
 use super::wire::Letter;
 use super::{Consensus, raft_id};
+use crate::leader::longest_strain;
 use crate::network_time::NetworkTime;
-
-/// Several times what committing a row takes, for a busy machine's sake.
-const STRAIN_PER_ROW: Duration = Duration::from_micros(5);
 
 impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
@@ -66,12 +64,11 @@ impl Consensus {
         self.is_leaving = true;
     }
 
-    /// Holds off elections for as long as a commit of `rows` may keep the members busy.
-    pub fn announce_strain(&mut self, now: Moment, rows: usize) {
-        let rows = u32::try_from(rows).unwrap_or(u32::MAX);
-        self.expect_strain(now, rows);
+    /// Holds off elections for the `span` in which large transactions may keep the members busy.
+    pub fn announce_strain(&mut self, now: Moment, span: Duration) {
+        self.expect_strain(now, span);
         for member in self.members.others() {
-            self.send(member, Letter::Strain(rows));
+            self.send(member, Letter::Strain(span));
         }
     }
 
@@ -79,10 +76,8 @@ impl Consensus {
         now < self.strained_until && self.leader().is_some()
     }
 
-    /// The commit may first wait for its fences.
-    pub(super) fn expect_strain(&mut self, now: Moment, rows: u32) {
-        let span = self.tuning.wait_max + STRAIN_PER_ROW * rows.min(self.tuning.transaction_rows_max as u32);
-        self.strained_until = self.strained_until.max(now + span);
+    pub(super) fn expect_strain(&mut self, now: Moment, span: Duration) {
+        self.strained_until = self.strained_until.max(now + span.min(longest_strain(&self.tuning)));
     }
 
     /// Members stand one after another, so that they do not split the vote.

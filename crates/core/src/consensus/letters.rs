@@ -37,7 +37,7 @@ impl Consensus {
                     self.raft.raft.raft_log.maybe_commit(entry.index.0, entry.term.0);
                 }
             }
-            Letter::Strain(rows) if self.leader() == Some(member) => self.expect_strain(now, rows),
+            Letter::Strain(span) if self.leader() == Some(member) => self.expect_strain(now, span),
             Letter::Committed(_) | Letter::Strain(_) => {}
             Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }

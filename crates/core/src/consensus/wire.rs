@@ -1,6 +1,8 @@
 //! What the members of a site send each other. Raft's messages travel in our own encoding, so that nothing from the
 //! network reaches the protobuf decoder, and only the kinds that we use can be expressed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -22,8 +24,8 @@ pub(super) enum Letter {
         base: EntryId,
     },
     Errand(Errand),
-    /// The leader is about to commit this many rows at once, and may fall silent meanwhile.
-    Strain(u32),
+    /// The leader expects large transactions, which may keep any member silent within this time.
+    Strain(Duration),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -46,7 +46,7 @@ impl Admission {
     }
 
     /// Whether the thread is busy enough that it pays to have others do its cold reads.
-    pub fn is_strained(&self, waiting: usize) -> bool {
+    pub fn is_busy(&self, waiting: usize) -> bool {
         waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6
     }
 

@@ -9,11 +9,13 @@ use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
 
 use super::Surroundings;
 use super::interest::Interest;
+use super::strain::Strain;
 use super::timetable::News;
 use crate::Term;
 use crate::context::Context;
 use crate::message::{Body, Ping, Progress, Reply};
-use crate::site::{Frontier, SiteState};
+use crate::run::WriteSet;
+use crate::site::{Event, Frontier, SiteState};
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
 const CONNECTING_ROUND_TRIPS: u32 = 4;
@@ -23,6 +25,7 @@ pub(super) struct Contacts {
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
     interest: Interest,
+    strain: Strain,
 }
 
 #[derive(Default)]
@@ -49,6 +52,8 @@ struct Contact {
     pinged_at: Moment,
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
+    /// Until when it has warned that it may be silent.
+    strained_until: Moment,
 }
 
 /// A site's latest ping.
@@ -62,7 +67,13 @@ struct Heard {
 impl Contacts {
     pub fn new(context: Arc<Context>, term: Term, now: Moment) -> Self {
         let neighbours = context.plan.neighbours(context.site);
-        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default() };
+        let mut contacts = Self {
+            strain: Strain::new(&context.tuning),
+            context,
+            term,
+            sites: BTreeMap::new(),
+            interest: Interest::default(),
+        };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -114,6 +125,40 @@ impl Contacts {
         for contact in self.sites.values_mut() {
             contact.answered_at = contact.answered_at.max(now.min(contact.answered_at + away));
         }
+    }
+
+    /// Returns whether committing `writes` is enough of a [`Strain`] to warn of.
+    pub fn warn_of(&mut self, now: Moment, writes: &WriteSet) -> bool {
+        let is_large = writes.len() >= self.context.tuning.strain_from_rows;
+        if is_large {
+            let is_copied =
+                writes.fragments().any(|it| self.context.holding(it).is_some_and(|held| !held.audience.is_empty()));
+            self.strain.expect_commit(now, writes.len(), is_copied);
+        }
+        is_large
+    }
+
+    /// A large update renews the strain as it enters the log and as it leaves, however late that is.
+    pub fn note_passing(&mut self, now: Moment, events: &[Event]) {
+        let sizes = events.iter().flat_map(Event::updates).map(|update| update.writes.len());
+        let rows = sizes.filter(|&rows| rows >= self.context.tuning.strain_from_rows).sum();
+        if rows > 0 {
+            self.strain.expect_commit(now, rows, false);
+        }
+    }
+
+    pub fn take_strain_news(&mut self, now: Moment) -> Option<Duration> {
+        self.strain.take_news(now).inspect(|_| self.ping_all_soon(now))
+    }
+
+    /// Whether `site` has warned that it may be silent at some time after `moment`.
+    pub fn is_strained_after(&self, moment: Moment, site: SiteId) -> bool {
+        self.sites.get(&site).is_some_and(|contact| moment < contact.strained_until)
+    }
+
+    /// Whether this site or any neighbour has.
+    pub fn is_any_strained(&self, now: Moment) -> bool {
+        self.strain.is_on(now) || self.sites.values().any(|contact| now < contact.strained_until)
     }
 
     pub fn ping_all_soon(&mut self, now: Moment) {
@@ -179,6 +224,7 @@ impl Contacts {
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
     pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.silence);
+        let strained_until = self.strain.hear(now, ping.strain);
         let contact = self.contact(from.site);
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
@@ -188,6 +234,7 @@ impl Contacts {
             previous.is_none_or(|(term, _)| term < ping.term) || ping.wants_reply && !contact.is_active(now);
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         contact.interest.clone_from(&ping.interest);
+        contact.strained_until = contact.strained_until.max(strained_until.unwrap_or_default());
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -240,6 +287,7 @@ impl Contacts {
                 sent: now,
                 time: around.time.at(now),
                 timetable: timetable.clone(),
+                strain: self.strain.warning(now),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply,
                 reply,

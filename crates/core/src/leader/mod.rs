@@ -20,6 +20,7 @@ mod reseed;
 mod route;
 mod scheduler;
 mod sender;
+mod strain;
 mod tides;
 mod timetable;
 mod waiting;
@@ -37,6 +38,7 @@ use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
 use self::scheduler::{Scheduler, Turn};
 use self::sender::Sender;
+pub(crate) use self::strain::{Warning as StrainWarning, longest_strain};
 use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
 use crate::aside::Done;
@@ -124,6 +126,16 @@ impl Leader {
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.contacts.excuse_silence(now, away);
         self.clock.excuse_silence(now, away);
+    }
+
+    /// Warns the neighbours if `result` is a large one, which must then wait a moment for the warnings to leave.
+    pub fn warns_of(&mut self, now: Moment, result: &AsideResult) -> bool {
+        matches!(&result.done, Ok(Done::Long(long)) if self.contacts.warn_of(now, &long.ran.writes))
+    }
+
+    /// How long this site may be silent, if its members have yet to be told.
+    pub fn take_strain_news(&mut self, now: Moment) -> Option<Duration> {
+        self.contacts.take_strain_news(now)
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has.
@@ -225,7 +237,8 @@ impl Leader {
         self.follow_schema_changes(now);
         self.tidy(now);
 
-        let entry = self.ahead.seal(now, &self.context.tuning);
+        let entry =
+            self.ahead.seal(now, &self.context.tuning).inspect(|events| self.contacts.note_passing(now, events));
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(
@@ -241,8 +254,8 @@ impl Leader {
     }
 
     /// The events of an entry that this leader proposed, to save decoding them.
-    pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
-        self.ahead.take_proposed(index)
+    pub fn take_proposed(&mut self, now: Moment, index: LogIndex) -> Option<Vec<Event>> {
+        self.ahead.take_proposed(index).inspect(|events| self.contacts.note_passing(now, events))
     }
 
     /// The store must keep every deletion from this position on. A group's version that came late may still be in the

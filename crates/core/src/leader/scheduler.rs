@@ -88,6 +88,7 @@ pub(super) struct Transaction {
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
+    is_bulk: bool,
     queueing: Option<Queueing>,
     claim: Claim,
     last_run: LastRun,
@@ -198,6 +199,7 @@ impl Scheduler {
             arrived: turn.now,
             deadline: turn.now + patience,
             has_timeout: request.timeout.is_some(),
+            is_bulk: request.is_bulk,
             queueing: request.queueing,
             claim: Claim::default(),
             last_run: LastRun::default(),
@@ -206,14 +208,13 @@ impl Scheduler {
             limit: None,
             waited_for: Vec::new(),
         };
-        if turn.view.store.is_waiting_for_disk()
-            || self.admission.is_strained(waiting)
-            || self.context.tuning.always_warms
+        if turn.view.store.is_waiting_for_disk() || self.admission.is_busy(waiting) || self.context.tuning.always_warms
         {
             self.warming.push(id, transaction.program.clone());
         } else {
             self.fresh.push_back(id);
         }
+        transaction.bear_with_strain(turn, &self.context.tuning);
         self.receive_party(turn, &mut transaction);
         self.transactions.insert(id, transaction);
     }
@@ -289,6 +290,7 @@ impl Scheduler {
         self.places.expire(turn.now, &mut self.waiting);
         self.sweep_at = turn.now + 2 * self.context.tuning.mark_interval;
         self.waiting.wake(Blocker::Room);
+        self.transactions.values_mut().for_each(|transaction| transaction.bear_with_strain(turn, &self.context.tuning));
         self.refuse_where(turn, |this, turn, transaction| {
             let is_late = turn.now >= transaction.deadline && transaction.blocker != Some(Blocker::Aside);
             this.hopeless(turn, transaction).or_else(|| is_late.then(|| this.blame(turn, transaction)))

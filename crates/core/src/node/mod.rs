@@ -113,9 +113,8 @@ impl Node {
             }
             Input::SnapshotFailed => self.consensus.snapshot_failed(),
             Input::AsideFinished(result)
-                if result.rows_written() >= self.context.tuning.strain_from_rows && self.leader.is_some() =>
+                if self.leader.as_mut().is_some_and(|leader| leader.warns_of(now, &result)) =>
             {
-                self.consensus.announce_strain(now, result.rows_written());
                 self.announced.push((now + self.context.tuning.heartbeat / 2, result));
             }
             Input::AsideFinished(result) => {
@@ -154,6 +153,9 @@ impl Node {
             self.send_to_leader(now, errand);
         }
         self.lead(now)?;
+        if let Some(span) = self.leader.as_mut().and_then(|leader| leader.take_strain_news(now)) {
+            self.consensus.announce_strain(now, span);
+        }
         let committed = self.consensus.drain(outputs)?;
         self.apply(now, committed, outputs)?;
         self.with_leader(now, Leader::publish).transpose()?;
@@ -248,7 +250,7 @@ impl Node {
             if id.index <= self.replica.state.applied.index {
                 continue;
             }
-            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
+            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(now, id.index)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
                 None => decode(&data)?,

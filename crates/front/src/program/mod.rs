@@ -139,7 +139,8 @@ impl Program {
 
     /// With no demands of its own.
     pub fn request(&self) -> Request {
-        Request { program: encode(self), ..Request::default() }
+        let is_bulk = self.calls.iter().any(|call| matches!(call.input, Input::Copy(_)));
+        Request { program: encode(self), is_bulk, ..Request::default() }
     }
 }
 

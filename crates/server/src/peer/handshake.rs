@@ -21,7 +21,7 @@ use crate::tls::{self, Credentials};
 
 const MAGIC: &[u8; 8] = b"tidemark";
 /// Raise this with any change to the greeting, the frames or the messages in them.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 /// The magic and the version, which every version's greeting starts with.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
 const GREETING_BYTES: usize = 81;

@@ -127,6 +127,8 @@ impl Scheduler {
         if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
             self.schema_changes.push(position);
         }
+        // It may have waited for longer than the first warning lasted.
+        turn.contacts.warn_of(turn.now, &ran.writes);
         turn.ahead.keep_until_stored(ran.writes.share.take());
         turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
         self.grant_place(turn, transaction);

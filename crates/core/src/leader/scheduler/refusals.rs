@@ -5,7 +5,7 @@ use tidemark_base::{Moment, SiteId};
 use super::{Decision, Scheduler, Transaction, Turn};
 use crate::leader::waiting::Blocker;
 use crate::message::Origin;
-use crate::{Outcome, Refusal, Request};
+use crate::{Outcome, Refusal, Request, Tuning};
 
 impl Scheduler {
     pub fn cancel(&mut self, turn: &mut Turn, origin: Origin) {
@@ -30,7 +30,7 @@ impl Scheduler {
         }
         let is_overloaded = waiting >= self.context.tuning.requests_max
             || !self.admission.admits(turn.now, waiting.saturating_sub(self.parked));
-        turn.lost_among(&request.peers, turn.now).or(is_overloaded.then_some(Refusal::Overloaded))
+        turn.lost_among(&request.peers, turn.now, request.is_bulk).or(is_overloaded.then_some(Refusal::Overloaded))
     }
 
     /// Counts the transactions that are no work for the near future: those in a queue, which run one by one, and those
@@ -62,7 +62,7 @@ impl Scheduler {
     /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
     pub(super) fn hopeless(&self, turn: &Turn, transaction: &Transaction) -> Option<Refusal> {
         // Only a run shows which peers are needed, and the run may have had to wait until the peer was back.
-        if let Some(refusal) = turn.lost_among(&transaction.peers, transaction.arrived) {
+        if let Some(refusal) = turn.lost_among(&transaction.peers, transaction.arrived, transaction.is_bulk) {
             return Some(refusal);
         }
         if let Some(site) = turn.clock.stopped_by(turn.now).filter(|_| !transaction.peers.is_empty()) {
@@ -73,7 +73,8 @@ impl Scheduler {
             Some(_) => turn.contacts.is_silent(turn.now, limit.writer),
             None => turn.clock.has_given_up_on(turn.now, turn.time, limit.writer),
         };
-        has_stalled.then(|| limit.refusal(turn.time))
+        let is_excused = transaction.is_bulk && turn.is_excused(limit.writer, turn.now);
+        (has_stalled && !is_excused).then(|| limit.refusal(turn.time))
     }
 
     /// The refusal for a transaction whose time is up.
@@ -93,10 +94,28 @@ impl Scheduler {
     }
 }
 
+impl Transaction {
+    /// A bulk load's time does not run out while large transactions are holding up the sites around it.
+    pub(super) fn bear_with_strain(&mut self, turn: &Turn, tuning: &Tuning) {
+        if self.is_bulk && !self.has_timeout && turn.contacts.is_any_strained(turn.now) {
+            let waited = turn.time.since(self.began);
+            let patience = tuning.wait_max.min(tuning.aside_time_max.saturating_sub(waited));
+            self.deadline = self.deadline.max(turn.now + patience);
+        }
+    }
+}
+
 impl Turn<'_> {
-    fn lost_among(&self, peers: &[SiteId], since: Moment) -> Option<Refusal> {
-        let is_lost =
-            |&peer: &SiteId| self.contacts.has_been_silent(self.now, since, peer) || self.sender.is_reseeding(peer);
+    /// Whether `site` warned of its silence, be that going on now or over `since`.
+    fn is_excused(&self, site: SiteId, since: Moment) -> bool {
+        self.contacts.is_strained_after(if self.contacts.is_silent(self.now, site) { self.now } else { since }, site)
+    }
+
+    fn lost_among(&self, peers: &[SiteId], since: Moment, is_bulk: bool) -> Option<Refusal> {
+        let is_silent = |peer| self.contacts.has_been_silent(self.now, since, peer);
+        let is_lost = |&peer: &SiteId| {
+            is_silent(peer) && !(is_bulk && self.is_excused(peer, since)) || self.sender.is_reseeding(peer)
+        };
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
     }
 
