@@ -78,6 +78,11 @@ row written again within two round trips, in 4% of a fragment's transactions. A 
 make an evenly spread load pay for contention that it does not have. A collision counts for all the fragments that the
 transaction writes, since `bookings` never collides but is always written with `sailings`.
 
+That sign missed one kind of crowd. In a workload made up to be unlike freight, group members append to one journal under the next free number. At a quiet
+port no two writers guessed the same key, but every guess was wrong by the time its fence came. Each then fenced the whole fragment for itself, and they
+queued for that: in one run of four their p99 was 576 ms and three were refused. A wrong guess now counts as a collision. In the simulator the longest
+such wait fell from 880 ms, and rising until a chance collision, to 436; on real nodes four runs of four were clean.
+
 ## Steps of the clock
 
 Every step of a free clock is a log entry at every site. At 10 ms, an idle cluster took 2.2 cores. Only a write with a row

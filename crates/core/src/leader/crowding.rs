@@ -52,6 +52,14 @@ impl Crowding {
         }
     }
 
+    /// A transaction's keys have changed between its runs, as when each takes the next number. Such writers contend
+    /// although no two of them need the same row, and each wrong guess costs a round trip.
+    pub fn note_wrong_guess(&mut self, fragments: &[Fragment]) {
+        for &fragment in fragments {
+            self.counts.entry(fragment).or_default().collisions += ONE;
+        }
+    }
+
     pub fn is_crowded(&self, fragment: Fragment) -> bool {
         self.counts.get(&fragment).is_some_and(|it| it.collisions >= 2 * ONE && it.collisions * 25 >= it.transactions)
     }

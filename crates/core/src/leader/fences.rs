@@ -113,6 +113,9 @@ impl Fences {
                 return self.blocker(fence, turn.ahead);
             }
             claim.wrong_guesses = claim.wrong_guesses.saturating_add(1);
+            if may_share {
+                self.crowding.note_wrong_guess(&needs.fragments);
+            }
             self.release(claim, turn.ahead, waiting);
         }
         let is_shared =

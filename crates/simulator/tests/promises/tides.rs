@@ -11,6 +11,21 @@ use tidemark_simulator::{Fault, Mix, Op, Path, Place, Simulation, Violation};
 use crate::cluster::*;
 
 #[test]
+fn writers_whose_keys_keep_changing_share_a_fence_though_they_never_collide() -> Script {
+    let mut cluster = start()?;
+    let (berths, slots) = (cluster.place("berths", "TOP"), cluster.place("slots", "LOW"));
+    let mut sent = Vec::new();
+    for _ in 0..40 {
+        let ops = vec![Op::Get(berths, 0), Op::PutDerived { place: slots, keys: 250 }];
+        sent.push((cluster.submit(leader(&cluster, LOW), ops)?, cluster.now()));
+        offer(&mut cluster, 10, |_| vec![(TOP, vec![Op::put(berths, 0)])])?;
+    }
+    let longest = longest_wait(&mut cluster, sent)?;
+    assert!(longest < millis(500), "{longest:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_write_500_ms_after_a_cut_is_refused_though_a_standing_or_open_fence_was_granted_before() -> Script {
     for (is_open, (from, to)) in [true, false].into_iter().flat_map(|it| [(it, (LOW, TOP)), (it, (TOP, LOW))]) {
         for phase in 0..4 {
