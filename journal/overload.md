@@ -4,7 +4,7 @@
 refused at once, and nothing else should be: pgbench, for one, gives up a terminal for good at its first such error.
 
 **Two places shed.** The leader measures its own pace, and refuses when running all that waits would take over 200 ms
-(`leader/admission.rs`). The client threads time a probe through their own queue, and refuse a growing share while it is late
+(`leader/overload.rs`). The client threads time a probe through their own queue, and refuse a growing share while it is late
 (`front/src/shedding.rs`). A fixed count was not enough: how many may wait depends on what they cost.
 
 | limit on waiting work | burst allowed | CNSHA at four times its load | 75,000 a second |

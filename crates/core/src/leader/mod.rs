@@ -4,7 +4,6 @@
 //! Nothing here is durable, and nothing leaves the site until the log has committed it. A leader that is deposed is
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
-mod admission;
 mod ahead;
 mod clock;
 mod contacts;
@@ -14,6 +13,7 @@ mod intake;
 mod interest;
 mod long;
 mod needs;
+mod overload;
 mod places;
 mod receive;
 mod reseed;

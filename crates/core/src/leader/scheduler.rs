@@ -16,12 +16,12 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Position, SiteId, Tick};
 
 use self::last_run::LastRun;
-use super::admission::Admission;
 use super::ahead::Ahead;
 use super::clock::Clock;
 use super::contacts::Contacts;
 use super::fences::{Claim, Fences};
 use super::long::LongRuns;
+use super::overload::Overload;
 use super::places::Places;
 use super::sender::Sender;
 use super::waiting::{Blocker, TransactionId, Waiting};
@@ -46,7 +46,7 @@ pub(super) struct Scheduler {
     fences: Fences,
     long: LongRuns,
     warming: Warming,
-    admission: Admission,
+    overload: Overload,
     /// How many of the transactions do not count toward overload, as of the last sweep.
     parked: usize,
     places: Places,
@@ -112,7 +112,7 @@ impl Scheduler {
             long: LongRuns::new(context.clone(), term),
             places: Places::new(context.clone()),
             fences: Fences::new(context.clone(), term),
-            admission: Admission::new(&context.tuning),
+            overload: Overload::new(&context.tuning),
             context,
             next_id: 0,
             transactions: BTreeMap::new(),
@@ -131,7 +131,7 @@ impl Scheduler {
     }
 
     pub fn describe(&self, status: &mut Status) {
-        (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
+        (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.overload.shed);
         self.fences.describe(status);
     }
 
@@ -208,8 +208,7 @@ impl Scheduler {
             limit: None,
             waited_for: Vec::new(),
         };
-        if turn.view.store.is_waiting_for_disk() || self.admission.is_busy(waiting) || self.context.tuning.always_warms
-        {
+        if turn.view.store.is_waiting_for_disk() || self.overload.is_busy(waiting) || self.context.tuning.always_warms {
             self.warming.push(id, transaction.program.clone());
         } else {
             self.fresh.push_back(id);
@@ -280,7 +279,7 @@ impl Scheduler {
     /// Refuses those whose time is up, or whose wait is known to be hopeless.
     pub fn begin_poll(&mut self, turn: &mut Turn) {
         (self.spent, self.runs) = (0, 0);
-        self.admission.note_poll(turn.now);
+        self.overload.note_poll(turn.now);
         self.warming.start_jobs(turn);
         self.long.follow_writes(turn.ahead);
         self.end_shelters(turn.now, turn.ahead);
@@ -319,7 +318,7 @@ impl Scheduler {
             self.carry_out(turn, id, transaction, decision);
         }
         if self.spent >= self.context.tuning.serial_units_max && self.has_work() {
-            self.admission.note_cut_short(turn.now, self.runs);
+            self.overload.note_cut_short(turn.now, self.runs);
         }
         Ok(())
     }

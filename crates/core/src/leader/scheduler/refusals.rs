@@ -29,7 +29,7 @@ impl Scheduler {
             return Some(Refusal::DiskFull);
         }
         let is_overloaded = waiting >= self.context.tuning.requests_max
-            || !self.admission.admits(turn.now, waiting.saturating_sub(self.parked));
+            || !self.overload.has_time_for(turn.now, waiting.saturating_sub(self.parked));
         turn.lost_among(&request.peers, turn.now, request.is_bulk).or(is_overloaded.then_some(Refusal::Overloaded))
     }
 

@@ -14,7 +14,7 @@ const BURST: Duration = Duration::from_millis(1500);
 /// A backlog that has been short for this long is over.
 const CALM: Duration = Duration::from_millis(600);
 
-pub(super) struct Admission {
+pub(super) struct Overload {
     pub shed: u64,
     work_max: Duration,
     shed_from: usize,
@@ -26,7 +26,7 @@ pub(super) struct Admission {
     spell: Option<(Moment, Moment)>,
 }
 
-impl Admission {
+impl Overload {
     pub fn new(tuning: &Tuning) -> Self {
         let Tuning { waiting_work_max: work_max, shed_from, .. } = *tuning;
         Self { shed: 0, work_max, shed_from, pace: Duration::ZERO, cut_short: None, spell: None }
@@ -50,7 +50,8 @@ impl Admission {
         waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6
     }
 
-    pub fn admits(&mut self, now: Moment, waiting: usize) -> bool {
+    /// Whether to take on one more beside those `waiting`. If not, it is counted as shed.
+    pub fn has_time_for(&mut self, now: Moment, waiting: usize) -> bool {
         if waiting < self.shed_from || self.pace * waiting as u32 <= self.work_max {
             return true;
         }
@@ -67,15 +68,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_burst_is_admitted_but_a_lasting_excess_is_not() {
-        let (mut admission, at) = (Admission::new(&Tuning::default()), |millis: u64| Moment(millis * 1000));
+    fn a_burst_is_taken_on_but_a_lasting_excess_is_not() {
+        let (mut overload, at) = (Overload::new(&Tuning::default()), |millis: u64| Moment(millis * 1000));
         for poll in 0..50 {
-            admission.note_poll(at(poll * 5));
-            admission.note_cut_short(at(poll * 5), 100);
+            overload.note_poll(at(poll * 5));
+            overload.note_cut_short(at(poll * 5), 100);
         }
-        assert!([300, 800, 1300].into_iter().all(|millis| admission.admits(at(millis), 8000)));
-        assert!(!admission.admits(at(1800), 8000));
-        assert!(admission.admits(at(1801), 1000), "what it can do in time is still taken");
-        assert!(admission.admits(at(3000), 8000), "the spell is over");
+        assert!([300, 800, 1300].into_iter().all(|millis| overload.has_time_for(at(millis), 8000)));
+        assert!(!overload.has_time_for(at(1800), 8000));
+        assert!(overload.has_time_for(at(1801), 1000), "what it can do in time is still taken");
+        assert!(overload.has_time_for(at(3000), 8000), "the spell is over");
     }
 }
