@@ -72,8 +72,11 @@ impl Consensus {
         }
     }
 
+    /// A neighbour's bulk load renews the strain for as long as it lasts. A leader that has heard no majority for longer
+    /// than any one warning is not excused by that, or nobody would replace it.
     pub fn is_strained(&self, now: Moment) -> bool {
-        now < self.strained_until && self.leader().is_some()
+        let is_deserted = || self.is_leader() && now.since(self.majority_at(now)) > longest_strain(&self.tuning);
+        now < self.strained_until && self.leader().is_some() && !is_deserted()
     }
 
     pub(super) fn expect_strain(&mut self, now: Moment, span: Duration) {

@@ -8,6 +8,7 @@ use tidemark_base::Moment;
 
 use super::Consensus;
 use super::wire::{self, Letter, RaftMessage};
+use crate::leader::longest_strain;
 use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
 
 /// How many times the usual length of log is kept for a member that is catching up.
@@ -109,10 +110,11 @@ impl Consensus {
     }
 
     /// Whether this node's disk has finished no write for `span`, while the others have committed without it. If they
-    /// have not, their disks are no better.
+    /// have not, their disks are no better. A strain allows it longer, but not for as long as a bulk load may renew one.
     pub fn is_disk_stuck(&self, now: Moment, span: Duration) -> bool {
         let log = &self.raft.raft.raft_log;
-        self.tuning.heartbeat * self.syncs.stuck_beats > span && log.committed > log.persisted && !self.is_strained(now)
+        let allowed = if self.is_strained(now) { longest_strain(&self.tuning).max(span) } else { span };
+        self.tuning.heartbeat * self.syncs.stuck_beats > allowed && log.committed > log.persisted
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks

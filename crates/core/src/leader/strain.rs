@@ -72,7 +72,7 @@ impl Strain {
     }
 }
 
-/// No warning of more is believed.
+/// No warning of more is believed, and no run of warnings excuses a longer silence.
 pub(crate) fn longest_strain(tuning: &Tuning) -> Duration {
     time_to_commit(tuning, tuning.transaction_rows_max) + tuning.wait_max
 }

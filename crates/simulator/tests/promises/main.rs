@@ -6,6 +6,7 @@ mod bugs;
 mod clocks;
 mod cluster;
 mod hot_rows;
+mod neighbours_load;
 mod restarts;
 mod schema_changes;
 mod tides;
