@@ -88,7 +88,7 @@ impl Simulation {
                     );
                     self.wait(&mut reader)
                 }
-                Attempt::Refused(OUT_OF_ROOM) => self.wait(&mut reader),
+                Attempt::Refused(OUT_OF_ROOM) => self.check_crowded(node, &view).map(|()| self.wait(&mut reader))?,
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
@@ -131,6 +131,9 @@ impl Simulation {
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
             step @ (Step::Replay | Step::Wait(_) | Step::Refused(OUT_OF_ROOM)) => {
+                if matches!(step, Step::Refused(_)) {
+                    self.check_crowded(node, view)?;
+                }
                 self.coverage.reach_if(matches!(step, Step::Replay), Path::SnapshotReplayed);
                 reader.held = 0;
                 return Ok(self
@@ -161,6 +164,12 @@ impl Simulation {
 
         let longest = if reader.held < reader.answers.len() { 0 } else { self.dice.pick(&[5, 100, 100, 2000]) };
         Ok(Some(self.dice.millis(0..=longest)))
+    }
+
+    /// Only other runs' memory excuses a read that is turned away for want of room.
+    fn check_crowded(&self, node: NodeId, view: &View) -> Result<(), Violation> {
+        ensure!(!view.has_room(), Availability, "{} turned a read away, though its room is clear", self.name(node));
+        Ok(())
     }
 
     fn wait(&mut self, reader: &mut Reader) -> Option<Duration> {

@@ -64,7 +64,19 @@ impl Simulation {
             self.eventually(|simulation| Ok(simulation.read_everything(node)))?;
         }
         self.settle()?;
+        self.check_rooms_clear()?;
         self.check_receipts_are_kept()
+    }
+
+    /// Memory that a run never gave back would only make readers wait, which nothing else would notice.
+    fn check_rooms_clear(&mut self) -> Result<(), Violation> {
+        self.eventually(|simulation| {
+            let nodes = simulation.nodes();
+            let is_crowded =
+                |&node: &NodeId| simulation.process(node).view.as_ref().is_some_and(|view| !view.has_room());
+            let crowded = nodes.into_iter().find(is_crowded);
+            Ok(crowded.map(|node| format!("{} has no room for a large run", simulation.name(node))))
+        })
     }
 
     /// Runs until `complaint` has none.
