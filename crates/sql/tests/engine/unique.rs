@@ -71,6 +71,21 @@ fn a_duplicate_that_is_written_during_the_trial_is_refused_or_fails_it() {
 }
 
 #[test]
+fn at_every_stage_a_new_value_is_taken_and_an_update_cannot_slip_a_duplicate_in() {
+    for (port, steps) in ["SGSIN", "NLRTM"].into_iter().flat_map(|port| [0, 1, 2, 9].map(|steps| (port, steps))) {
+        for (id, n) in [(2, -1), (2, -500), (2, -1000), (999, -1), (999, -1000)] {
+            let mut database = loaded();
+            begin_trial(&mut database);
+            database.build_indexes(steps);
+            assert_eq!(answer_at(&mut database, port, &format!("INSERT INTO copied VALUES ('{port}', 0, 0)")), "");
+            let update = format!("UPDATE copied SET n = {n} WHERE port = '{port}' AND id = {id}");
+            let answers = [answer_at(&mut database, port, &update), database.answer(CREATE)];
+            assert!(answers == ["55000", ""] || answers == ["", "23505"], "{update} after {steps}: {answers:?}");
+        }
+    }
+}
+
+#[test]
 fn a_trial_is_no_index_to_queries_and_its_verdicts_end_with_it() {
     let mut database = loaded();
     let trial = begin_trial(&mut database);
