@@ -1,5 +1,7 @@
 //! Keeps in touch with the leaders of the sites that this one has business with, and only those, so that a site's
-//! costs do not grow with the size of the network.
+//! costs do not grow with the size of the network. This file says what is known of each; [`pings`] finds it out.
+
+mod pings;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,15 +9,10 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
 
-use super::Surroundings;
 use super::interest::Interest;
-use super::strain::Strain;
-use super::timetable::News;
 use crate::Term;
 use crate::context::Context;
-use crate::message::{Body, Ping, Progress, Reply};
-use crate::run::WriteSet;
-use crate::site::{Event, Frontier, SiteState};
+use crate::site::SiteState;
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
 const CONNECTING_ROUND_TRIPS: u32 = 4;
@@ -25,7 +22,6 @@ pub(super) struct Contacts {
     term: Term,
     sites: BTreeMap<SiteId, Contact>,
     interest: Interest,
-    strain: Strain,
 }
 
 #[derive(Default)]
@@ -52,8 +48,6 @@ struct Contact {
     pinged_at: Moment,
     /// Until when this site has business with it beyond the stream.
     busy_until: Moment,
-    /// Until when it has warned that it may be silent.
-    strained_until: Moment,
 }
 
 /// A site's latest ping.
@@ -67,13 +61,7 @@ struct Heard {
 impl Contacts {
     pub fn new(context: Arc<Context>, term: Term, now: Moment) -> Self {
         let neighbours = context.plan.neighbours(context.site);
-        let mut contacts = Self {
-            strain: Strain::new(&context.tuning),
-            context,
-            term,
-            sites: BTreeMap::new(),
-            interest: Interest::default(),
-        };
+        let mut contacts = Self { context, term, sites: BTreeMap::new(), interest: Interest::default() };
         for site in neighbours {
             let answered_at = now + contacts.context.plan.round_trip(contacts.context.site, site);
             contacts.need(now, site);
@@ -127,40 +115,6 @@ impl Contacts {
         }
     }
 
-    /// Returns whether committing `writes` is enough of a [`Strain`] to warn of.
-    pub fn warn_of(&mut self, now: Moment, writes: &WriteSet) -> bool {
-        let is_large = writes.len() >= self.context.tuning.strain_from_rows;
-        if is_large {
-            let is_copied =
-                writes.fragments().any(|it| self.context.holding(it).is_some_and(|held| !held.audience.is_empty()));
-            self.strain.expect_commit(now, writes.len(), is_copied);
-        }
-        is_large
-    }
-
-    /// A large update renews the strain as it enters the log and as it leaves, however late that is.
-    pub fn note_passing(&mut self, now: Moment, events: &[Event]) {
-        let sizes = events.iter().flat_map(Event::updates).map(|update| update.writes.len());
-        let rows = sizes.filter(|&rows| rows >= self.context.tuning.strain_from_rows).sum();
-        if rows > 0 {
-            self.strain.expect_commit(now, rows, false);
-        }
-    }
-
-    pub fn take_strain_news(&mut self, now: Moment) -> Option<Duration> {
-        self.strain.take_news(now).inspect(|_| self.ping_all_soon(now))
-    }
-
-    /// Whether `site` has warned that it may be silent at some time after `moment`.
-    pub fn is_strained_after(&self, moment: Moment, site: SiteId) -> bool {
-        self.sites.get(&site).is_some_and(|contact| moment < contact.strained_until)
-    }
-
-    /// Whether this site or any neighbour has.
-    pub fn is_any_strained(&self, now: Moment) -> bool {
-        self.strain.is_on(now) || self.sites.values().any(|contact| now < contact.strained_until)
-    }
-
     pub fn ping_all_soon(&mut self, now: Moment) {
         self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
     }
@@ -209,96 +163,6 @@ impl Contacts {
             all &= self.contact(site).visible_through >= tick;
         }
         all
-    }
-
-    pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
-        let contact = self.contact(writer);
-        contact.gap = contact.gap.max(sent);
-    }
-
-    pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment)) {
-        let contact = self.contact(writer);
-        contact.relayed = contact.relayed.max(sent);
-    }
-
-    /// Takes in a ping, and returns its news of this site's stream unless that is stale.
-    pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
-        let (term, silence) = (self.term, self.context.tuning.silence);
-        let strained_until = self.strain.hear(now, ping.strain);
-        let contact = self.contact(from.site);
-        let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
-        if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
-            return None;
-        }
-        contact.is_ping_due |=
-            previous.is_none_or(|(term, _)| term < ping.term) || ping.wants_reply && !contact.is_active(now);
-        contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
-        contact.interest.clone_from(&ping.interest);
-        contact.strained_until = contact.strained_until.max(strained_until.unwrap_or_default());
-        if ping.wants_reply {
-            contact.wanted_until = now + 2 * silence;
-        }
-        let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
-        let (echo, held) = reply.echo;
-        contact.reachable_at = contact.reachable_at.max(echo - reply.doubt);
-        if echo > contact.echo {
-            if contact.is_silent(now, silence) {
-                contact.returned_at = now;
-            }
-            (contact.echo, contact.answered_at) = (echo, now);
-            contact.round_trip = Some(now.since(echo).saturating_sub(held));
-        }
-        contact.visible_through = reply.progress.visible_through;
-        Some(&reply.progress)
-    }
-
-    /// `ahead` is the frontier with all that this leader has accepted.
-    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &News, is_beat: bool) {
-        let (now, stored) = (around.now, &around.replica.view.frontier);
-        // A lineage that is not committed yet could still be replaced by another.
-        let Some(lineage) = stored.lineage else { return };
-        for (&site, contact) in &mut self.sites {
-            // A writer with fences here needs recent proof that it is heard. For the rest, every other beat will do.
-            let is_restful = ahead.inbox(site).fences.is_empty() && now >= contact.busy_until;
-            let rests = is_restful && now.since(contact.pinged_at) < self.context.tuning.heartbeat * 3 / 2;
-            if !(std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_active(now) && !rests) {
-                continue;
-            }
-            contact.pinged_at = now;
-            let reply = contact.heard.as_ref().map(|heard| {
-                let inbox = stored.inbox(site);
-                let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
-                let progress = Progress {
-                    lineage: inbox.lineage,
-                    confirmed: inbox.received,
-                    accepted: ahead.inbox(site).received,
-                    visible_through: inbox.mark.min(stored.mark()),
-                    reseed: inbox.reseed,
-                    gap: for_leader(contact.gap),
-                    relayed: for_leader(contact.relayed),
-                };
-                let doubt = heard.at.since(around.majority_at);
-                Reply { term: heard.term, echo: (heard.sent, now.since(heard.at)), doubt, progress }
-            });
-            let wants_reply = now < contact.needed_until;
-            let ping = Ping {
-                term: self.term,
-                lineage,
-                sent: now,
-                time: around.time.at(now),
-                timetable: timetable.clone(),
-                strain: self.strain.warning(now),
-                interest: self.interest.in_writer(&self.context, site),
-                wants_reply,
-                reply,
-            };
-            // A site that has gone quiet may have a new leader.
-            let current =
-                contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * self.context.tuning.heartbeat);
-            let nodes =
-                self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
-            around.outputs.extend(nodes.map(|node| Body::Ping(ping.clone()).to(node)));
-        }
     }
 
     fn contact(&mut self, site: SiteId) -> &mut Contact {

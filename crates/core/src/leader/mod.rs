@@ -38,6 +38,7 @@ use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
 use self::scheduler::{Scheduler, Turn};
 use self::sender::Sender;
+use self::strain::Strain;
 pub(crate) use self::strain::{Warning as StrainWarning, longest_strain};
 use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
@@ -58,6 +59,7 @@ pub(crate) struct Leader {
     clock: Clock,
     tides: Tides,
     contacts: Contacts,
+    strain: Strain,
     sender: Sender,
     scheduler: Scheduler,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
@@ -102,6 +104,7 @@ impl Leader {
             tides: Tides::new(&context, ahead.frontier.clock()),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
+            strain: Strain::new(context.clone()),
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term),
             context,
@@ -130,12 +133,12 @@ impl Leader {
 
     /// Warns the neighbours if `result` is a large one, which must then wait a moment for the warnings to leave.
     pub fn warns_of(&mut self, now: Moment, result: &AsideResult) -> bool {
-        matches!(&result.done, Ok(Done::Long(long)) if self.contacts.warn_of(now, &long.ran.writes))
+        matches!(&result.done, Ok(Done::Long(long)) if self.strain.expect_commit(now, &long.ran.writes))
     }
 
     /// How long this site may be silent, if its members have yet to be told.
     pub fn take_strain_news(&mut self, now: Moment) -> Option<Duration> {
-        self.contacts.take_strain_news(now)
+        self.strain.take_news(now).inspect(|_| self.contacts.ping_all_soon(now))
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has.
@@ -204,7 +207,7 @@ impl Leader {
             self.contacts.ping_all_soon(around.now);
         }
         if self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage)
-            && let Some(progress) = self.contacts.hear(around.now, from, ping)
+            && let Some(progress) = self.contacts.hear(around.now, from, ping, &mut self.strain)
         {
             self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
         }
@@ -237,8 +240,7 @@ impl Leader {
         self.follow_schema_changes(now);
         self.tidy(now);
 
-        let entry =
-            self.ahead.seal(now, &self.context.tuning).inspect(|events| self.contacts.note_passing(now, events));
+        let entry = self.ahead.seal(now, &self.context.tuning).inspect(|events| self.strain.note_passing(now, events));
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(
@@ -255,7 +257,7 @@ impl Leader {
 
     /// The events of an entry that this leader proposed, to save decoding them.
     pub fn take_proposed(&mut self, now: Moment, index: LogIndex) -> Option<Vec<Event>> {
-        self.ahead.take_proposed(index).inspect(|events| self.contacts.note_passing(now, events))
+        self.ahead.take_proposed(index).inspect(|events| self.strain.note_passing(now, events))
     }
 
     /// The store must keep every deletion from this position on. A group's version that came late may still be in the
@@ -275,7 +277,8 @@ impl Leader {
             self.beat_at = around.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(around.now, &around.replica.state);
         }
-        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), is_beat);
+        let warning = self.strain.warning(around.now);
+        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), warning, is_beat);
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
             self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, holder));
         }
@@ -373,6 +376,7 @@ impl Leader {
             is_disk_full: around.is_disk_full,
             ahead: &mut self.ahead,
             contacts: &mut self.contacts,
+            strain: &mut self.strain,
             clock: &self.clock,
             sender: &self.sender,
             outputs: around.outputs,

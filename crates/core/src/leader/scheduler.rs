@@ -24,6 +24,7 @@ use super::long::LongRuns;
 use super::overload::Overload;
 use super::places::Places;
 use super::sender::Sender;
+use super::strain::Strain;
 use super::waiting::{Blocker, TransactionId, Waiting};
 use super::warming::Warming;
 use crate::aside::LongResult;
@@ -73,6 +74,7 @@ pub(super) struct Turn<'a> {
     pub is_disk_full: bool,
     pub ahead: &'a mut Ahead,
     pub contacts: &'a mut Contacts,
+    pub strain: &'a mut Strain,
     pub clock: &'a Clock,
     pub sender: &'a Sender,
     pub outputs: &'a mut Vec<Output>,

@@ -5,26 +5,33 @@
 //! warn their own members and neighbours. The members put off elections, and the neighbours' bulk loads wait. Other writes
 //! are refused as promptly as ever, and a site that is already cut off has warned nobody.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::Moment;
+use tidemark_base::{Moment, SiteId};
 
 use crate::Tuning;
+use crate::context::Context;
+use crate::run::WriteSet;
+use crate::site::Event;
 
 /// Several times what a row takes, for a busy machine's sake.
 const TIME_PER_ROW: Duration = Duration::from_micros(5);
 
 pub(super) struct Strain {
-    tuning: Tuning,
+    context: Arc<Context>,
     /// Until when this site may be silent, and how much of that its members have been told.
     until: Moment,
     told_until: Moment,
     /// Until when it may send a large update.
     sends_until: Moment,
+    /// Until when each neighbour has warned that it may be silent.
+    neighbours: BTreeMap<SiteId, Moment>,
 }
 
-/// The same, as it goes in a ping.
+/// A site's own strain, as it goes in a ping.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Warning {
     silent_for: Duration,
@@ -32,30 +39,57 @@ pub(crate) struct Warning {
 }
 
 impl Strain {
-    pub fn new(tuning: &Tuning) -> Self {
-        Self { tuning: tuning.clone(), until: Moment(0), told_until: Moment(0), sends_until: Moment(0) }
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, until: Moment(0), told_until: Moment(0), sends_until: Moment(0), neighbours: BTreeMap::new() }
     }
 
-    pub fn is_on(&self, now: Moment) -> bool {
-        now < self.until
+    /// Whether this site or any neighbour has warned that it may be silent now.
+    pub fn is_anywhere(&self, now: Moment) -> bool {
+        now < self.until || self.neighbours.values().any(|&until| now < until)
     }
 
-    /// This site is about to commit so many `rows`, though it may first wait for their fences.
-    pub fn expect_commit(&mut self, now: Moment, rows: usize, is_copied: bool) {
-        let until = now + time_to_commit(&self.tuning, rows);
+    /// Whether `site` has warned that it may be silent at some time after `moment`.
+    pub fn lasts_past(&self, moment: Moment, site: SiteId) -> bool {
+        self.neighbours.get(&site).is_some_and(|&until| moment < until)
+    }
+
+    /// This site is about to commit `writes`, though it may first wait for their fences. Says whether they are enough
+    /// to warn of.
+    pub fn expect_commit(&mut self, now: Moment, writes: &WriteSet) -> bool {
+        if writes.len() < self.context.tuning.strain_from_rows {
+            return false;
+        }
+        let until = now + time_to_commit(&self.context.tuning, writes.len());
         self.until = self.until.max(until);
-        if is_copied {
+        let is_copied = |fragment| self.context.holding(fragment).is_some_and(|held| !held.audience.is_empty());
+        if writes.fragments().any(is_copied) {
             self.sends_until = self.sends_until.max(until);
         }
+        true
     }
 
-    /// Takes in a neighbour's warning, and returns until when that neighbour may be silent, if at all.
-    pub fn hear(&mut self, now: Moment, warning: Warning) -> Option<Moment> {
-        let longest = longest_strain(&self.tuning);
-        if !warning.sends_for.is_zero() {
-            self.until = self.until.max(now + (warning.sends_for.min(longest) + self.tuning.wait_max).min(longest));
+    /// A large update renews the strain as it enters the log and as it leaves, however late that is.
+    pub fn note_passing(&mut self, now: Moment, events: &[Event]) {
+        let sizes = events.iter().flat_map(Event::updates).map(|update| update.writes.len());
+        let rows = sizes.filter(|&rows| rows >= self.context.tuning.strain_from_rows).sum();
+        if rows > 0 {
+            self.until = self.until.max(now + time_to_commit(&self.context.tuning, rows));
         }
-        (!warning.silent_for.is_zero()).then(|| now + warning.silent_for.min(longest))
+    }
+
+    /// The large updates that a neighbour warns of will strain this site too.
+    pub fn expect_updates(&mut self, now: Moment, warning: Warning) {
+        let (tuning, longest) = (&self.context.tuning, longest_strain(&self.context.tuning));
+        if !warning.sends_for.is_zero() {
+            self.until = self.until.max(now + (warning.sends_for.min(longest) + tuning.wait_max).min(longest));
+        }
+    }
+
+    pub fn expect_silence(&mut self, now: Moment, site: SiteId, warning: Warning) {
+        if !warning.silent_for.is_zero() {
+            let until = self.neighbours.entry(site).or_default();
+            *until = (*until).max(now + warning.silent_for.min(longest_strain(&self.context.tuning)));
+        }
     }
 
     pub fn warning(&self, now: Moment) -> Warning {
@@ -64,7 +98,7 @@ impl Strain {
 
     /// How long this site may be silent, if that is news which should be passed on at once.
     pub fn take_news(&mut self, now: Moment) -> Option<Duration> {
-        let is_news = self.until.since(self.told_until.max(now)) > self.tuning.silence;
+        let is_news = self.until.since(self.told_until.max(now)) > self.context.tuning.silence;
         is_news.then(|| {
             self.told_until = self.until;
             self.until.since(now)

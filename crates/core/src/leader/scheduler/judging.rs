@@ -128,7 +128,7 @@ impl Scheduler {
             self.schema_changes.push(position);
         }
         // It may have waited for longer than the first warning lasted.
-        turn.contacts.warn_of(turn.now, &ran.writes);
+        turn.strain.expect_commit(turn.now, &ran.writes);
         turn.ahead.keep_until_stored(ran.writes.share.take());
         turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
         self.grant_place(turn, transaction);

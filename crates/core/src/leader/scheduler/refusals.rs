@@ -97,7 +97,7 @@ impl Scheduler {
 impl Transaction {
     /// A bulk load's time does not run out while large transactions are holding up the sites around it.
     pub(super) fn bear_with_strain(&mut self, turn: &Turn, tuning: &Tuning) {
-        if self.is_bulk && !self.has_timeout && turn.contacts.is_any_strained(turn.now) {
+        if self.is_bulk && !self.has_timeout && turn.strain.is_anywhere(turn.now) {
             let waited = turn.time.since(self.began);
             let patience = tuning.wait_max.min(tuning.aside_time_max.saturating_sub(waited));
             self.deadline = self.deadline.max(turn.now + patience);
@@ -108,14 +108,13 @@ impl Transaction {
 impl Turn<'_> {
     /// Whether `site` warned of its silence, be that going on now or over `since`.
     fn is_excused(&self, site: SiteId, since: Moment) -> bool {
-        self.contacts.is_strained_after(if self.contacts.is_silent(self.now, site) { self.now } else { since }, site)
+        self.strain.lasts_past(if self.contacts.is_silent(self.now, site) { self.now } else { since }, site)
     }
 
     fn lost_among(&self, peers: &[SiteId], since: Moment, is_bulk: bool) -> Option<Refusal> {
-        let is_silent = |peer| self.contacts.has_been_silent(self.now, since, peer);
-        let is_lost = |&peer: &SiteId| {
-            is_silent(peer) && !(is_bulk && self.is_excused(peer, since)) || self.sender.is_reseeding(peer)
-        };
+        let is_awaited = |peer| is_bulk && self.is_excused(peer, since);
+        let is_missing = |peer| self.contacts.has_been_silent(self.now, since, peer) && !is_awaited(peer);
+        let is_lost = |&peer: &SiteId| is_missing(peer) || self.sender.is_reseeding(peer);
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
     }
 

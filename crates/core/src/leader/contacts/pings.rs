@@ -1,0 +1,124 @@
+//! The pings that leaders exchange. Each echoes the other's latest, which proves the link both ways, and says how far
+//! the other's stream has got here.
+
+use std::time::Duration;
+
+use tidemark_base::{Moment, NodeId, SiteId};
+
+use super::{Contact, Contacts, Heard};
+use crate::Term;
+use crate::leader::Surroundings;
+use crate::leader::strain::{Strain, Warning};
+use crate::leader::timetable::News;
+use crate::message::{Body, Ping, Progress, Reply};
+use crate::site::Frontier;
+
+impl Contacts {
+    pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
+        let contact = self.contact(writer);
+        contact.gap = contact.gap.max(sent);
+    }
+
+    pub fn note_relayed(&mut self, writer: SiteId, sent: (Term, Moment)) {
+        let contact = self.contact(writer);
+        contact.relayed = contact.relayed.max(sent);
+    }
+
+    /// Takes in a ping, and returns its news of this site's stream unless that is stale.
+    pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping, strain: &mut Strain) -> Option<&'a Progress> {
+        let (term, silence) = (self.term, self.context.tuning.silence);
+        strain.expect_updates(now, ping.strain);
+        let contact = self.contact(from.site);
+        let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
+        if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
+            return None;
+        }
+        let is_new_leader = previous.is_none_or(|(term, _)| term < ping.term);
+        let is_calling = ping.wants_reply && !contact.is_active(now);
+        contact.is_ping_due |= is_new_leader || is_calling;
+        contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
+        contact.interest.clone_from(&ping.interest);
+        strain.expect_silence(now, from.site, ping.strain);
+        if ping.wants_reply {
+            contact.wanted_until = now + 2 * silence;
+        }
+        let reply = ping.reply.as_ref().filter(|reply| reply.term == term && reply.echo.0 <= now)?;
+        let (echo, held) = reply.echo;
+        contact.reachable_at = contact.reachable_at.max(echo - reply.doubt);
+        if echo > contact.echo {
+            if contact.is_silent(now, silence) {
+                contact.returned_at = now;
+            }
+            (contact.echo, contact.answered_at) = (echo, now);
+            contact.round_trip = Some(now.since(echo).saturating_sub(held));
+        }
+        contact.visible_through = reply.progress.visible_through;
+        Some(&reply.progress)
+    }
+
+    /// `ahead` is the frontier with all that this leader has accepted.
+    pub fn ping(
+        &mut self,
+        around: &mut Surroundings,
+        ahead: &Frontier,
+        timetable: &News,
+        strain: Warning,
+        is_beat: bool,
+    ) {
+        let (now, heartbeat) = (around.now, self.context.tuning.heartbeat);
+        // A lineage that is not committed yet could still be replaced by another.
+        let Some(lineage) = around.replica.view.frontier.lineage else { return };
+        for (&site, contact) in &mut self.sites {
+            let has_fences = !ahead.inbox(site).fences.is_empty();
+            let is_due = std::mem::take(&mut contact.is_ping_due)
+                || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat);
+            if !is_due {
+                continue;
+            }
+            contact.pinged_at = now;
+            let ping = Ping {
+                term: self.term,
+                lineage,
+                sent: now,
+                time: around.time.at(now),
+                timetable: timetable.clone(),
+                strain,
+                interest: self.interest.in_writer(&self.context, site),
+                wants_reply: now < contact.needed_until,
+                reply: contact.reply(around, site, ahead),
+            };
+            // A site that has gone quiet may have a new leader.
+            let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
+            let nodes =
+                self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
+            around.outputs.extend(nodes.map(|node| Body::Ping(ping.clone()).to(node)));
+        }
+    }
+}
+
+impl Contact {
+    /// Whether a beat should bring it a ping. A writer with fences here needs recent proof that it is heard. For the
+    /// rest, every other beat will do.
+    fn is_due_at_beat(&self, now: Moment, has_fences: bool, heartbeat: Duration) -> bool {
+        let needs_every_beat = has_fences || now < self.busy_until;
+        self.is_active(now) && (needs_every_beat || now.since(self.pinged_at) >= heartbeat * 3 / 2)
+    }
+
+    /// The answer to its latest ping.
+    fn reply(&self, around: &Surroundings, site: SiteId, ahead: &Frontier) -> Option<Reply> {
+        let (heard, stored) = (self.heard.as_ref()?, &around.replica.view.frontier);
+        let inbox = stored.inbox(site);
+        let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
+        let progress = Progress {
+            lineage: inbox.lineage,
+            confirmed: inbox.received,
+            accepted: ahead.inbox(site).received,
+            visible_through: inbox.mark.min(stored.mark()),
+            reseed: inbox.reseed,
+            gap: for_leader(self.gap),
+            relayed: for_leader(self.relayed),
+        };
+        let doubt = heard.at.since(around.majority_at);
+        Some(Reply { term: heard.term, echo: (heard.sent, around.now.since(heard.at)), doubt, progress })
+    }
+}
