@@ -3,15 +3,19 @@
 //! Holders that are equally far along and behind the same relay share a packet. There are no timers for lost packets:
 //! empty ones keep coming, a holder reports any that does not follow on, and the stream goes back to where it stands.
 
-use std::collections::{BTreeMap, VecDeque};
+mod cursor;
+mod recent;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Moment, SiteId, Tick};
 
+use self::cursor::Cursor;
+use self::recent::Recent;
 use super::Surroundings;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
-use super::route::Route;
 use super::tides::Tides;
 use crate::context::Context;
 use crate::message::{Body, Progress};
@@ -24,46 +28,16 @@ pub(super) struct Sender {
     term: Term,
     /// For each holder that has told this leader where it stands.
     cursors: BTreeMap<SiteId, Cursor>,
-    /// The last records, each with its log entry and its size.
-    recent: VecDeque<(LogIndex, Record, usize)>,
-    recent_bytes: usize,
+    recent: Recent,
     /// A holder that has more of the stream than this site has, and the first entry proposed since it said so.
     doubt: Option<(SiteId, Option<LogIndex>)>,
     /// The next tide, to announce.
     tide: Tick,
 }
 
-struct Cursor {
-    confirmed: StreamNumber,
-    accepted: StreamNumber,
-    /// All that is for the holder up to here has been sent.
-    sent: StreamNumber,
-    /// What the holder has if no packet was lost. Before `sent` when the records between were not for it.
-    after: StreamNumber,
-    mark: Tick,
-    /// Whether the holder's clock or reads wait on this site's marks.
-    needs_marks: bool,
-    /// The last record that should not wait for the next mark.
-    urgent: StreamNumber,
-    sent_at: Moment,
-    rewound_at: Moment,
-    in_flight: VecDeque<(StreamNumber, usize)>,
-    in_flight_bytes: usize,
-    route: Route,
-    reseed: Option<Reseed>,
-}
-
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self {
-            context,
-            term,
-            cursors: BTreeMap::new(),
-            recent: VecDeque::new(),
-            recent_bytes: 0,
-            doubt: None,
-            tide: Tick(0),
-        }
+        Self { context, term, cursors: BTreeMap::new(), recent: Recent::default(), doubt: None, tide: Tick(0) }
     }
 
     pub fn is_reseeding(&self, holder: SiteId) -> bool {
@@ -81,9 +55,7 @@ impl Sender {
                 self.cursors.entry(*site).and_modify(|cursor| cursor.urgent = record.number);
             }
         }
-        let bytes = record.bytes();
-        self.recent_bytes += bytes;
-        self.recent.push_back((index, record, bytes));
+        self.recent.push(index, record);
     }
 
     pub fn note_progress(&mut self, now: Moment, holder: SiteId, progress: &Progress, outbox: &Outbox) {
@@ -95,17 +67,7 @@ impl Sender {
         }
         let is_new = !self.cursors.contains_key(&holder);
         let cursor = self.cursors.entry(holder).or_insert_with(|| Cursor::new(&self.context, now, holder));
-        cursor.confirmed = cursor.confirmed.max(progress.confirmed);
-        cursor.accepted = progress.accepted;
-        cursor.route.note_relayed(progress.relayed);
-        while let Some((_, bytes)) = cursor.in_flight.pop_front_if(|(through, _)| *through <= cursor.confirmed) {
-            cursor.in_flight_bytes -= bytes;
-        }
-        if let Some(reseed) = &mut cursor.reseed {
-            reseed.note_progress(progress.reseed);
-        }
-        let is_reseeded = cursor.reseed.take_if(|reseed| reseed.is_done(progress.confirmed)).is_some();
-        if is_new || is_reseeded || progress.gap > cursor.rewound_at {
+        if cursor.note_progress(progress) || is_new {
             cursor.rewind(now, outbox);
         }
     }
@@ -172,16 +134,9 @@ impl Sender {
             let addressed = state.outbox.holders.get(&holder).map_or(StreamNumber(0), |holder| holder.addressed);
             let has_records = addressed > cursor.sent;
             cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
-            // The oldest packet does not count, or one large transaction would hold up the marks behind it.
-            let oldest_bytes = cursor.in_flight.front().map_or(0, |(_, bytes)| *bytes);
-            let has_room = cursor.in_flight_bytes - oldest_bytes < tuning.in_flight_bytes_max;
-            let mark = state.frontier.mark();
-            let has_new_mark =
-                mark.since(cursor.mark) >= tuning.mark_interval / 2 || cursor.mark < tides.last && tides.last <= mark;
-            let is_due =
-                has_room && (cursor.urgent > cursor.sent || has_new_mark && (cursor.needs_marks || has_records));
-            let is_quiet = is_beat && now.since(cursor.sent_at) >= tuning.heartbeat * 3 / 2;
-            if is_due || is_quiet {
+            let has_room = cursor.has_room(tuning);
+            let is_due = has_room && cursor.has_news(has_records, state.frontier.mark(), tides.last, tuning);
+            if is_due || is_beat && cursor.is_quiet(now, tuning) {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
             }
         }
@@ -197,11 +152,7 @@ impl Sender {
                 .outputs
                 .extend(test.zip(contacts.leader(relay)).map(|(packet, leader)| Body::Packet(packet).to(leader)));
         }
-        while let Some((.., bytes)) = self.recent.pop_front_if(|(index, ..)| {
-            *index <= around.replica.stored && self.recent_bytes > self.context.tuning.recent_bytes
-        }) {
-            self.recent_bytes -= bytes;
-        }
+        self.recent.trim(around.replica.stored, self.context.tuning.recent_bytes);
         Ok(has_more)
     }
 
@@ -238,19 +189,13 @@ impl Sender {
         let (state, bytes_max) = (&around.replica.state, self.context.tuning.packet_bytes);
         let Some(mut packet) = self.empty_packet(around, sent) else { return Ok(None) };
         if has_room && sent < state.outbox.last {
-            let first_recent = self.recent.front().map_or(u64::MAX, |(_, record, _)| record.number.0);
-            let skipped = (sent.0 + 1).checked_sub(first_recent);
-            let stored = if skipped.is_none() {
-                Outbox::read(&*around.replica.view.store, sent, bytes_max)?
-            } else {
-                Vec::new()
-            };
-            let recent = self.recent.range(skipped.map_or(self.recent.len(), |skipped| skipped as usize)..);
+            let is_stored = self.recent.after(sent).is_none();
+            let stored =
+                if is_stored { Outbox::read(&*around.replica.view.store, sent, bytes_max)? } else { Vec::new() };
             let mut bytes = 0;
             // After a restart the store may be ahead of the state.
-            for record in
-                stored.iter().chain(recent.map(|(_, record, _)| record)).take((state.outbox.last.0 - sent.0) as usize)
-            {
+            let unsent = (state.outbox.last.0 - sent.0) as usize;
+            for record in stored.iter().chain(self.recent.after(sent).into_iter().flatten()).take(unsent) {
                 packet.records.extend(record.part_for(holders, self.context.placement()));
                 (packet.through, packet.mark) = (record.number, record.mark);
                 bytes += record.bytes();
@@ -259,24 +204,14 @@ impl Sender {
                 }
             }
         }
-        let is_complete = packet.through == state.outbox.last;
-        if is_complete {
+        if packet.through == state.outbox.last {
             packet.mark = state.frontier.mark();
         }
         let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
-            packet.destinations.push(Destination { site: *site, after: Some(cursor.after) });
-            (cursor.sent, cursor.mark) = (packet.through, packet.mark);
-            cursor.sent_at = around.now;
-            if !is_complete {
-                cursor.urgent = state.outbox.last;
-            }
-            if bytes > 0 {
-                cursor.after = packet.through;
-                cursor.in_flight.push_back((packet.through, bytes));
-                cursor.in_flight_bytes += bytes;
-            }
+            let after = cursor.note_sent(around.now, &packet, bytes, &state.outbox);
+            packet.destinations.push(Destination { site: *site, after: Some(after) });
         }
         Ok(Some(packet))
     }
@@ -292,35 +227,5 @@ impl Sender {
             mark: Tick(0),
             tide: self.tide,
         })
-    }
-}
-
-impl Cursor {
-    fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
-        let needs_marks =
-            context.placement().holdings(holder).any(|(.., holding)| holding.marked_writers.contains(&context.site));
-        Self {
-            confirmed: StreamNumber(0),
-            accepted: StreamNumber(0),
-            sent: StreamNumber(0),
-            after: StreamNumber(0),
-            mark: Tick(0),
-            needs_marks,
-            urgent: StreamNumber(0),
-            sent_at: Moment(0),
-            rewound_at: now,
-            in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
-            route: Route::new(context, now, holder),
-            reseed: None,
-        }
-    }
-
-    /// Goes back to where the holder last said that it stood. [`Sender::begin_reseeds`] must look before any more is
-    /// sent, since the records from there on may be gone.
-    fn rewind(&mut self, now: Moment, outbox: &Outbox) {
-        (self.sent, self.after, self.urgent) = (self.accepted, self.accepted, outbox.last);
-        (self.mark, self.rewound_at, self.in_flight_bytes) = (Tick(0), now, 0);
-        self.in_flight.clear();
     }
 }
