@@ -3,7 +3,11 @@
 //! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction is set aside and run again when
 //! what it was waiting for has happened, or refused when that cannot happen in time. One that has its fences waits
 //! only for sites lower in the order, so nothing deadlocks.
+//!
+//! This file takes transactions in and wakes them. [`judging`] runs one, [`refusals`] ends those that cannot succeed,
+//! [`at_tides`] says when the clock must wait for them, and [`parties`] deals with `FOR UPDATE`.
 
+mod at_tides;
 mod judging;
 mod last_run;
 mod parties;
@@ -30,12 +34,9 @@ use super::warming::Warming;
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::site::{Event, Frontier, Limit};
+use crate::site::{Event, Limit};
 use crate::stream::{Notice, Sites};
 use crate::{DiskError, Outcome, Output, Queueing, Status, Term, View};
-
-/// This many transactions meeting fences in one period is more than chance.
-const PRESSING_COUNT: usize = 8;
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -145,39 +146,6 @@ impl Scheduler {
         self.places.wake_at(now).min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
     }
 
-    pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
-        let is_at_tide = frontier.clock() == tide;
-        let step = if is_at_tide { target } else { target.min(tide) };
-        !self.long.has_site() && !self.places.holds_clock(now, frontier, step, is_at_tide)
-    }
-
-    /// Whether the tide, which the clock has reached, should not turn yet. It waits for those that could run now,
-    /// and if the site `is_pressed`, for those that wait on fences from below.
-    pub fn holds_tide(&mut self, is_pressed: bool, is_too_slow: impl Fn(SiteId) -> bool) -> bool {
-        // Those that came later than the tide are not waited for, or a busy site would never move on.
-        let latecomers = *self.tide_latecomers.get_or_insert(TransactionId(self.next_id));
-        let has_runnable = self.waiting.has_woken() || self.fresh.front().is_some_and(|&first| first < latecomers);
-        has_runnable
-            || is_pressed && self.waiting.fencing_from_below(self.context.site).any(|writer| !is_too_slow(writer))
-    }
-
-    /// Whether, since the last call, fences have got in transactions' way so much that some might starve.
-    pub fn take_pressure(&mut self) -> bool {
-        std::mem::take(&mut self.is_pressed)
-    }
-
-    pub fn postpone_standing(&mut self, turn: &mut Turn) {
-        // A run that has the site to itself was judged by the fences as they stood.
-        if !self.long.has_site() {
-            self.fences.postpone_standing(turn);
-        }
-    }
-
-    pub fn turn_tide(&mut self, turn: &mut Turn) {
-        (self.tide_latecomers, self.fenced_count) = (None, 0);
-        self.fences.turn_tide(turn, &mut self.waiting);
-    }
-
     pub fn oldest_overlaid(&self) -> Position {
         self.long.oldest_overlaid()
     }
@@ -210,7 +178,8 @@ impl Scheduler {
             limit: None,
             waited_for: Vec::new(),
         };
-        if turn.view.store.is_waiting_for_disk() || self.overload.is_busy(waiting) || self.context.tuning.always_warms {
+        let is_worth_warming = turn.view.store.is_waiting_for_disk() || self.overload.is_busy(waiting);
+        if is_worth_warming || self.context.tuning.always_warms {
             self.warming.push(id, transaction.program.clone());
         } else {
             self.fresh.push_back(id);
@@ -278,38 +247,20 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Refuses those whose time is up, or whose wait is known to be hopeless.
     pub fn begin_poll(&mut self, turn: &mut Turn) {
         (self.spent, self.runs) = (0, 0);
         self.overload.note_poll(turn.now);
         self.warming.start_jobs(turn);
         self.long.follow_writes(turn.ahead);
         self.end_shelters(turn.now, turn.ahead);
-        if turn.now < self.sweep_at {
-            return;
-        }
-        self.places.expire(turn.now, &mut self.waiting);
-        self.sweep_at = turn.now + 2 * self.context.tuning.mark_interval;
-        self.waiting.wake(Blocker::Room);
-        self.transactions.values_mut().for_each(|transaction| transaction.bear_with_strain(turn, &self.context.tuning));
-        self.refuse_where(turn, |this, turn, transaction| {
-            let is_late = turn.now >= transaction.deadline && transaction.blocker != Some(Blocker::Aside);
-            this.hopeless(turn, transaction).or_else(|| is_late.then(|| this.blame(turn, transaction)))
-        });
-        self.count_parked(turn);
-        // No tide will turn to postpone them, and they would stop their holders' writers.
-        if turn.clock.stopped_by(turn.now).is_some() {
-            self.fences.lift_all_standing(turn.ahead, &mut self.waiting);
+        if turn.now >= self.sweep_at {
+            self.sweep(turn);
         }
     }
 
     pub fn run(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
         let is_in_batch = self.waiting.has_woken();
-        while self.spent < self.context.tuning.serial_units_max
-            && !turn.is_congested
-            && !turn.ahead.is_full(&self.context.tuning)
-            && !self.long.has_site()
-        {
+        while self.may_run_more(turn) {
             // Other sites are waiting for this tide to turn, so latecomers get their first run only after it has.
             let is_late = |id: &TransactionId| self.tide_latecomers.is_some_and(|first| *id >= first) && is_in_batch;
             let Some(id) = self.waiting.next_woken().or_else(|| self.fresh.pop_front_if(|id| !is_late(id))) else {
@@ -325,6 +276,11 @@ impl Scheduler {
         Ok(())
     }
 
+    fn may_run_more(&self, turn: &Turn) -> bool {
+        let is_log_behind = turn.is_congested || turn.ahead.is_full(&self.context.tuning);
+        self.spent < self.context.tuning.serial_units_max && !is_log_behind && !self.long.has_site()
+    }
+
     fn carry_out(&mut self, turn: &mut Turn, id: TransactionId, mut transaction: Transaction, decision: Decision) {
         match decision {
             Decision::Wait(blocker) => {
@@ -334,7 +290,10 @@ impl Scheduler {
                 self.transactions.insert(id, transaction);
             }
             Decision::End(outcome) => {
-                let changes_schema = matches!(&outcome, Outcome::Finished(finished) if self.schema_changes.last() == Some(&finished.position));
+                let changes_schema = match &outcome {
+                    Outcome::Finished(finished) => self.schema_changes.last() == Some(&finished.position),
+                    _ => false,
+                };
                 let origin = self.forget(turn.ahead, id, transaction);
                 turn.ahead.record(Event::Conclude { origin, outcome, changes_schema });
             }

@@ -3,7 +3,7 @@
 use tidemark_base::{Fragment, Stop};
 
 use super::last_run::{LastRun, Resumed};
-use super::{Decision, PRESSING_COUNT, Scheduler, Transaction, Turn};
+use super::{Decision, Scheduler, Transaction, Turn};
 use crate::leader::ahead::Ahead;
 use crate::leader::long::Next;
 use crate::leader::needs::Needs;
@@ -152,10 +152,7 @@ impl Scheduler {
         if let Some(fence) = limit.fence {
             // However long it waits, its writer must go on hearing that someone is.
             turn.contacts.note_read(turn.now, limit.fragment);
-            self.fenced_count += 1;
-            self.is_pressed |= self.fenced_count >= PRESSING_COUNT
-                || turn.now.since(transaction.arrived) > self.context.tuning.stall / 2
-                || turn.ahead.frontier.inbox(limit.writer).is_standing(fence);
+            self.note_fenced(turn, transaction, limit.writer, fence);
         }
         transaction.limit = Some(limit);
         if !transaction.waited_for.contains(&limit.writer) {

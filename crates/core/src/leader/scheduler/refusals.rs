@@ -33,9 +33,26 @@ impl Scheduler {
         turn.lost_among(&request.peers, turn.now, request.is_bulk).or(is_overloaded.then_some(Refusal::Overloaded))
     }
 
+    /// Refuses those whose time is up, or whose wait is known to be hopeless.
+    pub(super) fn sweep(&mut self, turn: &mut Turn) {
+        self.places.expire(turn.now, &mut self.waiting);
+        self.sweep_at = turn.now + 2 * self.context.tuning.mark_interval;
+        self.waiting.wake(Blocker::Room);
+        self.transactions.values_mut().for_each(|transaction| transaction.bear_with_strain(turn, &self.context.tuning));
+        self.refuse_where(turn, |this, turn, transaction| {
+            let is_late = turn.now >= transaction.deadline && transaction.blocker != Some(Blocker::Aside);
+            this.hopeless(turn, transaction).or_else(|| is_late.then(|| this.blame(turn, transaction)))
+        });
+        self.count_parked(turn);
+        // No tide will turn to postpone them, and they would stop their holders' writers.
+        if turn.clock.stopped_by(turn.now).is_some() {
+            self.fences.lift_all_standing(turn.ahead, &mut self.waiting);
+        }
+    }
+
     /// Counts the transactions that are no work for the near future: those in a queue, which run one by one, and those
     /// that wait for a site that is too slow to keep to the tides.
-    pub(super) fn count_parked(&mut self, turn: &Turn) {
+    fn count_parked(&mut self, turn: &Turn) {
         let is_parked = |transaction: &&Transaction| match transaction.blocker {
             Some(Blocker::Row(_) | Blocker::Place(_) | Blocker::Room | Blocker::Aside) => true,
             Some(Blocker::Mark(site) | Blocker::Lift(site, _)) => turn.contacts.is_too_slow(site),
@@ -46,11 +63,7 @@ impl Scheduler {
         self.parked = if matters { self.transactions.values().filter(is_parked).count() } else { 0 };
     }
 
-    pub(super) fn refuse_where(
-        &mut self,
-        turn: &mut Turn,
-        refusal: impl Fn(&Self, &Turn, &Transaction) -> Option<Refusal>,
-    ) {
+    fn refuse_where(&mut self, turn: &mut Turn, refusal: impl Fn(&Self, &Turn, &Transaction) -> Option<Refusal>) {
         let refused =
             self.transactions.iter().filter_map(|(&id, transaction)| Some((id, refusal(self, turn, transaction)?)));
         for (id, refusal) in refused.collect::<Vec<_>>() {
@@ -78,7 +91,7 @@ impl Scheduler {
     }
 
     /// The refusal for a transaction whose time is up.
-    pub(super) fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
+    fn blame(&self, turn: &Turn, transaction: &Transaction) -> Refusal {
         let refusal = match &transaction.blocker {
             _ if transaction.has_timeout => None,
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
