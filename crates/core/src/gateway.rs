@@ -26,7 +26,7 @@ pub(crate) struct Gateway {
     sent: BTreeMap<u64, Sent>,
     next_sequence: u64,
     /// Committed schema changes, whose answers wait until they are in force at every site.
-    spreading: Vec<(Ticket, Outcome, Position, Moment)>,
+    spreading: Vec<Spreading>,
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
     sweep_at: Moment,
@@ -62,6 +62,14 @@ struct Sent {
     term: Term,
     /// When to send it again in case it was lost, and how long that wait is.
     repeat: (Moment, Duration),
+}
+
+struct Spreading {
+    ticket: Ticket,
+    outcome: Outcome,
+    position: Position,
+    /// From then on it waits only for this node's own readers to see it.
+    deadline: Moment,
 }
 
 impl Gateway {
@@ -128,7 +136,13 @@ impl Gateway {
         let ticket = self.sent.remove(&sequence)?.open.ticket;
         match outcome {
             Outcome::Finished(finished) if changes_schema => {
-                self.spreading.push((ticket, outcome.clone(), finished.position, now + self.context.tuning.wait_max));
+                let deadline = now + self.context.tuning.wait_max;
+                self.spreading.push(Spreading {
+                    ticket,
+                    outcome: outcome.clone(),
+                    position: finished.position,
+                    deadline,
+                });
                 None
             }
             _ => Some((ticket, outcome.clone())),
@@ -136,8 +150,8 @@ impl Gateway {
     }
 
     pub fn note_spread(&mut self, through: Position, outcomes: &mut Vec<(Ticket, Outcome)>) {
-        let spread = self.spreading.extract_if(.., |(_, _, position, _)| *position <= through);
-        outcomes.extend(spread.map(|(ticket, outcome, ..)| (ticket, outcome)));
+        let spread = self.spreading.extract_if(.., |change| change.position <= through);
+        outcomes.extend(spread.map(|change| (change.ticket, change.outcome)));
     }
 
     /// Answers what cannot go on, and returns what is to go to the leader.
@@ -155,7 +169,8 @@ impl Gateway {
             let open = self.held.pop_front().expect("they were counted");
             let is_late = now >= open.deadline;
             let may_wait = reach.has_majority || open.request.is_bulk && reach.is_strained;
-            if open.is_cancelled || is_late && open.request.timeout.is_some() {
+            let has_timed_out = is_late && open.request.timeout.is_some();
+            if open.is_cancelled || has_timed_out {
                 outputs.push(refuse(open.ticket, Refusal::TimedOut));
             } else if is_late || !may_wait {
                 outputs.push(refuse(open.ticket, Refusal::Unreachable(self.context.site)));
@@ -201,11 +216,8 @@ impl Gateway {
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let grace = if (is_with_leader || reach.is_strained) && !reach.is_disk_full {
-                tuning.wait_max + 2 * tuning.aside_time_max
-            } else {
-                Duration::ZERO
-            };
+            let expects_outcome = (is_with_leader || reach.is_strained) && !reach.is_disk_full;
+            let grace = if expects_outcome { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
                 return false;
@@ -220,10 +232,9 @@ impl Gateway {
             }
             true
         });
-        let overdue = self.spreading.extract_if(.., |(.., position, deadline)| {
-            now >= *deadline && (*position <= reach.published || reach.is_disk_full)
-        });
-        outputs.extend(overdue.map(|(ticket, outcome, ..)| Output::Answer { ticket, outcome }));
+        let may_answer = |change: &Spreading| change.position <= reach.published || reach.is_disk_full;
+        let overdue = self.spreading.extract_if(.., |change| now >= change.deadline && may_answer(change));
+        outputs.extend(overdue.map(|Spreading { ticket, outcome, .. }| Output::Answer { ticket, outcome }));
     }
 }
 

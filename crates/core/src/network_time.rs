@@ -3,6 +3,7 @@
 //! It starts from the wall clock and then runs on the monotonic one, so a wall clock that jumps back or far changes
 //! nothing. Sites pass it on, and whoever is behind jumps forward: otherwise a site whose clock is an hour ahead would
 //! grant fences that start an hour from now. No site's clock passes it, so lag measured against it is never too small.
+//! Between jumps it eases back toward a plausible wall clock.
 
 use std::time::Duration;
 

@@ -145,10 +145,9 @@ impl LongRuns {
         if turn.now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
             return Next::Refuse(Refusal::TimedOut);
         }
-        if long.is_crowded_out && !self.context.room.is_clear() {
-            return Next::Wait(Blocker::Room);
-        }
-        if self.running >= RUNNING_MAX || self.alone.is_some() || is_alone && turn.now < self.alone_from {
+        let lacks_memory = long.is_crowded_out && !self.context.room.is_clear();
+        let is_too_soon = is_alone && turn.now < self.alone_from;
+        if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
             return Next::Wait(Blocker::Room);
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);

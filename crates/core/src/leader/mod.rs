@@ -86,6 +86,13 @@ pub(crate) struct Surroundings<'a> {
     pub outputs: &'a mut Vec<Output>,
 }
 
+impl Surroundings<'_> {
+    /// Whether other sites' rows should be dropped for now. They will be sent again.
+    fn takes_no_rows(&self) -> bool {
+        self.is_congested || self.is_disk_full
+    }
+}
+
 impl Leader {
     pub fn new(context: Arc<Context>, now: Moment, state: &SiteState, lineage: Lineage) -> Self {
         let term = state.applied.term;
@@ -206,9 +213,8 @@ impl Leader {
         if self.tides.timetable.hear(around.time.at(around.now), &ping.timetable) {
             self.contacts.ping_all_soon(around.now);
         }
-        if self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage)
-            && let Some(progress) = self.contacts.hear(around.now, from, ping, &mut self.strain)
-        {
+        let is_genuine = self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage);
+        if is_genuine && let Some(progress) = self.contacts.hear(around.now, from, ping, &mut self.strain) {
             self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
         }
         Ok(())
@@ -243,11 +249,8 @@ impl Leader {
         let entry = self.ahead.seal(now, &self.context.tuning).inspect(|events| self.strain.note_passing(now, events));
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
-        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(self.clock.wake_at(
-            now,
-            around.time,
-            &self.tides.timetable,
-        ));
+        let clock_at = self.clock.wake_at(now, around.time, &self.tides.timetable);
+        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(clock_at);
         Ok(entry)
     }
 
@@ -310,9 +313,9 @@ impl Leader {
                 return Ok(());
             }
             if self.ahead.frontier.clock() == self.tides.next {
-                if self.scheduler.holds_tide(self.tides.is_pressed(around.now), |site| self.contacts.is_too_slow(site))
-                    && self.tides.may_hold(around.now)
-                {
+                let is_pressed = self.tides.is_pressed(around.now);
+                let wants_hold = self.scheduler.holds_tide(is_pressed, |site| self.contacts.is_too_slow(site));
+                if wants_hold && self.tides.may_hold(around.now) {
                     return Ok(());
                 }
                 let time = around.time.at(around.now);

@@ -31,7 +31,8 @@ impl Leader {
             return self.contacts.note_gap(writer, packet.sent);
         }
         let has_news = packet.through > inbox.received || packet.mark > inbox.mark;
-        if !has_news || !packet.records.is_empty() && (around.is_congested || around.is_disk_full) {
+        let is_too_much = !packet.records.is_empty() && around.takes_no_rows();
+        if !has_news || is_too_much {
             return;
         }
         let new =
@@ -61,7 +62,7 @@ impl Leader {
         };
         let is_genuine =
             inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
-        if !follows_on || !is_genuine || progress.base <= inbox.received || around.is_congested || around.is_disk_full {
+        if !follows_on || !is_genuine || progress.base <= inbox.received || around.takes_no_rows() {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.

@@ -28,7 +28,7 @@ pub(super) enum Blocker {
     Row(Bytes),
     /// Its party's being first in the queues for the rows that it has selected `FOR UPDATE`.
     Place(Party),
-    /// A thread, or the site to itself, for a long run.
+    /// A thread, memory, or the site to itself, for a long run.
     Room,
     /// The end of its long run.
     Aside,

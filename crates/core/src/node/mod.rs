@@ -139,17 +139,7 @@ impl Node {
             self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
         }
 
-        let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
-        // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
-        let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
-        let reach = Reach {
-            leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
-            has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
-            is_disk_full: self.consensus.is_disk_full,
-            published: self.replica.view.position(),
-            is_strained: self.consensus.is_strained(now),
-        };
-        for errand in self.gateway.poll(now, reach, outputs) {
+        for errand in self.gateway.poll(now, self.reach(now), outputs) {
             self.send_to_leader(now, errand);
         }
         self.lead(now)?;
@@ -230,6 +220,19 @@ impl Node {
         if away > usual {
             self.dazed_until = now + usual;
             self.leader.iter_mut().for_each(|leader| leader.excuse_silence(now, away));
+        }
+    }
+
+    fn reach(&self, now: Moment) -> Reach {
+        let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
+        // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
+        let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
+        Reach {
+            leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
+            has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
+            is_disk_full: self.consensus.is_disk_full,
+            published: self.replica.view.position(),
+            is_strained: self.consensus.is_strained(now),
         }
     }
 
