@@ -78,7 +78,9 @@ fn every_promise_holds_while_fences_open_and_close() {
         scope.spawn(|| cluster.run("verify --dir data --beside --open-fences --seconds 16 --record history"));
         eventually(|| cluster.status().to_string(), |status| status.contains(r#""fences_open":1"#));
     });
-    let said = cluster.run("verify --judge history");
+    // Progress is judged only within the times that a log gives.
+    std::fs::write(cluster.path("calm"), r#"{"from": 0, "to": 9e9}"#).unwrap();
+    let said = cluster.run("verify --judge history --fault-log calm");
     assert!(said.ends_with("no anomaly\n"), "{said}");
 }
 

@@ -36,7 +36,7 @@ fn set(id: u32, free: u32) -> String {
     format!("UPDATE pools SET free = {free} WHERE owner = 'A' AND id = {id}")
 }
 
-/// All 200 turns of a round must commit. Only a turn that outlasts a place excuses a round, which then does not count.
+/// All 200 turns of a round must commit. A turn that outlasts a place excuses a few, and the round is repeated.
 #[test]
 fn clients_that_select_for_update_take_turns() {
     let cluster = one_site();
@@ -59,6 +59,7 @@ fn clients_that_select_for_update_take_turns() {
         let commits = turns.iter().filter(|(has_committed, _)| *has_committed).count();
         total += commits;
         assert_eq!(cluster.try_sql("A", &lock(1)).unwrap(), total.to_string());
+        assert!(commits >= 190, "only {commits} of 200 committed");
         let was_stalled = turns.iter().any(|(_, took)| *took >= PLACE_MAX);
         assert!(commits == 200 || was_stalled, "only {commits} of 200 committed, though no place can have expired");
         commits
