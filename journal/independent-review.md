@@ -114,3 +114,26 @@ Someone who had written none of them read each.
 - **The simulator's check of what a node applied** [now looks at its unsynced log too](slow-disks.md). Side by side over 1,000 seeds, the new one never saw fewer entries than the
   old, and always saw all that were applied. Where they differed, 9 times, the old one had read an entry that was about to be overwritten. With a node
   made to apply one entry too early, and the check of majorities turned off, it failed 30 of 200 seeds.
+
+## A third look: the tests that changed, and where the core's changes meet
+
+Someone who had written none of it read every change to a test since faefc5f.
+
+| the change | was the old check wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `door.rs` no longer expects one idle connection to cause `53300`. | Yes: it required that a stranger who says nothing can keep a terminal out. | Yes. A full node still gives `53300`, as does a crowd of strangers, and the registry's test has the limit of one. |
+| `verify` leaves cancelled attempts out of its progress. | It had none. | Yes. Only the new clients cancel, so all that was counted still is, and every other promise holds for them. |
+| `verify --fault-log`. | No. | A run with its own faults is judged as before. Without a log, no share of successes is judged, so the test of opening fences could have passed with most writes refused. It now gives a calm. |
+| `hot_rows.rs` wants 200 of 200, and repeats a round in which a turn outlasted its place. | Only loose. | No: such a round could lose any number. Every round must again commit 190. |
+| The simulator's readers try again when out of room. | It had no such refusal, and sessions do the same. | Not quite: any such refusal was excused, so a leak would have passed. The room must now be crowded then, and clear in the end. |
+| The tests of unique indexes. | Yes: they required an index to be made over duplicates elsewhere. | Stricter in that. They had lost updates, new values and the statement's own site during the build, which are back. |
+
+The other assertions that went were of things that went, or are now supported: `key::skip`, a date read as a timestamp, five refused forms of SQL, and
+the share of slow reads. No count of seeds and no limit of `verify` changed. Seeds do mean other runs, since they draw one more setting.
+
+**One fault where two changes met.** A large commit's warning puts off elections and the verdict on a hung disk, and a neighbour's bulk load renews it
+for as long as it lasts. In the simulator, 20 s into such a load, a leader with a hung disk still led, so did one that could not hear its members, and a follower with
+a hung disk answered `40003`. No silence is now excused for longer than the longest single warning, 14 s (`neighbours_load.rs`). Less might do, but was not measured under load.
+
+The random seeds never write enough to warn. With the threshold at three rows, 2,965 of 3,000 passed. The other 35 each stopped at a write that took longer than its limit,
+5.5 s at most, which is the promptness that a large commit is documented to cost. So that setting is not among the seeds.
