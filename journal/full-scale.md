@@ -1,64 +1,95 @@
 # 600 million records: what a hundred times the data showed
 
-**The problem.** Everything had been measured at 6 million records, where a store fits in its cache. [docs/scale.md](../docs/scale.md)
-has the run on 42 machines. No answer was found wrong, but CPU went from 357 to 769 µs a transaction and the p99 crept up.
+**The problem.** Everything had been measured at 6 million records, where a store fits in its cache. The first run on 42
+machines (`ca61dd8`, 18 minutes) found no wrong answer, but CPU went from 357 to 769 µs a transaction, a typical second's p99
+crept from 158 to 220 ms, and no history was recorded. [docs/scale.md](../docs/scale.md) has the last run. In between, the data
+stayed loaded and builds were swapped by rolling restarts. Every node noted its threads' CPU, its host's steal and the period.
 
-## A hot row's tombstones rewrote the whole store
+## Much of the added CPU was not due to size
 
-The expected cost was cold reads. But CPU was already 614 µs while the kernel still cached every file, and followers, which
-otherwise write 1 or 2 MB a second, wrote 20 to 40 for half a minute at a time. RocksDB's manifest showed why. Every few minutes:
+| µs a transaction, by thread | core | clients | apply | log | warming | compaction | sweeping | all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 million, `964ec5c`, on new machines | 149 | 106 | 49 | 23 | 0 | 7 | 5 | 351 |
+| 600 million, the same build, 15 minutes later | 203 | 163 | 69 | 33 | 142 | 72 | 29 | 724 |
+| 6 million, `71117e4`, 50 minutes later | 220 | 155 | 66 | 32 | 0 | 15 | 5 | 509 |
+| 600 million, `e411e84`, just after that | 218 | 149 | 63 | 28 | 44 | 61 | 24 | 603 |
 
-    level 5: 1 file, 9 MB, marked  +  level 6: 10 files, 670 MB  ->  level 6: 11 files, 673 MB
+The log's thread does the same work at any size, yet it rose by 43%, like those for clients and for applying. The third row shows
+that size had nothing to do with it. The shared hosts had most likely grown busier: they took 0.5 cores from our machines at
+first, and 2 to 6 later. **A reference must be run next to the run that it is for.** What size really adds is in the last three kinds.
 
-The store [marks a file](state-store.md) that holds a long run of tombstones, to hurry it to the last level. That file also
-holds scattered bookings from the whole key space, so it overlaps every file below. RocksDB cuts a file that overlaps too
-much, but "too much" is `max_compaction_bytes`, by default 734 MB here. At 6 million records the same rewrite is 30 MB at most, and nobody saw it.
+## The drift
 
-One line in `column_family`, in `crates/store/src/state/options.rs`, cuts such files:
-`options.set_max_compaction_bytes(4 * buffer_bytes)`. A marked file then takes 20 to 70 MB with it.
+It came back at once with the old build: from 170 to 200 ms in seven minutes, with the period going from 143 to 167 ms. A
+booking then ran again at its tide, in series with every other site's, so the period followed the slowest leaders' speed. With
+[the second run's reads kept](second-runs.md), and the changes below, the same data gave 150 ms as soon as the restart ended.
+In the last run it stayed there for 30 minutes. What rise and fall remained followed the time that hosts took from leaders (r = 0.77).
+So the drift is gone, but its cause is not isolated. The ratchet below was also parting the sites' clocks then, which [lengthens the
+period](growth.md), and in the first run nothing kept the machines' clocks together at all.
 
-| 40 million records, 2 nodes, 12,000 a second, 200 s | written, GB | CPU, µs | booking p99, ms |
-| --- | --- | --- | --- |
-| machine A: without, then with | 1.94, 2.26 | 127, 134 | 69.1, 69.8 |
-| machine B: with, then without | 1.63, 3.19 | 163, 181 | 73.5, 74.0 |
+I had suspected old versions and tombstones under hot rows, and the scan in `cancel`. A profile of the busiest leader gave no sign of
+either. It was flat, with no function of ours or RocksDB's over 3%.
 
-That trial was too short and small to decide: the second run wrote more on both machines, whichever build it was. So for the
-fault run, one follower in each of 12 ports got the line, beside one that applied the same log without it.
+## Warming cost more than the disk did
 
-| sums over those followers | the controls | those that got the line |
+A leader ran each transaction once more on another thread, to fetch its rows, whenever a fifth of its reads were slow. At this size
+that was always. But the busiest leader made 1,000 reads of 0.16 ms a second: 16% of one thread. Switched while running, a minute each:
+
+| | always | never | always | never |
+| --- | --- | --- | --- | --- |
+| warming and core threads, µs | 311 | 245 | 310 | 246 |
+| a typical second's p99, ms | 151 | 157 | 157 | 159, then 183 |
+
+In the last half minute the busiest core thread was 57% busy without it, and hosts took over a core from other leaders. So
+warming now goes by the share of *time* that reads wait: it begins at 25% and ends at 15%. The busiest few leaders use it, on and off.
+
+## Compaction rewrote cold rows for hot rows' sake
+
+The store [marks a file](state-store.md) that holds a long run of tombstones, to hurry it to the last level. That file also held
+scattered bookings from the whole key space, so every few minutes 9 MB took all 670 MB below with it. RocksDB cuts a file that overlaps
+more than `max_compaction_bytes`, by default 734 MB here. Making it 59 MB took followers' writing from 68 to 31 MB/s, against controls
+that applied the same logs. A trial at 40 million records had been too small to show anything.
+
+Marked files were still 41% of compaction, since a hot table of 2,000 rows shared its files with millions of cold ones. So for six
+minutes the three nodes of every site ran three settings, on the same log:
+
+| seconds of CPU, over 14 nodes | marked files | all compaction |
 | --- | --- | --- |
-| written before, MB/s | 65 | 70 |
-| written after, MB/s | 68 | **31** |
-| cores before (10 ports with the same leader throughout) | 2.7 | 3.1 |
-| cores after | 3.2 | **2.1** |
+| as before | 118 | 289 |
+| **files cut where the layout changes** | 38 | 202 |
+| that, and a larger first level | 65 | 201 |
 
-The measured commit does not have the line. Its effect on the p99, on bulk loads and on very small budgets was not measured.
+Cutting at every table would help private tables too, but a thousand tables would make more files than a node may keep open.
+Sweeping deletions in key order, 64 to an iterator and a write, gained less than hoped: about 32 µs became 24 to 28, with other changes beside it.
 
-## The drift is not explained
+## A ratchet in the clock, found by the history
 
-A typical second's p99 held at 166 to 177 ms from minute 2 to 13, and reached 220 in minute 18. Memory was flat, and the
-cluster's CPU nearly so: 19.5 cores in minutes 6 to 8, and 19.7 in minutes 16 and 17. But the busiest port's leader went from
-1.45 to 1.76 cores, and its machine was only 17% idle in the last seconds, some of that our own measuring. Its threads that
-warm the cache took 0.65 cores, more than the core thread's 0.45. The slowest site sets [the period](tides.md) for all,
-so that leader is the suspect. The hosts also took more time from it: 0.03 cores, then 0.08. Minutes later, with the page
-cache back, the p99 was 150 to 200. The next run should have the line above, last an hour, and record each site's rounds.
+The first history on real machines had 8 understated lags, by 2 to 4 ms. The machines' clocks were 47 ms apart, which the promise
+excuses, so they were set to within 1 ms and the check was left as it was. The next history had 1,131. Its positions and lags
+give each site's idea of the time, and those were 40 to 50 ms apart, and parting further, though the wall clocks agreed.
 
-## Refusals with no fault injected
+A node takes any later time that it hears, and never went back. Our way of setting clocks wobbled by a fraction of a millisecond. Each time
+that one member's was slewed back, the others had already followed it forward, and then pulled it forward again. Distant sites heard of the gain late, and understated their lag by up to
+their distance. On one machine all nodes share a clock, so no test could see it. Now the time eases back to a plausible wall clock, by
+200 parts in a million. A unit test with two wobbling clocks ends 125 ms ahead without that, and under 1 ms with it.
+The last history, with the same seed and the same faults, had none. It is weaker proof than the test, since every node had been
+restarted just before, and a ratchet would have had only 12 minutes to turn.
 
-There were three bursts. The first two were between one pair of ports, each blaming the other, with nothing in any log.
-The first guess, made before reading the counters, was shedding behind cold reads; but there was no `53T01`. Then UDP probes
-were run between the leaders' machines, outside Tidemark. In the very second of the third burst they lost NLRTM's leader for 0.7
-to 1.05 s. That is a cut, and the promise is to refuse within 500 ms. The first two look the same, but had no probe.
+## A rolling restart, and a driver that was the limit
 
-That one second cost several more: the p99 stayed near 700 ms for 3 s and 360 for 3 more, most likely because the period had
-learned the stall. It has since been made the median of 15 rounds instead of 5, which this run did not test.
+A stopping node closed all its connections at once. In a restart of all 42 at peak, 4,188 requests went out on connections that were
+already closed: far more than a round trip explains, so the farewells were probably dropped in a queue. A node now closes a few every 10 ms, for
+up to 2 s, and the last restart lost 83. But that one also had more drivers, and the two changes were not measured apart.
+
+One driver machine could not carry 30,000 terminals through a storm of logins. Its tunnel dropped 1.4 million packets, and
+it showed waits of 27 s while the leaders were nearly idle. A quote's median was 5 ms with it, and 1.5 ms with the four of the last run.
 
 ## Smaller things
 
-- The load went at the pace of the slowest port. Two were done within 190 s; CNSHA took 323, with two threads running its
-  batches at 70% each and half its machine idle. The driver has two loaders a site, and a node two such threads.
-- `bench --no-load` counted bookings one site after another, for 42 s. It now counts at all at once, in 4 s.
-- The final check scans about 100 million rows a port, and took 66 s.
-- The first pause fell between two windows and measured nothing, so another leader was paused at the end.
-- A restart script that did not wait for the old process to be gone lost 2 of 13 nodes to "address in use", although
-  they had logged "stopped". Wait for the process, as systemd does.
+- In the first run, three bursts of refusals came with no fault injected. The first guess was shedding behind cold reads. UDP probes
+  between the machines then showed that the network itself had stopped for up to a second, which is a cut.
+- Dropping the stores' files from the page cache every 2 s, as the first run did, also drops what a real kernel would keep. Taking
+  the memory away, as huge pages, is simpler and truer.
+- A restart script lost nodes to "address in use", twice. A process whose first thread has ended looks dead while the others
+  still hold its ports. Wait for it as systemd does.
+- Emptying the nodes one by one for a new run stopped some: a neighbour still had their data, and they would not go on without it.
