@@ -35,3 +35,4 @@ Three of the thousand seeds failed with "applied an entry of term 1 where anothe
 bug. But the checker did not see what a node applied. It inferred that from the node's *synced* log, where an old leader's entry was still
 waiting to be overwritten. It now lays the unsynced writes over that log first. The cheap way out, not to run ahead in just that case, would have
 passed too, and left every entry that was applied early unchecked. The check that a majority has synced whatever is applied was not touched. After that, 40,000 new seeds passed.
+Someone else then ran both checkers side by side: the new one saw every applied entry, and the old one had been skipping many.
