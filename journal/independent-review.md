@@ -137,3 +137,16 @@ a hung disk answered `40003`. No silence is now excused for longer than the long
 
 The random seeds never write enough to warn. With the threshold at three rows, 2,965 of 3,000 passed. The other 35 each stopped at a write that took longer than its limit,
 5.5 s at most, which is the promptness that a large commit is documented to cost. So that setting is not among the seeds.
+
+## Once more, on the final code
+
+A third reviewer, again with only the documents and the program (`bf24fcf`), ran the second's audit at peak on two new seeds: 7.6 million attempts and 44 fault episodes.
+Every safety check passed: none of 2.2 million acknowledged writes was lost, and 4.8 million reads equalled the replay. New probes covered what had been added
+since: unique indexes built among racing writers and faults, COPYs of 60,000 rows across cuts, write skew through the newer SQL, a rolling restart, and backups
+under load. All 35 passed, and so did the 97 probes of [the attack](attack-review.md).
+
+**Both audits still fail their timing checks, and were left failing.** So did one more run, shortly before. Every failure was traced to one cause: a table whose DDL was undecided when
+a site was cut off stays frozen there until the heal, for up to 2.9 s in those runs. A holder cannot know whether the owner committed, and giving up the fence could
+give a wrong answer. Only a decision by a majority of sites would cure it, and that was not built. It is listed under [what is not promised](../docs/guarantees.md#what-is-not-promised).
+
+One finding is open. Once, on a very busy machine, a COPY at a site that was cut off one way waited out its 30 s and got `57014` where `55T01` was due. It had no effect, and could not be repeated.
