@@ -150,3 +150,8 @@ a site was cut off stays frozen there until the heal, for up to 2.9 s in those r
 give a wrong answer. Only a decision by a majority of sites would cure it, and that was not built. It is listed under [what is not promised](../docs/guarantees.md#what-is-not-promised).
 
 One finding is open. Once, on a very busy machine, a COPY at a site that was cut off one way waited out its 30 s and got `57014` where `55T01` was due. It had no effect, and could not be repeated.
+
+A last run, with the paper's plan and tiny logs and streams, failed one *safety* check on 1 read of 123,428: "a restarted node answers only once it has caught up". I read the record, and
+then someone else did. The node had caught up: it had already answered four reads past the write in question. This read touched a table whose `DROP INDEX` was undecided, and stood at the
+same position as at the site's other four nodes. The check excuses that only if the read has a WARNING, and none was due, at a lag of 1.6 s on a new connection. The check was left as it is,
+and the run was not repeated. One as strict would ask instead that the node has already shown a later position.

@@ -60,3 +60,7 @@ at all can go much lower, and it needs two things at once:
    fence is nearly always on it. Replans read only plans, so they could run ahead of the bookings' clock. That ends the one stream for each site.
 
 Either alone leaves more than 1% of bookings waiting a round trip, and so leaves the p99 about where it is.
+
+## At the end
+
+With all later changes, `a6d8296` gave 130, 127 and 128 ms at peak, alternating with the baseline. [docs/performance.md](../docs/performance.md) has every case.

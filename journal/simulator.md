@@ -79,6 +79,8 @@ during a run with faults. That was with readers upstream, and no sample that was
 
 ## Can it fail?
 
+On `bf24fcf`, the last change to the code, 100,000 new seeds passed, from 1,000,000 on. They never make a transaction large enough to be warned of; only scripts do.
+
 The mistakes of `core/src/mistake.rs` exist only under `cfg(debug_assertions)`. When the first seven were planted, five were
 caught by the first seed, voting with an empty disk by the 12th, and reading past a mark on a bypass by the 29th.
 
