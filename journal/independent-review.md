@@ -153,5 +153,6 @@ One finding is open. Once, on a very busy machine, a COPY at a site that was cut
 
 A last run, with the paper's plan and tiny logs and streams, failed one *safety* check on 1 read of 123,428: "a restarted node answers only once it has caught up". I read the record, and
 then someone else did. The node had caught up: it had already answered four reads past the write in question. This read touched a table whose `DROP INDEX` was undecided, and stood at the
-same position as at the site's other four nodes. The check excuses that only if the read has a WARNING, and none was due, at a lag of 1.6 s on a new connection. The check was left as it is,
-and the run was not repeated. One as strict would ask instead that the node has already shown a later position.
+same position as at the site's other four nodes. The check excuses that only if the read has a WARNING, and none was due, at a lag of 1.6 s on a new connection. So the check was wrong. Without a WARNING it now
+asks that the node has already answered a read of its own site's rows past that write, and that a settled node stood at the same position. A third person found my first version of that too loose, and it
+was tightened as they said, with one more planted fault. The run was not repeated: its record, judged again, passes every safety check, and the read counts among the timing failures above.
