@@ -15,9 +15,9 @@ use tidemark_sql::{NAME_BYTES_MAX, Role, Verifier};
 use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
-use crate::program::Identity;
 use crate::strangers::Origin;
 use crate::{Backend, FrontConfig, errors};
+use tidemark_executor::Identity;
 
 /// How long a login waits for the present, so as to see a role that was changed a moment ago at another node or site.
 /// After that it makes do with what this node has, since reads must go on in a partition.

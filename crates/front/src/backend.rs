@@ -8,7 +8,7 @@ use tidemark_sql::Error;
 use tidemark_value::SqlError;
 use tokio::sync::{oneshot, watch};
 
-use crate::program::Program;
+use tidemark_executor::Program;
 
 /// A running node. No method may block.
 pub trait Backend: Send + Sync + 'static {
@@ -49,7 +49,7 @@ impl dyn Backend {
 
     /// Runs a transaction of the node's own.
     pub(crate) async fn run(&self, program: &Program) -> Outcome {
-        self.submit(program.request()).outcome.await.unwrap_or(Outcome::Unknown)
+        self.submit(tidemark_session::request_for(program)).outcome.await.unwrap_or(Outcome::Unknown)
     }
 }
 

@@ -14,7 +14,7 @@ use tidemark_value::{Type, Value};
 use tokio::time::sleep;
 
 use crate::Backend;
-use crate::program::{Call, Input, Program, Report, Statement};
+use tidemark_executor::{Call, Input, Program, Report, Statement};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site

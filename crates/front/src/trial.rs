@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 
-use crate::program::{Call, Input, Program, Statement};
+use tidemark_executor::{Call, Input, Program, Statement};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease that has not been written for this long belongs to a session that is gone.

@@ -2,8 +2,7 @@
 
 mod guesses;
 pub mod login;
-pub mod reply;
 mod socket;
-pub mod tag;
 
-pub use socket::{Frame, Hangup, Socket};
+pub use socket::Socket;
+pub use tidemark_session::protocol::{Frame, Hangup, reply, tag};

@@ -7,9 +7,9 @@ use super::extended::no_such_statement;
 use super::pending::Style;
 use super::settle::Ending;
 use super::{Block, Failure, Protocol, Session};
-use crate::program::{Input, Statement};
 use crate::protocol::reply;
 use crate::{errors, settings};
+use tidemark_executor::{Input, Statement};
 
 impl Session {
     /// A failed block takes nothing but its end.

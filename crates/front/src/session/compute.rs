@@ -14,8 +14,8 @@ use tidemark_value::{Result, SqlError};
 
 use super::Session;
 use crate::errors;
-use crate::program::Run;
 use crate::shared::Front;
+use tidemark_executor::Run;
 
 /// About two milliseconds.
 const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false };

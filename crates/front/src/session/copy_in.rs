@@ -9,8 +9,8 @@ use super::pending::Style;
 use super::settle::Ending;
 use super::{Failure, Session};
 use crate::errors;
-use crate::program::{CopyData, Input, Statement};
 use crate::protocol::{Hangup, reply, tag};
+use tidemark_executor::{CopyData, Input, Statement};
 
 impl Session {
     pub(super) async fn copy_in(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {

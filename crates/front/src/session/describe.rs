@@ -10,8 +10,8 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 use super::compute::{Look, Patience, Try};
 use super::{Session, Standing};
-use crate::panics::catch_panic;
-use crate::program::{End, Guard, Program, Statement};
+use tidemark_executor::catch_panic;
+use tidemark_executor::{End, Guard, Program, Statement};
 
 /// How long to wait for the present, before saying that a table or function does not exist.
 const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);

@@ -9,9 +9,9 @@ use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 use super::pending::{Cursor, Fetch, Style};
 use super::{Block, Failure, Protocol, Session, setting_call, show};
 use crate::errors;
-use crate::program::{Input, Statement};
 use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
+use tidemark_executor::{Input, Statement};
 
 const STATEMENT: u8 = b'S';
 const PORTAL: u8 = b'P';

@@ -52,13 +52,13 @@ use self::settle::Ending;
 use self::work::Work;
 use crate::errors;
 use crate::memory::Share;
-use crate::program::Identity;
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, Socket, tag};
 use crate::registry::Registration;
 use crate::settings::Settings;
 use crate::shared::Front;
 use crate::trial::Lease;
+use tidemark_executor::Identity;
 
 /// Output beyond this is sent without waiting for a Sync.
 const OUTPUT_BYTES_MAX: usize = 64 << 10;

@@ -8,10 +8,10 @@ use tidemark_value::{Result, SqlError, Value};
 
 use super::extended::Prepared;
 use super::{Block, OUTPUT_BYTES_MAX, Session};
-use crate::copy;
 use crate::memory::Share;
-use crate::program::{Answer, footprint};
 use crate::protocol::reply::{self, Formats, Severity};
+use tidemark_executor::{Answer, footprint};
+use tidemark_session::protocol::CopyWriter;
 
 /// Something to do at a place in the output, once the calls before it have run. The first is always an answer.
 pub struct Pending {
@@ -170,7 +170,7 @@ impl Session {
             Style::Simple { .. } | Style::CopyIn => Formats::Text,
             Style::Portal(formats) => formats,
             Style::CopyOut(options) => {
-                let mut writer = copy::Writer::begin(&mut self.socket.output, &options, columns);
+                let mut writer = CopyWriter::begin(&mut self.socket.output, &options, columns);
                 self.write_rows(&answer.rows, |out, row| writer.row(out, row)).await;
                 writer.end(&mut self.socket.output);
                 return reply::command_complete(&mut self.socket.output, Tag::Copy(answer.rows.len() as u64));

@@ -14,8 +14,8 @@ use super::Session;
 use super::compute::Patience;
 use super::settle::Ran;
 use super::work::Work;
-use crate::program::{End, Program};
 use crate::{Backend, errors};
+use tidemark_executor::{End, Program};
 
 /// On a newer snapshot a statement may select other rows, as when many take "the next job". It queues this many times.
 const JOINS_MAX: usize = 4;
@@ -97,5 +97,5 @@ impl Session {
 
 /// A request that does nothing but join or leave.
 fn errand(queueing: Queueing) -> Request {
-    Request { queueing: Some(queueing), ..Program::empty().request() }
+    Request { queueing: Some(queueing), ..tidemark_session::request_for(&Program::empty()) }
 }

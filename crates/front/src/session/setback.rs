@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_base::Moment;
 
-use crate::program::{Program, Statement};
+use tidemark_executor::{Program, Statement};
 
 /// Long enough for a client's first few backoffs. A later retry fails once more, and may then try again.
 const RETRY_WITHIN: Duration = Duration::from_secs(2);

@@ -12,7 +12,7 @@ use super::setback::Setback;
 use super::work::Work;
 use super::{Block, Session, Standing};
 use crate::errors;
-use crate::program::{Answer, End, Read, Report, culprit};
+use tidemark_executor::{Answer, End, Read, Report, culprit};
 
 /// An older view comes with a warning, unless the client has set a limit of its own.
 const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
@@ -109,7 +109,12 @@ impl Session {
         let compares = || work.program.calls.iter().any(|call| call.won.is_some());
         let written = work.open.as_ref().filter(|_| work.program.commit && !compares());
         let peers = written.map_or_else(Vec::new, |open| open.snapshot.peers(&self.plan.placement, self.site));
-        let request = Request { freshness: work.request.freshness, queueing, peers, ..work.program.request() };
+        let request = Request {
+            freshness: work.request.freshness,
+            queueing,
+            peers,
+            ..tidemark_session::request_for(&work.program)
+        };
         let ran = self.submit(request, patience).await?;
         Ok((work, ran))
     }

@@ -9,9 +9,9 @@ use tidemark_value::Result;
 use super::compute::{Look, Try};
 use super::pending::Style;
 use super::{Block, Failure, Protocol, Session};
-use crate::panics::catch_panic;
-use crate::program::{Input, Statement};
 use crate::protocol::{Frame, reply};
+use tidemark_executor::catch_panic;
+use tidemark_executor::{Input, Statement};
 
 /// Each statement's place in its query string, and who runs it.
 type Parts = Vec<(Range<usize>, Command)>;

@@ -8,7 +8,7 @@ use super::compute::{Look, Patience, Try};
 use super::settle::Ran;
 use super::work::{Open, Work};
 use super::{Session, Standing};
-use crate::program::{Answer, End, Program, Run};
+use tidemark_executor::{Answer, End, Program, Run};
 
 /// How many calls keep a note of the rows that they read.
 const CALLS_WITH_READS_MAX: usize = 64;
@@ -24,7 +24,7 @@ impl Session {
                 // Only the leader knows for sure whether the id has been used.
                 let (identity, request_id) = (work.program.identity.clone(), work.program.request_id.clone());
                 let question = Program { identity, calls: Vec::new(), request_id, repeatable: false, ..work.program };
-                let ran = self.submit(question.request(), patience).await?;
+                let ran = self.submit(tidemark_session::request_for(&question), patience).await?;
                 if !matches!(ran.report.end, End::Done) {
                     return Ok((work, ran));
                 }

@@ -12,8 +12,8 @@ use super::compute::{Look, Patience, Try};
 use super::settle::{Ending, Ran};
 use super::work::Work;
 use crate::errors;
-use crate::program::End;
 use crate::trial::{Lease, program};
+use tidemark_executor::End;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// A trial is needed again only if someone has dropped it, or its table.
@@ -72,7 +72,7 @@ impl Session {
             let message = "the unique index was dropped again and again while it was being built";
             return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        let begun = self.submit(program(trial, TrialStep::Begin).request(), patience).await?;
+        let begun = self.submit(tidemark_session::request_for(&program(trial, TrialStep::Begin)), patience).await?;
         self.floor = self.floor.max(begun.standing.position);
         if let End::Failed(error) = begun.report.end { Err(error) } else { Ok(()) }
     }

@@ -12,7 +12,7 @@ use super::compute::Look;
 use super::pending::{Pending, Style};
 use super::place::Place;
 use crate::memory::Share;
-use crate::program::{Call, Input, Program, Read, Statement};
+use tidemark_executor::{Call, Input, Program, Read, Statement};
 
 /// What noting a call costs, beyond the messages that made it.
 const CALL_OVERHEAD_BYTES: usize = 192;

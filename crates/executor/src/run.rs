@@ -7,7 +7,7 @@ use tidemark_value::{Context, SqlError, sqlstate};
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, rights};
 use crate::panics::catch_panic;
-use crate::{copy, errors};
+use crate::{CopyReader, errors};
 
 /// Compiling cannot be interrupted, so it is paid for beforehand: a unit for this many bytes of a call.
 const BYTES_PER_UNIT: usize = 4;
@@ -102,7 +102,7 @@ impl Run<'_> {
             Input::Parameters(values) => self.engine.execute(text, types, values, context, access),
             Input::Copy(copy) => {
                 let mut bad_row = None;
-                let rows = copy::Reader::new(&copy.table, &copy.options, types, &copy.data);
+                let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
                 let answer = self.engine.execute_many(text, types, rows, context, access)?;
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))

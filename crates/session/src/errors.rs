@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
 use tidemark_core::Refusal;
+pub use tidemark_executor::errors::{internal, read_only, too_large};
 use tidemark_value::{SqlError, sqlstate};
 
 /// `here` is this node's site.
@@ -88,23 +89,9 @@ pub fn answer_changed(number: usize, row: Option<String>) -> SqlError {
     .with_hint("Retry the transaction. One that is sent in one piece never gets this error.")
 }
 
-pub fn read_only(what: &str) -> SqlError {
-    SqlError::new(sqlstate::READ_ONLY_SQL_TRANSACTION, format!("cannot execute {what} in a read-only transaction"))
-}
-
 pub fn in_failed_transaction() -> SqlError {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     SqlError::new(sqlstate::IN_FAILED_SQL_TRANSACTION, message)
-}
-
-pub fn too_large(what: &str, bytes_max: usize) -> SqlError {
-    SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("{what} exceed {} MiB", bytes_max >> 20))
-        .with_hint("Split the work into smaller transactions.")
-}
-
-pub fn internal(what: &str) -> SqlError {
-    SqlError::new(sqlstate::INTERNAL_ERROR, format!("internal error: {what}"))
-        .with_hint("This is a bug in Tidemark. Please report it, with the node's log.")
 }
 
 /// Rounded up, because a lag must never be understated.

@@ -4,10 +4,11 @@ use bytes::Buf;
 use tidemark_sql::{CopyFormat, CopyOptions};
 use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 
-use super::BINARY_SIGNATURE;
+/// The first bytes of COPY data in the binary format.
+pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 /// Yields rows until the data ends. It must not be asked again after an error.
-pub struct Reader<'a> {
+pub struct CopyReader<'a> {
     table: &'a str,
     options: &'a CopyOptions,
     types: &'a [Type],
@@ -17,7 +18,7 @@ pub struct Reader<'a> {
     field: Vec<u8>,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> CopyReader<'a> {
     pub fn new(table: &'a str, options: &'a CopyOptions, types: &'a [Type], data: &'a [u8]) -> Self {
         Self { table, options, types, rest: data, line: 0, field: Vec::new() }
     }
@@ -159,7 +160,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Iterator for Reader<'_> {
+impl Iterator for CopyReader<'_> {
     type Item = Result<Vec<Value>>;
 
     fn next(&mut self) -> Option<Self::Item> {

@@ -4,24 +4,16 @@
 //! a statement on a snapshot, a replay, and the run that commits. Answers hold values rather than protocol messages,
 //! so a repeated request may ask for other formats than the first did.
 
-mod executor;
-mod guard;
-mod rights;
-mod run;
-mod stopwatch;
-
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use executor::SqlExecutor;
-pub use guard::{Guard, Notes, Read, culprit};
-pub use rights::Identity;
-pub use run::Run;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Position;
-use tidemark_core::Request;
 use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
+
+use crate::guard::{Notes, Read};
+use crate::rights::Identity;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -137,10 +129,8 @@ impl Program {
         Self { calls: vec![call], commit: true, ..Self::empty() }
     }
 
-    /// With no demands of its own.
-    pub fn request(&self) -> Request {
-        let is_bulk = self.calls.iter().any(|call| matches!(call.input, Input::Copy(_)));
-        Request { program: encode(self), is_bulk, ..Request::default() }
+    pub fn encode(&self) -> Bytes {
+        encode(self)
     }
 }
 
@@ -160,7 +150,7 @@ impl Statement {
         self.results.as_ref().is_none_or(|results| results.iter().eq(types))
     }
 
-    fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
+    pub(crate) fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
         let first = self.text.split(|character: char| !character.is_ascii_alphabetic()).next()?;
         words.iter().copied().find(|word| word.eq_ignore_ascii_case(first))
     }
@@ -206,6 +196,6 @@ pub fn footprint(rows: &[Vec<Value>]) -> usize {
     size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, Vec::with_capacity(64)).expect("these types always serialize").into()
 }

@@ -7,19 +7,20 @@
 use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
+use super::program::encode;
 use super::rights::rights_of;
-use super::{End, Program, Read, Report, Run, encode};
+use super::{End, Program, Read, Report, Run};
 use crate::errors;
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 const DECODED_BYTES_PER_UNIT: usize = 16;
 
-/// Runs the programs that sessions submit. Give the same one to the node and to [`crate::serve`], so that they share
+/// Runs the programs that sessions submit. Give the same one to the node and to its sessions, so that they share
 /// compiled statements.
 #[derive(Default)]
 pub struct SqlExecutor {
-    pub(crate) engine: Engine,
+    pub engine: Engine,
 }
 
 impl SqlExecutor {
@@ -27,7 +28,7 @@ impl SqlExecutor {
         Self::default()
     }
 
-    /// `founder` is [`crate::FrontConfig::user`].
+    /// `founder` is the administrator who is not in the catalog.
     pub fn with_founder(founder: &str) -> Self {
         Self { engine: Engine::with_founder(founder) }
     }

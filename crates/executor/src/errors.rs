@@ -1,0 +1,17 @@
+//! The errors that both the executor and sessions give.
+
+use tidemark_value::{SqlError, sqlstate};
+
+pub fn read_only(what: &str) -> SqlError {
+    SqlError::new(sqlstate::READ_ONLY_SQL_TRANSACTION, format!("cannot execute {what} in a read-only transaction"))
+}
+
+pub fn too_large(what: &str, bytes_max: usize) -> SqlError {
+    SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("{what} exceed {} MiB", bytes_max >> 20))
+        .with_hint("Split the work into smaller transactions.")
+}
+
+pub fn internal(what: &str) -> SqlError {
+    SqlError::new(sqlstate::INTERNAL_ERROR, format!("internal error: {what}"))
+        .with_hint("This is a bug in Tidemark. Please report it, with the node's log.")
+}

@@ -1,0 +1,22 @@
+//! Runs a transaction's SQL statements: at the leader, for the run that commits, and on any node, for reads.
+//!
+//! A session sends a transaction as a [`Program`], and gets a [`Report`] back. To the core both are only bytes: it calls
+//! [`SqlExecutor`] with a [`tidemark_base::Access`]. This crate knows nothing of sockets, sessions or replication.
+
+mod copy_reader;
+pub mod errors;
+mod executor;
+mod guard;
+mod panics;
+mod program;
+mod rights;
+mod run;
+mod stopwatch;
+
+pub use copy_reader::{BINARY_SIGNATURE, CopyReader};
+pub use executor::SqlExecutor;
+pub use guard::{Guard, Notes, Read, culprit};
+pub use panics::{Layer, catch_panic, current_layer};
+pub use program::{Answer, Call, CopyData, End, Input, Program, Report, Statement, footprint};
+pub use rights::Identity;
+pub use run::Run;
