@@ -17,6 +17,7 @@ a majority: a commit may be on no other disk. The first and the latest damaged f
 | Scan it with filters pinned, which reads them as each file opens | Caught all six. Chosen, with at most 20 files open, to bound the memory. |
 
 The check runs beside the transfer, and only the end mark waits for it. A 2.3 GB snapshot took 8.1 s in all.
+The block cache later proved to hide damage from this scan, and [checking-files.md](checking-files.md) replaces it.
 
 A source that finds damage does not start again empty at once, since the node that asked has no data either and the site
 would be left with one disk. It hands over, keeps voting, and leaves when the others are a majority without it.

@@ -17,6 +17,9 @@ pub enum DiskError {
     Corrupt(String),
     #[error("the disk is full: {0}")]
     Full(String),
+    /// The disk was full and has room again, but the store takes no more writes until it is opened again.
+    #[error("the store must be opened again: {0}")]
+    NeedsReopen(String),
     #[error("the disk failed: {0}")]
     Failed(String),
 }

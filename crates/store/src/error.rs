@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use tidemark_core::DiskError;
 
+pub(crate) const QUOTA_EXCEEDED: &str = "Disk quota exceeded";
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("{0} is in use by another process; stop that one, or choose another folder")]
@@ -46,7 +48,7 @@ pub(crate) fn corrupt(path: &Path, what: impl std::fmt::Display) -> DiskError {
 
 /// RocksDB's C interface gives only the text of an error.
 pub(crate) fn from_rocks(error: rocksdb::Error) -> DiskError {
-    const FULL: [&str; 2] = ["No space left on device", "Disk quota exceeded"];
+    const FULL: [&str; 2] = ["No space left on device", QUOTA_EXCEEDED];
     const MISSING: [&str; 3] = ["No such file or directory", "does not exist", "Column family not found"];
     let is_corruption = error.kind() == rocksdb::ErrorKind::Corruption;
     let message = error.into_string();

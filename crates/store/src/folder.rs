@@ -129,8 +129,7 @@ impl DataFolder {
     pub fn checkpoint(&self) -> Result<Checkpoint, DiskError> {
         let scratch = self.scratch();
         self.store().link_into(&scratch.0)?;
-        let frozen = DiskStore::open_read_only(&scratch.0, &self.budget, self.lock.clone())?;
-        Checkpoint::new(scratch, frozen)
+        Checkpoint::new(scratch)
     }
 
     /// Starts to receive another node's checkpoint. Dropping the result discards what has come.

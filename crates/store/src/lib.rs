@@ -8,6 +8,7 @@
 //! Every call may block on the disk. What to do about a [`tidemark_core::DiskError`]:
 //!
 //! - `Full`: nothing was lost. Make the same call again once there is room.
+//! - `NeedsReopen`: nothing was lost, but the store takes no more writes. Start the node again.
 //! - `Failed`: stop the node. What is on the disk is no longer known.
 //! - `Corrupt`: [`DataFolder::condemn`] the folder and stop, then [`DataFolder::set_aside`] its data and start empty.
 
@@ -20,6 +21,7 @@ mod injected;
 mod log;
 mod snapshot;
 mod state;
+mod uncached;
 
 pub use budget::{MEMORY_BYTES_DEFAULT, open_files_max};
 pub use error::OpenError;

@@ -3,14 +3,13 @@
 //! Each chunk's checksum goes on from the one before, and the last piece is a mark. So a chunk that is damaged, lost,
 //! repeated or out of order is noticed. An error at the receiver spoils only the snapshot, never the node's own data.
 //!
-//! Those checksums would carry old damage faithfully. So the source reads its copy back while it sends, and makes the
-//! mark only when that has found none.
+//! Those checksums would carry old damage faithfully. So each table file is also compared, at both ends, with the checksum
+//! that it was first written with. The source checks the very bytes that it sends, and so learns of its own damage. The
+//! receiver reads every file back from its disk before the snapshot can be installed, and so before it votes.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,10 +21,10 @@ use crate::budget::Budget;
 use crate::error::At;
 use crate::files::{self, FolderLock, Scratch};
 use crate::injected::Fault;
+use crate::state::{FileDigest, Manifest};
+use crate::uncached::unreadable;
 
 const CHUNK_BYTES: u64 = 1 << 20;
-/// Between two [`Piece::Wait`]s, which keep the receiver from giving up.
-const WAIT: Duration = Duration::from_millis(20);
 
 /// A piece of a checkpoint, of at most about 1 MiB. Opaque to whoever carries it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,21 +39,24 @@ enum Piece {
     File(String),
     Data(Bytes),
     End,
-    /// The source is still checking what it has sent.
-    Wait,
 }
 
 /// A frozen copy of a store. It shares the store's files, but keeps them from being deleted.
 pub struct Checkpoint {
     unsent: Vec<String>,
-    sending: Option<File>,
+    sending: Option<OutgoingFile>,
     bytes: u64,
     checksum: u32,
     has_ended: bool,
-    /// `None` once it has passed.
-    check: Option<JoinHandle<Result<(), DiskError>>>,
-    is_abandoned: Arc<AtomicBool>,
+    manifest: Manifest,
     folder: Scratch,
+}
+
+struct OutgoingFile {
+    name: String,
+    file: File,
+    /// Of what has been sent.
+    digest: FileDigest,
 }
 
 pub struct IncomingSnapshot {
@@ -73,15 +75,12 @@ pub struct StagedSnapshot {
 }
 
 impl Checkpoint {
-    pub(crate) fn new(folder: Scratch, frozen: DiskStore) -> Result<Self, DiskError> {
+    pub(crate) fn new(folder: Scratch) -> Result<Self, DiskError> {
         let unsent = files::names_in(&folder.0)?;
         let sizes = unsent.iter().map(|name| Ok(fs::metadata(folder.0.join(name))?.len()));
         let bytes = sizes.sum::<std::io::Result<u64>>().at(&folder.0)?;
-        let is_abandoned = Arc::<AtomicBool>::default();
-        let flag = is_abandoned.clone();
-        let check = std::thread::Builder::new().name("snapshot-check".into()).spawn(move || frozen.verify(&flag));
-        let check = Some(check.at(&folder.0)?);
-        Ok(Self { unsent, sending: None, bytes, checksum: 0, has_ended: false, check, is_abandoned, folder })
+        let manifest = Manifest::read(&folder.0, &mut drop)?;
+        Ok(Self { unsent, sending: None, bytes, checksum: 0, has_ended: false, manifest, folder })
     }
 
     /// The size of all its files.
@@ -94,40 +93,31 @@ impl Checkpoint {
         if self.has_ended {
             return Ok(None);
         }
-        if let Some(check) = self.check.take_if(|check| check.is_finished()) {
-            check.join().expect("the check does not panic")?;
-        }
-        let mut piece = self.next_piece().at(&self.folder.0)?;
-        if matches!(piece, Piece::End) && !self.may_end() {
-            std::thread::sleep(WAIT);
-            piece = Piece::Wait;
+        let mut piece = self.next_piece()?;
+        if matches!(piece, Piece::End) && Fault::SnapshotStalls.is_in_force() {
+            std::thread::sleep(Duration::from_millis(20));
+            piece = Piece::Data(Bytes::new());
         }
         self.checksum = piece.checksum_after(self.checksum);
         self.has_ended = matches!(piece, Piece::End);
         Ok(Some(Chunk { piece, checksum: self.checksum }))
     }
 
-    fn may_end(&self) -> bool {
-        self.check.is_none() && !Fault::SnapshotStalls.is_in_force()
-    }
-
-    fn next_piece(&mut self) -> std::io::Result<Piece> {
-        if let Some(file) = &self.sending {
+    fn next_piece(&mut self) -> Result<Piece, DiskError> {
+        if let Some(OutgoingFile { name, file, digest }) = &mut self.sending {
             let mut data = Vec::with_capacity(CHUNK_BYTES as usize);
-            if file.take(CHUNK_BYTES).read_to_end(&mut data)? > 0 {
+            let read = file.take(CHUNK_BYTES).read_to_end(&mut data);
+            if read.map_err(|error| unreadable(&self.folder.0.join(&name), error))? > 0 {
+                digest.add(&data);
                 return Ok(Piece::Data(data.into()));
             }
+            self.manifest.check_digest(name, *digest)?;
         }
         let Some(name) = self.unsent.pop() else { return Ok(Piece::End) };
-        self.sending = Some(File::open(self.folder.0.join(&name))?);
+        let path = self.folder.0.join(&name);
+        let file = File::open(&path).at(&path)?;
+        self.sending = Some(OutgoingFile { name: name.clone(), file, digest: FileDigest::default() });
         Ok(Piece::File(name))
-    }
-}
-
-impl Drop for Checkpoint {
-    fn drop(&mut self) {
-        self.is_abandoned.store(true, Ordering::Relaxed);
-        self.check.take().map(JoinHandle::join);
     }
 }
 
@@ -153,23 +143,29 @@ impl IncomingSnapshot {
                 self.receiving.as_mut().ok_or_else(|| unusable("has data of no file"))?.write_all(data).at(folder)?;
             }
             Piece::End => self.has_ended = true,
-            Piece::Wait => {}
         }
         self.checksum = chunk.checksum;
         Ok(())
     }
 
-    /// Checks that all has come, and opens it.
+    /// Checks that all has come and that the disk holds it unharmed, and opens it.
     pub fn finish(self) -> Result<StagedSnapshot, DiskError> {
         if !self.has_ended {
             return Err(unusable("ends too soon"));
         }
         files::sync(&self.folder.0)?;
-        match DiskStore::open_read_only(&self.folder.0, &self.budget, self.lock) {
+        match self.open_checked() {
             Ok(store) => Ok(StagedSnapshot { store, folder: self.folder }),
-            Err(DiskError::Corrupt(reason)) => Err(unusable(&format!("was damaged at its source: {reason}"))),
+            Err(DiskError::Corrupt(reason)) => Err(unusable(&format!("is damaged: {reason}"))),
             Err(error) => Err(error),
         }
+    }
+
+    fn open_checked(&self) -> Result<DiskStore, DiskError> {
+        let manifest = Manifest::read(&self.folder.0, &mut drop)?;
+        let store = DiskStore::open_read_only(&self.folder.0, &self.budget, self.lock.clone())?;
+        store.tables()?.iter().try_for_each(|name| manifest.check_table(name, &mut drop))?;
+        Ok(store)
     }
 }
 
@@ -193,7 +189,6 @@ impl Piece {
             Self::File(name) => (0, name.as_bytes()),
             Self::Data(data) => (1, data),
             Self::End => (2, &[]),
-            Self::Wait => (3, &[]),
         };
         let mut hasher = crc32fast::Hasher::new_with_initial(previous);
         hasher.update(&[kind]);

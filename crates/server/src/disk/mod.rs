@@ -123,6 +123,10 @@ impl Disk {
                 }
             }
             DiskError::Corrupt(_) => error!(%path, %error, "stopping. {ONLY_COPY}"),
+            DiskError::NeedsReopen(_) => {
+                warn!(%path, %error, "there is room on the disk again; restarting");
+                process::restart()
+            }
             DiskError::Full(_) | DiskError::Failed(_) => error!(%path, %error, "stopping; check the disk"),
         }
         process::exit(1)

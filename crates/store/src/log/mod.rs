@@ -18,10 +18,11 @@ use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite};
 use self::frame::{Frame, Outline};
 use self::index::Index;
 use self::recovery::Recovered;
-use self::segment::{BLOCK_BYTES, Blocks, Segment};
+use self::segment::Segment;
 use self::supply::Supply;
 use crate::error::{At, corrupt};
 use crate::files::{self, FolderLock};
+use crate::uncached::{BLOCK_BYTES, Blocks};
 
 pub struct DiskLog {
     /// Holds only what is durable.

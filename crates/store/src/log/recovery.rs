@@ -11,9 +11,10 @@ use tidemark_core::DiskError;
 
 use super::frame::{ALIGNMENT, Frame};
 use super::index::Index;
-use super::segment::{BLOCK_BYTES, Segment};
+use super::segment::Segment;
 use crate::error::corrupt;
 use crate::files;
+use crate::uncached::BLOCK_BYTES;
 
 pub struct Recovered {
     pub index: Index,

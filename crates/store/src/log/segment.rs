@@ -17,8 +17,8 @@ use tidemark_core::DiskError;
 
 use crate::error::{At, corrupt};
 use crate::injected::Fault;
+use crate::uncached::{self, BLOCK_BYTES, Blocks};
 
-pub const BLOCK_BYTES: usize = 4096;
 const MAGIC: &[u8; 8] = b"tidelog1";
 
 pub struct Segment {
@@ -31,10 +31,6 @@ pub struct Segment {
     pub path: PathBuf,
     file: File,
 }
-
-/// Memory that starts at a block boundary, as direct I/O demands.
-#[derive(Default)]
-pub struct Blocks(Vec<u8>);
 
 impl Segment {
     pub fn path(folder: &Path, number: u64) -> PathBuf {
@@ -80,18 +76,8 @@ impl Segment {
         let skipped = range.start as usize % BLOCK_BYTES;
         let wanted = skipped + (range.end - range.start) as usize;
         let mut blocks = Blocks::default();
-        let buffer = blocks.take(wanted);
-        let mut filled = 0;
-        while filled < wanted {
-            let offset = range.start - skipped as u64 + filled as u64;
-            let count = self.file.read_at(&mut buffer[filled..], offset).at(&self.path)?;
-            filled += count;
-            if filled < wanted && (count == 0 || filled % BLOCK_BYTES != 0) {
-                return Err(corrupt(&self.path, "has been cut short"));
-            }
-        }
-        let start = blocks.start();
-        Ok(Bytes::from(blocks.0).slice(start + skipped..start + wanted))
+        uncached::read_blocks(&self.file, &self.path, range.start - skipped as u64, blocks.take(wanted), wanted)?;
+        Ok(blocks.into_bytes().slice(skipped..wanted))
     }
 
     /// `blocks` must come from [`Blocks::take`].
@@ -99,24 +85,6 @@ impl Segment {
         Fault::Full.strike(&self.path)?;
         Fault::LogSyncFails.strike(&self.path)?;
         self.file.write_all_at(blocks, offset).at(&self.path)
-    }
-}
-
-impl Blocks {
-    /// Enough whole blocks for `bytes`. They hold zeros, or what was last put there.
-    pub fn take(&mut self, bytes: usize) -> &mut [u8] {
-        const KEPT_BYTES_MAX: usize = 1 << 20;
-        let bytes = bytes.next_multiple_of(BLOCK_BYTES);
-        let needed = bytes + BLOCK_BYTES;
-        if !(needed..=needed.max(KEPT_BYTES_MAX)).contains(&self.0.len()) {
-            self.0 = vec![0; needed];
-        }
-        let start = self.start();
-        &mut self.0[start..start + bytes]
-    }
-
-    fn start(&self) -> usize {
-        self.0.as_ptr().addr().wrapping_neg() % BLOCK_BYTES
     }
 }
 

@@ -19,7 +19,7 @@ use crate::budget::Budget;
 use crate::error::{corrupt, from_rocks};
 use crate::injected::Fault;
 
-/// Each holds all its filters in memory.
+/// A snapshot is open beside the store, which may have used up its own share of file descriptors.
 const CHECKED_FILES_OPEN_MAX: i32 = 20;
 /// A larger batch goes to RocksDB in pieces, so that neither it nor a write buffer holds a copy of the whole.
 const PIECE_BYTES: usize = 4 << 20;
@@ -56,9 +56,9 @@ pub enum Mode {
 
 impl Database {
     pub fn open(path: &Path, budget: &Budget, mode: Mode) -> Result<Self, DiskError> {
-        manifest::check(path)?;
+        manifest::check_before_opening(path)?;
         let collector = Arc::new(Collector::new(budget.sweep_bytes));
-        let (mut options, families) = (options::database(budget), options::column_families(budget, &collector, mode));
+        let (mut options, families) = (options::database(budget), options::column_families(budget, &collector));
         if mode == Mode::Read {
             options.set_max_open_files(CHECKED_FILES_OPEN_MAX);
         }

@@ -8,15 +8,14 @@ mod database;
 mod encoding;
 mod manifest;
 mod options;
+mod quota;
 mod read;
 mod recent;
 mod sweep;
 mod upkeep;
-mod verify;
 mod waits;
 
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use rocksdb::checkpoint::Checkpoint;
@@ -24,6 +23,8 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions};
 use tidemark_core::{Batch, DiskError, LogIndex, Retention};
 
 use self::database::{Database, Mode};
+pub(crate) use self::manifest::{FileDigest, Manifest};
+use self::quota::Quota;
 use self::upkeep::Upkeep;
 use crate::budget::Budget;
 use crate::error::{At, from_rocks};
@@ -33,6 +34,7 @@ use crate::files::{FolderLock, Scratch};
 pub struct DiskStore {
     upkeep: Option<Upkeep>,
     database: Arc<Database>,
+    quota: Quota,
     /// Set once a snapshot has replaced this store.
     retired: OnceLock<Scratch>,
     _lock: Arc<FolderLock>,
@@ -41,9 +43,9 @@ pub struct DiskStore {
 impl DiskStore {
     /// Writes all of `batch` but its retention, which is for [`DiskStore::set_retention`].
     ///
-    /// After `Full`, nothing was written, and RocksDB resumes by itself some seconds after there is room again.
+    /// After `Full`, make the same call again. Some seconds after there is room, it succeeds or gives `NeedsReopen`.
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        self.database.write(batch)
+        self.database.write(batch).map_err(|error| self.quota.reconsider(error))
     }
 
     /// Call this after writing the batch that carried the retention, with the open snapshots pinned.
@@ -55,7 +57,7 @@ impl DiskStore {
 
     /// Makes every batch so far durable, and returns the last one's index. May run beside `write`.
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
-        self.database.flush()
+        self.database.flush().map_err(|error| self.quota.reconsider(error))
     }
 
     /// The index of the last batch that was written.
@@ -83,12 +85,18 @@ impl DiskStore {
     pub(crate) fn open(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
         let database = Arc::new(Database::open(path, budget, Mode::Write)?);
         let upkeep = Upkeep::start(database.clone()).at(path)?;
-        Ok(Self { upkeep: Some(upkeep), database, retired: OnceLock::new(), _lock: lock })
+        Ok(Self {
+            upkeep: Some(upkeep),
+            database,
+            quota: Quota::new(path, budget),
+            retired: OnceLock::new(),
+            _lock: lock,
+        })
     }
 
     pub(crate) fn open_read_only(path: &Path, budget: &Budget, lock: Arc<FolderLock>) -> Result<Self, DiskError> {
         let database = Arc::new(Database::open(path, budget, Mode::Read)?);
-        Ok(Self { upkeep: None, database, retired: OnceLock::new(), _lock: lock })
+        Ok(Self { upkeep: None, database, quota: Quota::new(path, budget), retired: OnceLock::new(), _lock: lock })
     }
 
     /// Flushes, and makes a new folder at `path` that shares this store's files.
@@ -97,13 +105,19 @@ impl DiskStore {
         Checkpoint::new(&self.database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(from_rocks)
     }
 
-    pub(crate) fn verify(&self, is_abandoned: &AtomicBool) -> Result<(), DiskError> {
-        self.database.verify(is_abandoned)
+    pub(crate) fn path(&self) -> &Path {
+        self.database.rocks.path()
+    }
+
+    /// The names of the table files that are now part of the store.
+    pub(crate) fn tables(&self) -> Result<Vec<String>, DiskError> {
+        let files = self.database.rocks.live_files().map_err(from_rocks)?;
+        Ok(files.into_iter().map(|file| file.name.trim_start_matches('/').to_owned()).collect())
     }
 
     /// Has the store's files deleted when it is dropped.
     pub(crate) fn retire(&self) {
-        self.retired.get_or_init(|| Scratch(self.database.rocks.path().into()));
+        self.retired.get_or_init(|| Scratch(self.path().into()));
     }
 }
 

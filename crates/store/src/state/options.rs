@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, ColumnFamilyDescriptor, DBCompressionType,
-    LogLevel, Options, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, ColumnFamilyDescriptor, DBCompressionType, LogLevel, Options,
+    SliceTransform,
 };
 use tidemark_base::LayoutId;
 
 use super::collection::{Collector, Filters};
-use super::database::Mode;
 use super::encoding;
 use crate::budget::Budget;
 
@@ -20,7 +19,9 @@ pub const RECORDS: &str = "records";
 pub const LEVEL_ZERO_FILES: i32 = 4;
 
 pub fn database(budget: &Budget) -> Options {
-    let mut options = Options::default();
+    // See `manifest`.
+    let checksums = "file_checksum_gen_factory=FileChecksumGenCrc32cFactory";
+    let mut options = Options::default().get_options_from_string(checksums).expect("RocksDB knows this option");
     // There is no write-ahead log, so only this keeps the two column families at the same batch.
     options.set_atomic_flush(true);
     options.set_allow_concurrent_memtable_write(false);
@@ -42,12 +43,8 @@ pub fn database(budget: &Budget) -> Options {
     options
 }
 
-pub fn column_families(budget: &Budget, collector: &Arc<Collector>, mode: Mode) -> [ColumnFamilyDescriptor; 2] {
+pub fn column_families(budget: &Budget, collector: &Arc<Collector>) -> [ColumnFamilyDescriptor; 2] {
     let mut table = table(budget);
-    if mode == Mode::Read {
-        // A read ignores a damaged filter. Only this makes RocksDB check them all, as it opens each file.
-        table.set_partition_pinning_tier(BlockBasedTablePinningTier::All);
-    }
     // Each new range deletion makes the next read sort all those in the write buffer again.
     let range_deletions = "memtable_max_range_deletions=2000";
     let mut records = column_family(budget, range_deletions);

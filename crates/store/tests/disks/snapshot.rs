@@ -1,5 +1,6 @@
 //! A snapshot replaces a store whole, or not at all.
 
+use tidemark_base::Direction;
 use tidemark_core::{DiskError, LogIndex, Store};
 use tidemark_store::Chunk;
 
@@ -75,4 +76,43 @@ fn damage_that_nobody_has_read_yet_is_not_copied() {
         };
         assert!(matches!(send(), Err(DiskError::Corrupt(_))), "at {percent}%");
     }
+}
+
+/// Flips one bit in the middle of the largest table file under `folder`, in place.
+fn damage_largest_table(folder: &std::path::Path) {
+    let files = read_files(folder);
+    let tables = files.iter().filter(|(path, _)| path.extension().is_some_and(|extension| extension == "sst"));
+    let (path, bytes) = tables.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    flip_bit(&folder.join(path), bytes.len() as u64 / 2);
+}
+
+#[test]
+fn damage_that_the_block_cache_hides_is_not_copied() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = open(path.path());
+    let store = folder.store();
+    store.write(&rows((0..2_000).map(|number| (key(number), version(1, Some("row")))))).unwrap();
+    store.collect().unwrap();
+    let count_rows = || gather(usize::MAX, |visit| store.scan(&TABLE.span(), at(1), Direction::Forward, visit));
+    assert_eq!(count_rows().unwrap().len(), 2_000);
+    damage_largest_table(path.path());
+    assert_eq!(count_rows().unwrap().len(), 2_000, "the cache hides the damage");
+
+    let mut checkpoint = folder.checkpoint().unwrap();
+    let sent: Result<Vec<_>, _> = std::iter::from_fn(|| checkpoint.next_chunk().transpose()).collect();
+    assert!(matches!(sent, Err(DiskError::Corrupt(_))));
+}
+
+#[test]
+fn a_snapshot_that_the_receivers_disk_has_damaged_cannot_be_installed() {
+    let paths = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [source, target] = paths.each_ref().map(|path| open(path.path()));
+    source.store().write(&rows((0..2_000).map(|number| (key(number), version(1, Some("row")))))).unwrap();
+    let (mut checkpoint, mut incoming) = (source.checkpoint().unwrap(), target.receive().unwrap());
+    while let Some(chunk) = checkpoint.next_chunk().unwrap() {
+        incoming.write(&chunk).unwrap();
+    }
+    damage_largest_table(paths[1].path());
+    assert!(matches!(incoming.finish(), Err(DiskError::Failed(_))));
+    assert_eq!(check_numbered(&target), Ok((0, 0)));
 }

@@ -2,6 +2,7 @@
 
 #[cfg(debug_assertions)]
 mod disk_faults;
+mod quota;
 mod rolling_restart;
 mod site;
 

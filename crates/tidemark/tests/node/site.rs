@@ -21,6 +21,8 @@ pub struct Site {
     host: Ipv4Addr,
     first_port: u16,
     pub secrets: Secrets,
+    /// For `LD_PRELOAD`, in the nodes that are started from now on.
+    pub preloaded_library: Option<PathBuf>,
     processes: Vec<Option<Child>>,
 }
 
@@ -34,6 +36,7 @@ impl Site {
             host: Ipv4Addr::from(0x7f40_0000 | std::process::id()),
             first_port: NEXT_PORT.fetch_add(nodes as u16, Ordering::Relaxed),
             secrets: Secrets::generate(),
+            preloaded_library: None,
             processes: (0..nodes).map(|_| None).collect(),
         };
         let addresses: Vec<_> = (0..nodes).map(|node| site.client_address(node)).collect();
@@ -85,6 +88,7 @@ impl Site {
             .args(["--memory-mib", "64", "--client-threads", "1"])
             .args(flags)
             .env_remove("RUST_LOG")
+            .envs(self.preloaded_library.iter().map(|library| ("LD_PRELOAD", library)))
             .env("TIDEMARK_DISK_FAULTS", self.path(&format!("{node}.disk-faults")))
             .stderr(File::create(self.path(&format!("{node}.log"))).unwrap())
             .spawn();
