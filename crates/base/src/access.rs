@@ -21,9 +21,9 @@ pub trait Access {
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop>;
 
-    /// The first `limit` rows of `span` in `direction`. Only the part of the span that was covered counts as read,
-    /// so ask for no more than is needed, and ask again for the rest.
-    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop>;
+    /// The first rows of `span` in `direction`: at most `limit`, and fewer if they are large. Only the part of the span
+    /// that was covered counts as read, so ask for no more than is needed, and use [`Page::advance`] to go on.
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop>;
 
     /// True only if `key` cannot have this `_version` here in the serial order, because it has had a higher one. This
     /// is no read: it never waits, and says false whenever it cannot tell at once.
@@ -55,7 +55,9 @@ pub trait Access {
         self.put(Fragment::DROPPED.key(&rest), Bytes::new()).map(drop)
     }
 
-    /// Up to `limit` changes to `fragment` that follow number `after_seq`, in commit order.
+    /// The changes to `fragment` that follow number `after_seq`, in commit order: at most `limit`, and fewer if they are
+    /// large. This is a read of the whole fragment. It sees every change committed before this transaction's position,
+    /// and none of the transaction's own.
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop>;
 
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
@@ -114,6 +116,27 @@ pub struct Row {
     pub position: Position,
 }
 
+/// One batch of a scan or of the change feed. It is bounded in bytes as well as in rows, so a page that is shorter than
+/// the limit need not be the last.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page<T> {
+    pub rows: Vec<T>,
+    /// Whether the page ended because it was full, so that more rows may follow. A full page is never empty.
+    pub is_full: bool,
+}
+
+impl Page<(Bytes, Row)> {
+    /// Narrows `span`, which this page was read from, to the part that is still to be read. Returns whether there is any.
+    pub fn advance(&self, span: &mut Span, direction: Direction) -> bool {
+        match (self.rows.last().filter(|_| self.is_full), direction) {
+            (None, _) => return false,
+            (Some((last, _)), Direction::Forward) => span.start = Span::after(last),
+            (Some((last, _)), Direction::Backward) => span.end = last.clone(),
+        }
+        !span.is_empty()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Forward,
@@ -140,7 +163,7 @@ pub struct Change {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Changes {
-    Found(Vec<Change>),
+    Found(Page<Change>),
     /// Changes up to and including this number are no longer kept.
     Gone {
         through_seq: u64,

@@ -11,7 +11,7 @@ mod plan;
 mod position;
 mod time;
 
-pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Row, Stop, Verdict};
+pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Page, Row, Stop, Verdict};
 pub use key::{Fragment, Span, TableId};
 pub use names::{LayoutId, NodeId, OwnerId, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};

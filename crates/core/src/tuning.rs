@@ -80,6 +80,8 @@ pub struct Tuning {
     pub recent_bytes: usize,
     /// The most versions, deletions included, that one step of a scan or of a reseed visits.
     pub step_versions_max: usize,
+    /// A page of a scan or of the change feed ends with the row that brings it to this size.
+    pub page_bytes: usize,
     pub feed_age_max: Duration,
     pub feed_bytes_max: u64,
     pub request_age_max: Duration,
@@ -125,6 +127,7 @@ impl Default for Tuning {
             backlog_bytes_max: 32 << 20,
             recent_bytes: 4 << 20,
             step_versions_max: 1024,
+            page_bytes: 256 << 10,
             feed_age_max: Duration::from_secs(3600),
             feed_bytes_max: 1 << 30,
             request_age_max: Duration::from_secs(25 * 3600),

@@ -8,7 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, Position, Row, SiteId, Span, Stop, TableId,
+    Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, Position, Row, SiteId, Span, Stop,
+    TableId,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -129,10 +130,10 @@ impl Access for Guard<'_> {
         Ok(row)
     }
 
-    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
-        let rows = in_storage(|| self.inner.scan(span, direction, limit))?;
-        rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
-        Ok(rows)
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
+        let page = in_storage(|| self.inner.scan(span, direction, limit))?;
+        page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
+        Ok(page)
     }
 
     fn is_past_version(&mut self, key: &[u8], version: u64) -> Result<bool, Stop> {

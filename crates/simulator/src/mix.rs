@@ -163,6 +163,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         backlog_bytes_max: dice.pick(&[usual.backlog_bytes_max, usual.backlog_bytes_max, 8000]),
         recent_bytes: dice.pick(&[usual.recent_bytes, 3000, 0]),
         step_versions_max: dice.pick(&[usual.step_versions_max, 4, 1]),
+        page_bytes: dice.pick(&[usual.page_bytes, 60, 1]),
         feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
         feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
         room_bytes: dice.pick(&[usual.room_bytes, 2000]),

@@ -275,7 +275,15 @@ impl Run<'_> {
 
     fn scan(&mut self, span: Span, backward: bool, limit: usize) -> Result<(), Stop> {
         let direction = if backward { Direction::Backward } else { Direction::Forward };
-        let rows = self.access.scan(&span, direction, limit)?;
+        let (mut rows, mut rest) = (Vec::new(), span.clone());
+        while rows.len() < limit {
+            let page = self.access.scan(&rest, direction, limit - rows.len())?;
+            let has_more = page.advance(&mut rest, direction);
+            rows.extend(page.rows);
+            if !has_more {
+                break;
+            }
+        }
         rows.iter().for_each(|(_, row)| self.absorb(row.version));
         let rows = rows.into_iter().map(|(key, row)| (key, row.into())).collect();
         self.transcript.push(Observation::Scanned { span, backward, limit, rows });
@@ -300,19 +308,24 @@ impl Run<'_> {
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<(), Stop> {
-        self.transcript.push(match self.access.changes(fragment, after_seq, limit)? {
-            Changes::Gone { through_seq } => Observation::FeedGone { fragment, after_seq, through_seq },
-            Changes::Found(changes) => {
-                let fed = |tidemark_base::Change { seq, position, operation, key, value }| Fed {
-                    seq,
-                    position,
-                    operation,
-                    key,
-                    value,
-                };
-                Observation::Fed { fragment, after_seq, limit, changes: changes.into_iter().map(fed).collect() }
+        let mut changes = Vec::new();
+        while changes.len() < limit {
+            let after_seq = after_seq + changes.len() as u64;
+            let page = match self.access.changes(fragment, after_seq, limit - changes.len())? {
+                Changes::Found(page) => page,
+                Changes::Gone { through_seq } => {
+                    self.transcript.push(Observation::FeedGone { fragment, after_seq, through_seq });
+                    return Ok(());
+                }
+            };
+            for tidemark_base::Change { seq, position, operation, key, value } in page.rows {
+                changes.push(Fed { seq, position, operation, key, value });
             }
-        });
+            if !page.is_full {
+                break;
+            }
+        }
+        self.transcript.push(Observation::Fed { fragment, after_seq, limit, changes });
         Ok(())
     }
 

@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidemark_base::{Access, Changes, CopyState, Direction, Fragment, OwnerId, Placement, PlacementSpec, Position};
+use tidemark_base::{
+    Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, PlacementSpec, Position,
+};
 use tidemark_base::{Row, SiteId, Span, Stop, TableId};
 use tidemark_sql::{Engine, split};
 use tidemark_value::{Context, Timestamp, Value};
@@ -86,7 +88,7 @@ impl Access for Rows {
         Ok(self.rows.get(key).cloned())
     }
 
-    fn scan(&mut self, _: &Span, _: Direction, _: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+    fn scan(&mut self, _: &Span, _: Direction, _: usize) -> Result<Page<(Bytes, Row)>, Stop> {
         unreachable!("bookings and quotes read whole keys")
     }
 
@@ -102,7 +104,7 @@ impl Access for Rows {
     }
 
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
-        Ok(Changes::Found(vec![]))
+        unreachable!("bookings and quotes read no feed")
     }
 
     fn copy_state(&self, _: Fragment) -> Option<CopyState> {

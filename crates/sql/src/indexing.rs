@@ -105,7 +105,8 @@ pub fn rival(
     access: &mut dyn Access,
 ) -> Result<Option<Bytes>> {
     let Some(length) = entry.unique_bytes else { return Ok(None) };
-    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?;
+    // An entry is far smaller than a page, so the page is not cut short before the second.
+    let found = access.scan(&index.entries_in(Span::prefix(&entry.key[..length])), Direction::Forward, 2)?.rows;
     Ok(found.iter().map(|(key, stored)| table.indexed_row(key, &stored.value)).find(|key| Some(&key[..]) != own_key))
 }
 
@@ -121,15 +122,16 @@ pub fn entries_by_scan(
     let mut row = vec![Value::Null; table.columns.len()];
     while !span.is_empty() {
         let page = access.scan(&span, Direction::Forward, PAGE_ROWS)?;
-        for (key, stored) in &page {
+        for (key, stored) in &page.rows {
             access.spend(2 + row.len() as u32 / 2)?;
             table.decode(key, &stored.value, access.placement(), &mut row)?;
             if !take(index.entry(owner, &row), key, &row)? {
                 return Ok(());
             }
         }
-        let Some((last, _)) = page.get(PAGE_ROWS - 1) else { break };
-        span.start = Span::after(last);
+        if !page.advance(&mut span, Direction::Forward) {
+            break;
+        }
     }
     Ok(())
 }
@@ -145,7 +147,7 @@ fn build_page(
     let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
     let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
     let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
-    for (key, stored) in &page {
+    for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
         table.decode(key, &stored.value, access.placement(), &mut row)?;
         let entry = index.entry(owner, &row);
@@ -159,9 +161,9 @@ fn build_page(
         bytes += entry.key.len() + key.len();
         access.put(entry.key, IndexEntry::value(key))?;
     }
-    if let Some((last, _)) = page.get(PAGE_ROWS - 1) {
+    if let Some((last, _)) = page.rows.last().filter(|_| page.is_full) {
         if progress.rows == 0 {
-            let highest = access.scan(&left, Direction::Backward, 1)?;
+            let highest = access.scan(&left, Direction::Backward, 1)?.rows;
             left.end = Span::after(highest.first().map_or(last, |(key, _)| key));
         }
         progress.left = Some(Span { start: Span::after(last), ..left }).filter(|left| !left.is_empty());
@@ -169,6 +171,6 @@ fn build_page(
     if progress.left.is_none() && progress.stage == Stage::Building {
         progress.stage = Stage::Built;
     }
-    progress.rows += page.len() as u64;
+    progress.rows += page.rows.len() as u64;
     Ok(bytes)
 }

@@ -66,7 +66,7 @@ impl Ahead {
         for update in event.updates() {
             for write in &update.writes {
                 self.bytes += write.bytes();
-                self.overlay.insert(write.key.clone(), write.version(update.position));
+                self.overlay.insert(write, update.position);
                 self.overlaid_now.push((write.key.clone(), update.position));
                 if let Some(written) = &mut self.written {
                     written.push(write.key.clone());

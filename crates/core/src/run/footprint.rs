@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Row, Span};
+use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Row, SiteId, Span};
 
 use super::Share;
 use super::rows::merge_by_key;
@@ -48,6 +48,16 @@ pub(crate) struct Reads {
     bytes: Vec<u8>,
     /// The lengths of each read's start and end. One key has no end.
     lengths: Vec<(u32, u32)>,
+    feeds: Vec<FeedRead>,
+}
+
+/// A read of one writer's part of a change feed. A reseed makes the feed skip ahead without being a change in it, so the
+/// read holds only if the store had all the reseed chunks that the site has.
+#[derive(PartialEq, Eq)]
+struct FeedRead {
+    fragment: Fragment,
+    writer: SiteId,
+    reseed_chunks: u64,
 }
 
 impl Reads {
@@ -65,11 +75,25 @@ impl Reads {
         self.lengths.push((start.len() as u32, end.len() as u32));
     }
 
+    /// Notes that the change feed of `fragment` was read from a store that had got as far as `stored`. The read of the
+    /// fragment's keys must be pushed as well.
+    pub(super) fn push_feed(&mut self, fragment: Fragment, writer: SiteId, stored: &Frontier) {
+        let read = FeedRead { fragment, writer, reseed_chunks: stored.inbox(writer).reseed_chunks };
+        if !self.feeds.contains(&read) {
+            self.feeds.push(read);
+        }
+    }
+
     /// The first of these reads that the read rule forbids at `at`.
     pub fn limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
-        self.iter().find_map(|keys| {
+        let of_rows = self.iter().find_map(|keys| {
             let holding = context.holding(keys.fragment()).filter(|holding| holding.mode != Mode::Own)?;
             frontier.limit(context.placement(), holding, keys, at)
+        });
+        of_rows.or_else(|| {
+            let read =
+                self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)?;
+            Some(Limit { through: frontier.position, writer: read.writer, fence: None, fragment: read.fragment })
         })
     }
 
@@ -236,19 +260,17 @@ impl WriteSet {
         }
     }
 
-    /// The first `limit` rows of `span`, given all its `committed` ones.
+    /// The rows of `span` as this transaction sees them, given all its `committed` ones.
     pub(super) fn merge(
         &self,
         committed: Vec<(Bytes, Row)>,
         span: &Span,
         direction: Direction,
-        limit: usize,
-    ) -> Vec<(Bytes, Row)> {
+    ) -> impl Iterator<Item = (Bytes, Row)> {
         let own =
             range(&self.rows, &span.start, &span.end, direction).map(|(key, pending)| (key.clone(), pending.row()));
         let committed = committed.into_iter().map(|(key, row)| (key, Some(row)));
-        let merged = merge_by_key(committed, own, direction, |_, own| own);
-        merged.filter_map(|(key, row)| Some((key, row?))).take(limit).collect()
+        merge_by_key(committed, own, direction, |_, own| own).filter_map(|(key, row)| Some((key, row?)))
     }
 }
 

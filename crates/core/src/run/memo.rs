@@ -61,6 +61,11 @@ impl Memo {
         self.bytes = self.reads.iter().map(Read::bytes).sum();
     }
 
+    /// Notes that the run relies on a read that is not kept here, so that the next run cannot be skipped.
+    pub(super) fn note_gap(&mut self) {
+        self.has_gaps = true;
+    }
+
     pub(super) fn get<E>(
         &mut self,
         key: &[u8],

@@ -9,8 +9,8 @@ mod rows;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Holding, Mode, Moment, OwnerId, Placement, Position, Row, SiteId,
-    Span, Stop, TableId, Verdict,
+    Access, Changes, CopyState, Direction, Fragment, Holding, Mode, Moment, OwnerId, Page, Placement, Position, Row,
+    SiteId, Span, Stop, TableId, Verdict,
 };
 
 pub(crate) use self::changed::Changed;
@@ -19,15 +19,17 @@ pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::room::{Room, Share};
-use self::rows::{Page, Rows};
+use self::rows::Rows;
 use crate::context::Context;
 use crate::read::{Pin, View};
-use crate::site::{Frontier, Limit, read_feed};
+use crate::site::{FeedRequest, Frontier, Limit, UnstoredChanges, read_feed};
 use crate::{DiskError, Version};
 
 /// What reads and writes cost, in units of [`Access::spend`].
 const GET_UNITS: u32 = 20;
 const SCANNED_ROW_UNITS: u32 = 4;
+/// How many bytes the store can decompress and copy in one unit.
+const BYTES_PER_UNIT: usize = 100;
 /// How often a long run looks up to see whether it should stop.
 const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 const SEEN_MAX: usize = 512;
@@ -77,6 +79,8 @@ pub(crate) struct Run<'a> {
     pub spent: u64,
     /// What the executor has last said that it holds.
     held_bytes: usize,
+    /// The overlay's part of the change feed that was read last. It is sorted once for all the pages.
+    unstored_changes: Option<UnstoredChanges>,
     failure: Option<DiskError>,
 }
 
@@ -114,7 +118,7 @@ impl<'a> Run<'a> {
                 store: &*view.store,
                 schema: &frontier.schema,
                 overlay,
-                page_versions_max: view.context.tuning.step_versions_max,
+                tuning: &view.context.tuning,
             },
             discipline,
             now,
@@ -130,6 +134,7 @@ impl<'a> Run<'a> {
             pin: None,
             spent: 0,
             held_bytes: 0,
+            unstored_changes: None,
             failure: None,
         }
     }
@@ -203,17 +208,27 @@ impl<'a> Run<'a> {
         };
         let version = version.map_err(|error| self.fail(error))?;
         let row = version.and_then(|version| self.note_version(key, version));
+        self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;
         self.writes.note_read(key, row.as_ref().map(|row| row.version));
         Ok(row)
     }
 
-    fn committed_page(&mut self, scan: &Scan) -> Result<Page, Stop> {
+    fn committed_page(&mut self, scan: &Scan) -> Result<rows::Page, Stop> {
         let read = || self.rows.scan(&scan.span, self.at, scan.direction, scan.limit);
         let page = match &mut self.memo {
             Some(memo) if !scan.span.fragment().is_schema() => memo.scan(scan, read),
             _ => read(),
         };
         page.map_err(|error| self.fail(error))
+    }
+
+    fn find_unstored_changes(&mut self, fragment: Fragment) -> Result<UnstoredChanges, Stop> {
+        let mut changes = Vec::new();
+        for change in self.rows.overlay.into_iter().flat_map(|overlay| overlay.changes(fragment)) {
+            self.spend(SCANNED_ROW_UNITS)?;
+            changes.push(change);
+        }
+        Ok(UnstoredChanges::new(fragment, changes))
     }
 
     fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
@@ -277,27 +292,33 @@ impl Access for Run<'_> {
         }
     }
 
-    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
         let holding = self.readable(span.fragment())?;
-        let (mut found, mut rest) = (Vec::new(), Scan { span: span.clone(), direction, limit });
-        // Deletions may hide any number of rows, so it goes a page at a time and accounts for each.
+        let (mut rows, mut bytes, mut rest) = (Vec::new(), 0, Scan { span: span.clone(), direction, limit });
+        // Deletions may hide any number of rows, so it takes the store's versions in steps and accounts for each.
         while rest.limit > 0 && !rest.span.is_empty() {
-            let page = self.committed_page(&rest)?;
-            self.spend(GET_UNITS + SCANNED_ROW_UNITS * page.versions.len() as u32)?;
-            let committed = page.versions.into_iter().filter_map(|(key, version)| {
+            let step = self.committed_page(&rest)?;
+            self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
+            let committed = step.versions.into_iter().filter_map(|(key, version)| {
                 let row = self.note_version(&key, version)?;
                 Some((key, row))
             });
             let committed = committed.collect();
-            self.note_read(holding, Keys::Span(&page.covered.start, &page.covered.end))?;
-            found.extend(self.writes.merge(committed, &page.covered, direction, rest.limit));
-            rest.limit = limit - found.len();
+            self.note_read(holding, Keys::Span(&step.covered.start, &step.covered.end))?;
+            for (key, row) in self.writes.merge(committed, &step.covered, direction) {
+                bytes += key.len() + row.value.len();
+                rows.push((key, row));
+                if rows.len() == limit || bytes >= self.rows.tuning.page_bytes {
+                    return Ok(Page { rows, is_full: true });
+                }
+            }
+            rest.limit = limit - rows.len();
             match direction {
-                Direction::Forward => rest.span.start = page.covered.end,
-                Direction::Backward => rest.span.end = page.covered.start,
+                Direction::Forward => rest.span.start = step.covered.end,
+                Direction::Backward => rest.span.end = step.covered.start,
             }
         }
-        Ok(found)
+        Ok(Page { rows, is_full: false })
     }
 
     /// The read rule is not needed for this. A version that is here, at or before this run's position, is in the serial
@@ -325,21 +346,29 @@ impl Access for Run<'_> {
         self.write(key, None).map(drop)
     }
 
+    /// Any write to the fragment adds to its feed, so this counts as a read of all its keys. The read rule then makes the
+    /// feed complete through this run's position, and an optimistic run conflicts with every write that it missed.
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
-        let holding = self.readable(fragment)?;
-        self.spend(5_000 + SCANNED_ROW_UNITS * limit.min(100_000) as u32)?;
-        if self.discipline == Discipline::Snapshot {
-            let span = fragment.span();
-            self.note_read(holding, Keys::Span(&span.start, &span.end))?;
+        let (holding, span) = (self.readable(fragment)?, fragment.span());
+        self.note_read(holding, Keys::Span(&span.start, &span.end))?;
+        let (store, writers) = (self.rows.store, self.rows.placement.writers(fragment.owner));
+        if self.discipline != Discipline::Snapshot {
+            writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));
+            self.memo.iter_mut().for_each(Memo::note_gap);
         }
-        // At the leader, the feed is as far as the store shows it: a prefix, though perhaps not the longest.
-        let through = self.at.min(self.view.frontier.complete_through(self.placement(), holding, fragment));
-        let writers = self.rows.placement.writers(fragment.owner);
-        let changes = read_feed(self.rows.store, fragment, writers, through, after_seq, limit);
-        let changes = changes.map_err(|error| self.fail(error))?;
-        if let Changes::Found(found) = &changes {
-            self.newest_seen = self.newest_seen.max(found.last().map_or(Position::MIN, |change| change.position));
+        let unstored = match self.unstored_changes.take() {
+            Some(known) if known.fragment() == fragment => known,
+            _ => self.find_unstored_changes(fragment)?,
+        };
+        let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.page_bytes);
+        let request = FeedRequest { writers, unstored: &unstored, through, after_seq, limit, bytes_max };
+        // A page of the feed is found by a seek, and is decoded as well as copied.
+        let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
+        let changes = changes.map_err(|error| self.fail(error))??;
+        if let Changes::Found(page) = &changes {
+            self.newest_seen = self.newest_seen.max(page.rows.last().map_or(Position::MIN, |change| change.position));
         }
+        self.unstored_changes = Some(unstored);
         Ok(changes)
     }
 
@@ -369,4 +398,8 @@ impl Access for Run<'_> {
         self.held_bytes = bytes;
         self.take_room()
     }
+}
+
+fn units_to_read(bytes: usize) -> u32 {
+    (bytes / BYTES_PER_UNIT) as u32
 }

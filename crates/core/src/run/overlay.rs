@@ -6,35 +6,70 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::Position;
+use tidemark_base::{Direction, Fragment, Operation, Position};
 
 use crate::Version;
+use crate::memory::range;
+use crate::stream::Write;
 
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
-    /// Each key's versions, oldest first.
-    pub(super) rows: BTreeMap<Bytes, Vec<Version>>,
+    /// Each key's versions, oldest first, with what the change feed calls them.
+    rows: BTreeMap<Bytes, Vec<(Version, Operation)>>,
 }
 
 impl Overlay {
-    pub fn insert(&mut self, key: Bytes, version: Version) {
-        let versions = self.rows.entry(key).or_insert_with(|| Vec::with_capacity(1));
-        versions.insert(versions.partition_point(|other| other.position <= version.position), version);
+    pub fn insert(&mut self, write: &Write, position: Position) {
+        let versions = self.rows.entry(write.key.clone()).or_insert_with(|| Vec::with_capacity(1));
+        let place = versions.partition_point(|(other, _)| other.position <= position);
+        versions.insert(place, (write.version(position), write.operation));
     }
 
     pub fn remove(&mut self, key: &[u8], position: Position) {
         let Some(versions) = self.rows.get_mut(key) else { return };
-        versions.retain(|version| version.position != position);
+        versions.retain(|(version, _)| version.position != position);
         if versions.is_empty() {
             self.rows.remove(key);
         }
     }
 
     pub fn oldest(&self) -> Position {
-        self.rows.values().map(|versions| versions[0].position).min().unwrap_or(Position::MAX)
+        self.rows.values().map(|versions| versions[0].0.position).min().unwrap_or(Position::MAX)
+    }
+
+    /// The newest version of `key` at or before `at`.
+    pub(super) fn get(&self, key: &[u8], at: Position) -> Option<Version> {
+        newest(self.rows.get(key)?, at)
+    }
+
+    /// What [`Self::get`] gives for each key from `start` up to but not including `end`.
+    pub(super) fn scan(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        at: Position,
+        direction: Direction,
+    ) -> impl Iterator<Item = (Bytes, Version)> {
+        range(&self.rows, start, end, direction)
+            .filter_map(move |(key, versions)| Some((key.clone(), newest(versions, at)?)))
+    }
+
+    /// The changes to `fragment`, in key order. The store's change feed may not have them yet.
+    pub(super) fn changes(&self, fragment: Fragment) -> impl Iterator<Item = (Position, Write)> {
+        let span = fragment.span();
+        self.rows.range(span.start..span.end).flat_map(|(key, versions)| {
+            versions.iter().map(|&(Version { position, number, ref value }, operation)| {
+                (position, Write { key: key.clone(), operation, number, value: value.clone().unwrap_or_default() })
+            })
+        })
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.rows.keys()
     }
+}
+
+fn newest(versions: &[(Version, Operation)], at: Position) -> Option<Version> {
+    let visible = &versions[..versions.partition_point(|(version, _)| version.position <= at)];
+    visible.last().map(|(version, _)| version.clone())
 }

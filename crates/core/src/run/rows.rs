@@ -10,14 +10,14 @@ use tidemark_base::{Direction, Fragment, Placement, Position, Span};
 
 use super::Overlay;
 use crate::memory::{newest, range};
-use crate::{DiskError, Store, Version};
+use crate::{DiskError, Store, Tuning, Version};
 
 pub(super) struct Rows<'a> {
     pub placement: &'a Placement,
     pub store: &'a dyn Store,
     pub schema: &'a BTreeMap<Bytes, Vec<Version>>,
     pub overlay: Option<&'a Overlay>,
-    pub page_versions_max: usize,
+    pub tuning: &'a Tuning,
 }
 
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub(super) struct Page {
     pub versions: Vec<(Bytes, Version)>,
     /// The part of the span in which there are no others.
     pub covered: Span,
+    /// The size of the keys and values.
+    pub bytes: usize,
 }
 
 impl Rows<'_> {
@@ -34,7 +36,7 @@ impl Rows<'_> {
         if fragment.is_schema() {
             return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
         }
-        let Some(ahead) = self.overlay.and_then(|overlay| newest(overlay.rows.get(key)?, at)) else {
+        let Some(ahead) = self.overlay.and_then(|overlay| overlay.get(key, at)) else {
             return self.store.get(key, at);
         };
         // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
@@ -44,25 +46,38 @@ impl Rows<'_> {
         Ok(Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)))
     }
 
-    /// Scans from one end of `span` until it has `limit` rows that exist, or a page of versions.
+    /// Scans from one end of `span` until it has `limit` rows that exist, or as many versions or bytes as a page may have.
     pub fn scan(&self, span: &Span, at: Position, direction: Direction, limit: usize) -> Result<Page, DiskError> {
         let is_schema = span.fragment().is_schema();
-        let mut stored = PageBuilder { versions: Vec::new(), rows_left: limit, versions_max: self.page_versions_max };
+        let mut stored = PageBuilder::new(limit, self.tuning);
         if !is_schema {
             self.store
                 .scan(span, at, direction, &mut |key, version| stored.push(Bytes::copy_from_slice(key), version))?;
         }
         let stored = stored.finish(span, direction);
-        let Some(memory) = (if is_schema { Some(self.schema) } else { self.overlay.map(|overlay| &overlay.rows) })
-        else {
-            return Ok(stored);
-        };
-        let in_memory = range(memory, &stored.covered.start, &stored.covered.end, direction)
-            .filter_map(|(key, versions)| Some((key.clone(), newest(versions, at)?)));
-        let mut page = PageBuilder { versions: Vec::new(), rows_left: limit, versions_max: self.page_versions_max };
+        let Span { start, end } = stored.covered.clone();
+        Ok(match self.overlay {
+            _ if is_schema => {
+                let rows = range(self.schema, &start, &end, direction);
+                let rows = rows.filter_map(|(key, versions)| Some((key.clone(), newest(versions, at)?)));
+                self.merge(stored, rows, direction, limit)
+            }
+            Some(overlay) => self.merge(stored, overlay.scan(&start, &end, at, direction), direction, limit),
+            None => stored,
+        })
+    }
+
+    fn merge(
+        &self,
+        stored: Page,
+        in_memory: impl Iterator<Item = (Bytes, Version)>,
+        direction: Direction,
+        limit: usize,
+    ) -> Page {
+        let mut page = PageBuilder::new(limit, self.tuning);
         let _ = merge_by_key(stored.versions.into_iter(), in_memory, direction, newer)
             .try_for_each(|(key, version)| page.push(key, version));
-        Ok(page.finish(&stored.covered, direction))
+        page.finish(&stored.covered, direction)
     }
 }
 
@@ -70,17 +85,25 @@ struct PageBuilder {
     versions: Vec<(Bytes, Version)>,
     rows_left: usize,
     versions_max: usize,
+    bytes: usize,
+    bytes_max: usize,
 }
 
 impl PageBuilder {
+    fn new(limit: usize, tuning: &Tuning) -> Self {
+        let (versions_max, bytes_max) = (tuning.step_versions_max, tuning.page_bytes);
+        Self { versions: Vec::new(), rows_left: limit, versions_max, bytes: 0, bytes_max }
+    }
+
     fn push(&mut self, key: Bytes, version: Version) -> ControlFlow<()> {
         self.rows_left -= usize::from(version.value.is_some());
+        self.bytes += key.len() + version.value.as_ref().map_or(0, Bytes::len);
         self.versions.push((key, version));
         if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn is_full(&self) -> bool {
-        self.rows_left == 0 || self.versions.len() >= self.versions_max
+        self.rows_left == 0 || self.versions.len() >= self.versions_max || self.bytes >= self.bytes_max
     }
 
     fn finish(self, span: &Span, direction: Direction) -> Page {
@@ -90,7 +113,7 @@ impl PageBuilder {
             (Some((last, _)), Direction::Backward) => covered.start = last.clone(),
             (None, _) => {}
         }
-        Page { versions: self.versions, covered }
+        Page { versions: self.versions, covered, bytes: self.bytes }
     }
 }
 

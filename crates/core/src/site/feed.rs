@@ -18,6 +18,8 @@ use crate::stream::{Update, Write};
 
 /// Keeps pages small enough to decode many times in a search.
 const PAGE_CHANGES_MAX: usize = 256;
+/// Only a page of a single change is larger than this.
+const PAGE_BYTES_MAX: usize = 32 << 10;
 /// The feed is trimmed in this many steps.
 const SEGMENTS: u32 = 8;
 
@@ -67,7 +69,7 @@ impl Feed {
         }
         for (strand, changes) in strands {
             let end = self.ends.entry(strand).or_default();
-            for changes in changes.chunks(PAGE_CHANGES_MAX) {
+            for changes in split_into_pages(&changes) {
                 let value = encode(&Page { count_before: end.count, changes: changes.to_vec() });
                 *end = FeedEnd { count: end.count + changes.len() as u64, position: changes[changes.len() - 1].0 };
                 let key = page_key(strand, *end);
@@ -131,6 +133,20 @@ impl Feed {
             writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&through) });
         }
     }
+}
+
+fn split_into_pages<'a, 'w>(
+    mut rest: &'a [(Position, &'w Write)],
+) -> impl Iterator<Item = &'a [(Position, &'w Write)]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fits = |(_, write): &&(Position, &Write)| {
+            bytes += write.key.len() + write.value.len();
+            bytes <= PAGE_BYTES_MAX
+        };
+        let count = rest.iter().take(PAGE_CHANGES_MAX).take_while(fits).count();
+        rest.split_off(..count.max(1))
+    })
 }
 
 /// The records that hold a strand's pages.

@@ -1,135 +1,233 @@
 //! Reads the change feed that [`super::feed`] keeps, merging the writers' strands in position order.
+//!
+//! A change's `seq` is not stored, so a read first searches for the tick in which the wanted changes begin, and then
+//! counts forward from there. It has one stored page of each strand in memory at a time, and pays for each page that it
+//! fetches, so it is bounded in bytes and can be interrupted.
+//!
+//! At the leader, a strand's newest changes may not be in the store yet. They are given as [`UnstoredChanges`]. A strand
+//! arrives in position order, so it is read from the store up to the first of those, and from them after that. It then
+//! makes no difference how many of them the store receives during the read.
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
-use tidemark_base::{Change, Changes, Direction, Fragment, Position, SiteId, Tick};
+use bytes::Bytes;
+use tidemark_base::{Change, Changes, Direction, Fragment, Position, SiteId, Stop, Tick};
 
 use super::feed::{self, FeedEnd, Page, Strand};
 use crate::codec::decode;
 use crate::stream::Write;
 use crate::{DiskError, Store};
 
-/// Up to `limit` changes after number `after_seq`. The fragment must be complete through `through`.
-pub(crate) fn read_feed(
-    store: &dyn Store,
+/// Asks for the changes after number `after_seq`. The answer is right only if the fragment is complete through `through`.
+pub(crate) struct FeedRequest<'a> {
+    pub writers: &'a [SiteId],
+    /// It also names the fragment.
+    pub unstored: &'a UnstoredChanges,
+    pub through: Position,
+    pub after_seq: u64,
+    pub limit: usize,
+    /// The answer ends with the change that brings it to this size.
+    pub bytes_max: usize,
+}
+
+/// The changes to one fragment that the leader has proposed, and does not know to be in the store.
+pub(crate) struct UnstoredChanges {
     fragment: Fragment,
-    writers: &[SiteId],
-    through: Position,
-    after_seq: u64,
-    limit: usize,
-) -> Result<Changes, DiskError> {
-    loop {
-        let reader = Reader::open(store, fragment, writers)?;
-        let changes = reader.read(through, after_seq, limit)?;
-        // Pages that were trimmed meanwhile would have thrown the count off.
-        if Reader::open(store, fragment, writers)?.strands == reader.strands {
-            return Ok(changes);
-        }
-    }
+    /// By writer, and then in the feed's order.
+    changes: Vec<(Position, Write)>,
+}
+
+/// Is told the size of each page that is fetched from the store, and may end the read.
+type Charge<'a> = &'a mut dyn FnMut(usize) -> Result<(), Stop>;
+
+enum Failure {
+    Disk(DiskError),
+    Stopped(Stop),
 }
 
 struct Reader<'a> {
     store: &'a dyn Store,
-    /// Each with how much of it is gone.
-    strands: Vec<(Strand, FeedEnd)>,
+    request: &'a FeedRequest<'a>,
+    charge: Charge<'a>,
+}
+
+/// A place in one strand.
+struct Cursor<'a> {
+    strand: Strand,
+    /// How much of the strand is no longer kept.
+    gone: FeedEnd,
+    unstored: &'a [(Position, Write)],
+    /// A stored page or, once those have run out, `unstored`.
+    page: Cow<'a, [(Position, Write)]>,
+    /// How many changes the strand has before `page`.
+    count_before: u64,
+    /// Where the next change is in `page`.
+    index: usize,
+}
+
+impl UnstoredChanges {
+    /// `changes` must be in key order, which is also their order within a transaction.
+    pub fn new(fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
+        changes.sort_by_key(|(position, _)| (position.site, *position));
+        Self { fragment, changes }
+    }
+
+    pub fn fragment(&self) -> Fragment {
+        self.fragment
+    }
+
+    fn of_writer_after(&self, writer: SiteId, after: Position) -> &[(Position, Write)] {
+        let end_of = |last| self.changes.partition_point(|(position, _)| (position.site, *position) <= (writer, last));
+        &self.changes[end_of(after)..end_of(Position::MAX)]
+    }
+}
+
+pub(crate) fn read_feed(
+    store: &dyn Store,
+    request: &FeedRequest,
+    charge: Charge,
+) -> Result<Result<Changes, Stop>, DiskError> {
+    let mut reader = Reader { store, request, charge };
+    loop {
+        let mut cursors = reader.open()?;
+        let changes = match reader.read(&mut cursors) {
+            Ok(changes) => changes,
+            Err(Failure::Stopped(stop)) => return Ok(Err(stop)),
+            Err(Failure::Disk(error)) => return Err(error),
+        };
+        // Pages that were trimmed meanwhile would have thrown the count off.
+        if reader.open()?.iter().zip(&cursors).all(|(now, then)| now.gone == then.gone) {
+            return Ok(Ok(changes));
+        }
+    }
 }
 
 impl<'a> Reader<'a> {
-    fn open(store: &'a dyn Store, fragment: Fragment, writers: &[SiteId]) -> Result<Self, DiskError> {
-        let open = |strand| {
-            let gone = store.record(&feed::gone_key(strand))?;
-            Ok((strand, gone.map_or(Ok(FeedEnd::default()), |bytes| decode(&bytes))?))
+    fn open(&self) -> Result<Vec<Cursor<'a>>, DiskError> {
+        let FeedRequest { writers, unstored, .. } = *self.request;
+        let open = |&writer: &SiteId| {
+            let strand = (unstored.fragment, writer);
+            let gone = self.store.record(&feed::gone_key(strand))?;
+            let gone = gone.map_or(Ok(FeedEnd::default()), |bytes| decode(&bytes))?;
+            let unstored = unstored.of_writer_after(writer, gone.position);
+            Ok(Cursor { strand, gone, unstored, page: Cow::Borrowed(&[]), count_before: 0, index: 0 })
         };
-        Ok(Self { store, strands: writers.iter().map(|&writer| open((fragment, writer))).collect::<Result<_, _>>()? })
+        writers.iter().map(open).collect()
     }
 
-    fn read(&self, through: Position, after_seq: u64, limit: usize) -> Result<Changes, DiskError> {
-        let mut start = self.strands.iter().map(|(_, gone)| gone.position).max().unwrap_or_default();
-        let mut seq = self.seq_at(start)?;
-        if after_seq < seq {
-            return Ok(Changes::Gone { through_seq: seq });
+    fn read(&mut self, cursors: &mut [Cursor<'a>]) -> Result<Changes, Failure> {
+        let FeedRequest { through, after_seq, limit, bytes_max, .. } = *self.request;
+        let start = cursors.iter().map(|cursor| cursor.gone.position).max().unwrap_or_default();
+        self.seek_all(cursors, start)?;
+        if after_seq < seq(cursors) {
+            return Ok(Changes::Gone { through_seq: seq(cursors) });
         }
-        // Find the last tick that has nothing wanted in it or before it.
-        let (mut low, mut high) = (start.tick.0, through.tick.0);
-        while low < high && seq < after_seq {
+        self.seek_wanted_tick(cursors, start)?;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while let Some((position, earliest)) = next_change(cursors).filter(|&(position, _)| position <= through) {
+            let (passed, cursor) = (seq(cursors), &mut cursors[earliest]);
+            if passed < after_seq {
+                self.skip_within_transaction(cursor, position, after_seq - passed)?;
+                continue;
+            }
+            let Write { key, operation, value, .. } = cursor.page[cursor.index].1.clone();
+            bytes += key.len() + value.len();
+            rows.push(Change { seq: passed + 1, position, operation, key, value });
+            if rows.len() >= limit || bytes >= bytes_max {
+                return Ok(Changes::Found(tidemark_base::Page { rows, is_full: true }));
+            }
+            self.skip_within_transaction(cursor, position, 1)?;
+        }
+        Ok(Changes::Found(tidemark_base::Page { rows, is_full: false }))
+    }
+
+    /// A binary search that moves the cursors from `start` to the beginning of the tick that has the first wanted change.
+    fn seek_wanted_tick(&mut self, cursors: &mut [Cursor<'a>], mut start: Position) -> Result<(), Failure> {
+        let FeedRequest { through, after_seq, .. } = *self.request;
+        let next_tick = |cursors: &[Cursor]| next_change(cursors).map_or(u64::MAX, |(position, _)| position.tick.0);
+        let (mut low, mut high, mut is_at_start) = (next_tick(cursors), through.tick.0, true);
+        while low < high && !(is_at_start && seq(cursors) == after_seq) {
             let middle = Position::end_of(Tick(low + (high - low) / 2));
-            match self.seq_at(middle)? {
-                found if found <= after_seq => (start, seq, low) = (middle, found, middle.tick.0 + 1),
-                _ => high = middle.tick.0,
+            self.seek_all(cursors, middle)?;
+            is_at_start = seq(cursors) <= after_seq;
+            if is_at_start {
+                (start, low) = (middle, next_tick(cursors));
+            } else {
+                high = middle.tick.0;
             }
         }
-        let skipped = usize::try_from(after_seq - seq).unwrap_or(usize::MAX);
-        let mut merged = Vec::new();
-        for &(strand, _) in &self.strands {
-            merged.extend(self.changes_between(strand, start, through, skipped.saturating_add(limit))?);
-        }
-        merged.sort_by_key(|(position, _)| *position);
-        let number = |((position, write), seq): ((Position, Write), u64)| Change {
-            seq,
-            position,
-            operation: write.operation,
-            key: write.key,
-            value: write.value,
+        if is_at_start { Ok(()) } else { self.seek_all(cursors, start) }
+    }
+
+    fn seek_all(&mut self, cursors: &mut [Cursor<'a>], position: Position) -> Result<(), Failure> {
+        cursors.iter_mut().try_for_each(|cursor| self.seek(cursor, FeedEnd { count: u64::MAX, position }))
+    }
+
+    /// Passes `count` changes, or else all that are left of the transaction at `position`, where the cursor is.
+    fn skip_within_transaction(
+        &mut self,
+        cursor: &mut Cursor<'a>,
+        position: Position,
+        count: u64,
+    ) -> Result<(), Failure> {
+        let target = FeedEnd { count: cursor.count().saturating_add(count), position };
+        cursor.index = cursor.index_after(target);
+        if cursor.index < cursor.page.len() { Ok(()) } else { self.seek(cursor, target) }
+    }
+
+    /// Puts the cursor at the first change that is later than `target.position`, or is at that position and has at least
+    /// `target.count` changes before it.
+    fn seek(&mut self, cursor: &mut Cursor<'a>, target: FeedEnd) -> Result<(), Failure> {
+        let all = feed::pages(cursor.strand);
+        let first_unstored = cursor.unstored.first().map(|&(position, _)| FeedEnd { count: 0, position });
+        let stored_end = first_unstored.map_or(all.end, |first| feed::page_key(cursor.strand, first));
+        // A page is stored under the end that it reaches, so those from this key on have a change after the target.
+        let split = Bytes::from([&feed::page_key(cursor.strand, target)[..], &[0]].concat()).min(stored_end.clone());
+        (cursor.count_before, cursor.page) = match self.first_page(&split, &stored_end, Direction::Forward)? {
+            Some(page) => (page.count_before, Cow::Owned(page.changes)),
+            None => {
+                let last = self.first_page(&all.start, &split, Direction::Backward)?;
+                let stored = last.map_or(cursor.gone.count, |page| page.count_before + page.changes.len() as u64);
+                (stored, Cow::Borrowed(cursor.unstored))
+            }
         };
-        Ok(Changes::Found(merged.into_iter().zip(seq + 1..).skip(skipped).take(limit).map(number).collect()))
+        cursor.index = cursor.index_after(target);
+        Ok(())
     }
 
-    /// How many changes there are at or before `at`, which must not be before any that is gone.
-    fn seq_at(&self, at: Position) -> Result<u64, DiskError> {
-        let mut seq = 0;
-        for &(strand, gone) in &self.strands {
-            // The page before is read first: should a new one arrive in between, the second read sees it.
-            let (all, split) = (feed::pages(strand), first_after(strand, at));
-            let before = self.first_page(&all.start, &split, Direction::Backward)?;
-            let page = self.first_page(&split, &all.end, Direction::Forward)?.or(before);
-            seq += page.map_or(gone.count, |page| {
-                page.count_before + page.changes.partition_point(|(position, _)| *position <= at) as u64
-            });
-        }
-        Ok(seq)
-    }
-
-    fn first_page(&self, start: &[u8], end: &[u8], direction: Direction) -> Result<Option<Page<Write>>, DiskError> {
+    fn first_page(&mut self, start: &[u8], end: &[u8], direction: Direction) -> Result<Option<Page<Write>>, Failure> {
         let mut found = None;
-        self.store.records(start, end, direction, &mut |_, value| {
+        let mut take = |_: &[u8], value| {
             found = Some(value);
             ControlFlow::Break(())
-        })?;
-        found.map(|value| decode(&value)).transpose()
-    }
-
-    /// At least the first `count` changes of a strand that are after `after` and no later than `through`.
-    fn changes_between(
-        &self,
-        strand: Strand,
-        after: Position,
-        through: Position,
-        count: usize,
-    ) -> Result<Vec<(Position, Write)>, DiskError> {
-        let (mut changes, mut result) = (Vec::new(), Ok(()));
-        self.store.records(
-            &first_after(strand, after),
-            &feed::pages(strand).end,
-            Direction::Forward,
-            &mut |_, value| {
-                let page = match decode::<Page<Write>>(&value) {
-                    Ok(page) => page,
-                    Err(error) => {
-                        result = Err(error);
-                        return ControlFlow::Break(());
-                    }
-                };
-                let is_past = page.changes.last().is_some_and(|(position, _)| *position > through);
-                changes
-                    .extend(page.changes.into_iter().filter(|(position, _)| after < *position && *position <= through));
-                if is_past || changes.len() >= count { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            },
-        )?;
-        result.map(|()| changes)
+        };
+        self.store.records(start, end, direction, &mut take).map_err(Failure::Disk)?;
+        (self.charge)(found.as_ref().map_or(0, Bytes::len)).map_err(Failure::Stopped)?;
+        found.map(|value| decode(&value)).transpose().map_err(Failure::Disk)
     }
 }
 
-/// The pages from this key on are those with a change after `at`.
-fn first_after(strand: Strand, at: Position) -> bytes::Bytes {
-    feed::page_key(strand, FeedEnd { count: u64::MAX, position: at })
+impl Cursor<'_> {
+    /// How many of the strand's changes are behind it.
+    fn count(&self) -> u64 {
+        self.count_before + self.index as u64
+    }
+
+    /// Where [`Reader::seek`] would stop in the current page.
+    fn index_after(&self, target: FeedEnd) -> usize {
+        let first = self.page.partition_point(|(position, _)| *position < target.position);
+        let end = self.page.partition_point(|(position, _)| *position <= target.position);
+        target.count.saturating_sub(self.count_before).clamp(first as u64, end as u64) as usize
+    }
+}
+
+/// The number of the last change that the cursors have passed.
+fn seq(cursors: &[Cursor]) -> u64 {
+    cursors.iter().map(Cursor::count).sum()
+}
+
+/// The position of the earliest change that is still ahead, and which cursor is at it.
+fn next_change(cursors: &[Cursor]) -> Option<(Position, usize)> {
+    cursors.iter().enumerate().filter_map(|(number, cursor)| Some((cursor.page.get(cursor.index)?.0, number))).min()
 }

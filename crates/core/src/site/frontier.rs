@@ -46,6 +46,9 @@ pub(crate) struct Inbox {
     pub floor: Position,
     /// The last chunk of a reseed that is under way.
     pub reseed: Option<ReseedProgress>,
+    /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
+    #[serde(skip)]
+    pub reseed_chunks: u64,
 }
 
 /// This site's promise to a writer: from `start` on, it will not read `spans` until the writer lifts this.
@@ -236,6 +239,7 @@ impl Frontier {
         let inbox = self.inboxes.get_mut(writer);
         inbox.lineage = Some(chunk.lineage);
         inbox.reseed = Some(chunk.progress);
+        inbox.reseed_chunks += 1;
         let Some(end) = &chunk.end else { return };
         inbox.reseed = None;
         inbox.received = chunk.progress.base;

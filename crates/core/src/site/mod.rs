@@ -21,7 +21,7 @@ use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableI
 pub(crate) use self::event::{Event, Tidy};
 use self::feed::Feed;
 pub(crate) use self::feed::FeedEnd;
-pub(crate) use self::feed_reader::read_feed;
+pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
 #[cfg(debug_assertions)]
 pub(crate) use self::frontier::Inbox;
 pub(crate) use self::frontier::{Frontier, Limit};

@@ -28,8 +28,7 @@ impl<'a> Model<'a> {
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
-    /// At the leader, a feed need only be a prefix: it is no part of what a write depends on.
-    pub fn run(&mut self, transcript: &[Observation], is_at_leader: bool) -> Result<Writes, Violation> {
+    pub fn run(&mut self, transcript: &[Observation]) -> Result<Writes, Violation> {
         let mut writes = Writes::new();
         for observation in transcript {
             match observation {
@@ -51,8 +50,7 @@ impl<'a> Model<'a> {
                     self.check_past(key, *version, row)?;
                 }
                 Observation::Fed { fragment, after_seq, limit, changes } => {
-                    let limit = if is_at_leader { changes.len().min(*limit) } else { *limit };
-                    let checked = self.feeds.check(*fragment, *after_seq, limit, changes);
+                    let checked = self.feeds.check(*fragment, *after_seq, *limit, changes);
                     checked.map_err(|words| self.bad_feed(*fragment, &words))?;
                 }
                 Observation::FeedGone { fragment, after_seq, through_seq } if through_seq <= after_seq => {

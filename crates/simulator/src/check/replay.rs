@@ -48,7 +48,7 @@ pub fn check(history: &History, placement: &Placement, coverage: &mut Coverage) 
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
         check_ownership(turn, placement, &model, coverage).map_err(blame)?;
-        let writes = model.run(turn.transcript, turn.id.is_some()).map_err(blame)?;
+        let writes = model.run(turn.transcript).map_err(blame)?;
         if turn.commits {
             let position = turn.position;
             ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");

@@ -245,10 +245,9 @@ pub fn scan(kind: u8, access: &mut dyn Access) -> Result<Vec<Bytes>, Stop> {
     let mut values = Vec::new();
     loop {
         let page = access.scan(&span, Direction::Forward, PAGE)?;
-        values.extend(page.iter().map(|(_, row)| row.value.clone()));
-        match page.last() {
-            Some((last, _)) if page.len() == PAGE => span.start = Span::after(last),
-            _ => return Ok(values),
+        values.extend(page.rows.iter().map(|(_, row)| row.value.clone()));
+        if !page.advance(&mut span, Direction::Forward) {
+            return Ok(values);
         }
     }
 }

@@ -99,7 +99,7 @@ fn add_column(
 fn require_no_rows(table: &Table, violation: Error, catalog: &mut Catalog) -> Result {
     let held = catalog.access.owners(table.id);
     for &owner in &held {
-        if !catalog.access.scan(&Fragment { table: table.id, owner }.span(), Direction::Forward, 1)?.is_empty() {
+        if !catalog.access.scan(&Fragment { table: table.id, owner }.span(), Direction::Forward, 1)?.rows.is_empty() {
             return Err(violation);
         }
     }

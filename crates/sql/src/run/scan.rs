@@ -108,8 +108,8 @@ impl<'run> Machine<'run> {
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
             let page =
                 self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
-            read += page.len() as u64;
-            for (key, row) in &page {
+            read += page.rows.len() as u64;
+            for (key, row) in &page.rows {
                 visited += match reading.scan.index {
                     None => self.offer(reading, key, row, visit)?,
                     Some(_) => self.read_key(reading, &reading.scan.table.indexed_row(key, &row.value), visit)?,
@@ -118,10 +118,8 @@ impl<'run> Machine<'run> {
                     return Ok(visited);
                 }
             }
-            match (page.get(limit - 1), reading.direction) {
-                (None, _) => break,
-                (Some((last, _)), Direction::Forward) => span.start = Span::after(last),
-                (Some((last, _)), Direction::Backward) => span.end = last.clone(),
+            if !page.advance(&mut span, reading.direction) {
+                break;
             }
         }
         Ok(visited)

@@ -65,7 +65,7 @@ impl<'run> Machine<'run> {
                     .into());
                 }
             };
-            for change in &page {
+            for change in &page.rows {
                 after = change.seq;
                 self.spend(64 + change.value.len())?;
                 let mut row = self.change_row(table, change)?;
@@ -73,7 +73,7 @@ impl<'run> Machine<'run> {
                     return Ok(());
                 }
             }
-            left = if (page.len() as u64) < limit { 0 } else { left - limit };
+            left = if page.is_full { left - page.rows.len() as u64 } else { 0 };
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Change, Changes, CopyState, Direction, Fragment, Operation, OwnerId, Placement};
+use tidemark_base::{Access, Change, Changes, CopyState, Direction, Fragment, Operation, OwnerId, Page, Placement};
 use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, TableId, Tick};
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -124,15 +124,15 @@ impl Access for Memory {
         Ok(self.rows.get(key).cloned())
     }
 
-    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Vec<(Bytes, Row)>, Stop> {
+    fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
         assert!(!span.is_empty() && limit > 0 && span.end <= span.fragment().span().end);
         self.read(span.fragment())?;
         let rows = self.rows.range(span.start.clone()..span.end.clone()).map(|(key, row)| (key.clone(), row.clone()));
-        let page: Vec<_> = match direction {
-            Direction::Forward => rows.take(limit).collect(),
-            Direction::Backward => rows.rev().take(limit).collect(),
+        let page = match direction {
+            Direction::Forward => first_page(rows, limit),
+            Direction::Backward => first_page(rows.rev(), limit),
         };
-        self.rows_read += if span.fragment().is_schema() { 0 } else { page.len() };
+        self.rows_read += if span.fragment().is_schema() { 0 } else { page.rows.len() };
         Ok(page)
     }
 
@@ -155,7 +155,7 @@ impl Access for Memory {
         if after_seq < through_seq {
             return Ok(Changes::Gone { through_seq });
         }
-        Ok(Changes::Found(feed.iter().skip(after_seq as usize).take(limit).cloned().collect()))
+        Ok(Changes::Found(first_page(feed.iter().skip(after_seq as usize).cloned(), limit)))
     }
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {
@@ -167,4 +167,11 @@ impl Access for Memory {
         self.time_left = self.time_left.checked_sub(units.into()).ok_or(Stop::OutOfTime)?;
         Ok(())
     }
+}
+
+/// A node cuts a page short if its rows are large. This cuts all long pages short, so that no caller can rely on them.
+fn first_page<T>(rows: impl Iterator<Item = T>, limit: usize) -> Page<T> {
+    let limit = limit.min(200);
+    let rows: Vec<_> = rows.take(limit).collect();
+    Page { is_full: rows.len() == limit, rows }
 }
