@@ -171,7 +171,7 @@ impl Access for Memory {
 
 /// A node cuts a page short if its rows are large. This cuts all long pages short, so that no caller can rely on them.
 fn first_page<T>(rows: impl Iterator<Item = T>, limit: usize) -> Page<T> {
-    let limit = limit.min(200);
+    let limit = limit.min(300);
     let rows: Vec<_> = rows.take(limit).collect();
     Page { is_full: rows.len() == limit, rows }
 }
