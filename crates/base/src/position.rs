@@ -30,6 +30,11 @@ impl Position {
         Self { tick, site: SiteId(u16::MAX), counter: u32::MAX }
     }
 
+    /// Just before this position, which must be that of a commit.
+    pub fn previous(self) -> Self {
+        Self { counter: self.counter.saturating_sub(1), ..self }
+    }
+
     /// Bytes that sort as positions do.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];

@@ -30,6 +30,10 @@ pub enum Mistake {
     WriteAfterPostponing,
     /// A leader reuses what a transaction read, although it was written again before the clock next moved.
     OverlookChanges,
+    /// A reseed leaves out what its writer commits while it runs.
+    ReseedSkipsStream,
+    /// A reseed whose step ends between two versions of a row goes on with the next row.
+    ReseedStopsInsideRow,
 }
 
 thread_local! {

@@ -128,18 +128,20 @@ pub(crate) struct ReseedChunk {
 pub(crate) struct ReseedProgress {
     /// With `base`, tells one reseed from another. A later one is greater.
     pub term: Term,
-    /// The reseed stands in for the stream up to this number.
+    /// Where the stream stood when the reseed began.
     pub base: StreamNumber,
     pub chunk: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReseedEnd {
-    /// The writer's position at the base.
+    /// The reseed stands in for the stream up to this number.
+    pub through: StreamNumber,
+    /// The writer's position there.
     pub position: Position,
     /// The writer may have collected versions that a read before this position would need.
     pub exact_from: Position,
-    /// Where the writer's change feeds stood at the base.
+    /// Where the writer's change feeds stood there.
     pub feeds: Vec<(Fragment, FeedEnd)>,
 }
 
@@ -171,7 +173,10 @@ impl Item {
 
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Update(update) => Position::BYTES + update.writes.iter().map(Write::bytes).sum::<usize>(),
+            Self::Update(update) => update.bytes(),
+            Self::Notice { notice: Notice::Ask { spans, .. }, .. } => {
+                64 + spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
+            }
             Self::Notice { .. } => 64,
         }
     }
@@ -188,6 +193,10 @@ impl Item {
 }
 
 impl Update {
+    pub fn bytes(&self) -> usize {
+        Position::BYTES + self.writes.iter().map(Write::bytes).sum::<usize>()
+    }
+
     /// Whether `writer` could have committed this.
     pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         let is_possible = |write: &Write| write.number <= COUNT_MAX && is_writable(&write.key, writer, placement);
@@ -255,7 +264,7 @@ mod tests {
                 lineage: Lineage(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 updates: vec![Update { position, writes }],
-                end: Some(ReseedEnd { position, exact_from: position, feeds }),
+                end: Some(ReseedEnd { through: StreamNumber(1), position, exact_from: position, feeds }),
             };
             chunk.is_from(SiteId(0), &placement)
         };

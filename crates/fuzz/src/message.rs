@@ -32,7 +32,7 @@ pub fn feed(bytes: &[u8]) -> bool {
     let (message, length) = parsed.expect("the whole frame is there");
     assert_eq!(length, framed.len());
     let mut again = Vec::new();
-    frame::append(&message, &mut again);
+    frame::append(&message, &mut again).expect("it was small enough to come");
     let (copy, _) = frame::parse::<Message>(&again).expect("it was just written").expect("all of it");
     assert_eq!(format!("{copy:?}"), format!("{message:?}"));
     true

@@ -47,6 +47,16 @@ fn reusing_a_read_that_has_changed_is_caught() {
     check(Mistake::OverlookChanges, WRONG_ANSWERS);
 }
 
+#[test]
+fn a_reseed_that_misses_the_writes_made_during_it_is_caught() {
+    check(Mistake::ReseedSkipsStream, WRONG_ANSWERS);
+}
+
+#[test]
+fn a_reseed_that_drops_the_rest_of_a_row_is_caught() {
+    check(Mistake::ReseedStopsInsideRow, WRONG_ANSWERS);
+}
+
 /// Some seed among the first few hundred must fail for one of `concerns`, and pass without the mistake.
 fn check(mistake: Mistake, concerns: &[Concern]) {
     let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());

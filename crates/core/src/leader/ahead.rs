@@ -8,7 +8,7 @@ use tidemark_base::{Moment, Position};
 use crate::run::{Changed, Overlay, Share};
 use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
-use crate::{LogIndex, Outcome, Tuning};
+use crate::{LogIndex, Tuning};
 
 pub(super) struct Ahead {
     pub frontier: Frontier,
@@ -63,18 +63,15 @@ impl Ahead {
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
         self.frontier.apply(&event, &mut grants);
+        self.bytes += event.bytes();
         for update in event.updates() {
             for write in &update.writes {
-                self.bytes += write.bytes();
                 self.overlay.insert(write, update.position);
                 self.overlaid_now.push((write.key.clone(), update.position));
                 if let Some(written) = &mut self.written {
                     written.push(write.key.clone());
                 }
             }
-        }
-        if let Event::Conclude { outcome: Outcome::Finished(finished), .. } = &event {
-            self.bytes += finished.answer.len();
         }
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
         self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));

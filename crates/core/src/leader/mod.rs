@@ -86,13 +86,6 @@ pub(crate) struct Surroundings<'a> {
     pub outputs: &'a mut Vec<Output>,
 }
 
-impl Surroundings<'_> {
-    /// Whether other sites' rows should be dropped for now. They will be sent again.
-    fn takes_no_rows(&self) -> bool {
-        self.is_congested || self.is_disk_full
-    }
-}
-
 impl Leader {
     pub fn new(context: Arc<Context>, now: Moment, state: &SiteState, lineage: Lineage) -> Self {
         let term = state.applied.term;
@@ -252,6 +245,10 @@ impl Leader {
         let clock_at = self.clock.wake_at(now, around.time, &self.tides.timetable);
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(clock_at);
         Ok(entry)
+    }
+
+    pub fn has_full_entry(&self) -> bool {
+        self.ahead.is_full(&self.context.tuning)
     }
 
     pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {

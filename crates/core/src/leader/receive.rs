@@ -31,7 +31,7 @@ impl Leader {
             return self.contacts.note_gap(writer, packet.sent);
         }
         let has_news = packet.through > inbox.received || packet.mark > inbox.mark;
-        let is_too_much = !packet.records.is_empty() && around.takes_no_rows();
+        let is_too_much = !packet.records.is_empty() && self.takes_no_rows(around);
         if !has_news || is_too_much {
             return;
         }
@@ -62,7 +62,7 @@ impl Leader {
         };
         let is_genuine =
             inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
-        if !follows_on || !is_genuine || progress.base <= inbox.received || around.takes_no_rows() {
+        if !follows_on || !is_genuine || progress.base <= inbox.received || self.takes_no_rows(around) {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.
@@ -76,6 +76,12 @@ impl Leader {
             // Any grant in the part of its stream that the reseed stands in for will never come.
             self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, writer));
         }
+    }
+
+    /// Whether other sites' rows should be dropped for now. They will be sent again. An entry stays full only while
+    /// the leader cannot propose.
+    fn takes_no_rows(&self, around: &Surroundings) -> bool {
+        around.is_congested || around.is_disk_full || self.has_full_entry()
     }
 
     /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.

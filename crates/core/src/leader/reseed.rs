@@ -1,67 +1,84 @@
 //! Brings back a holder that has fallen off the end of this site's stream.
 //!
-//! The writer scans its rows and sends every version of its own that it still has from the time the holder missed,
-//! deletions included, which it has kept for this. The holder merges them by position, so it loses nothing newer from
-//! another writer, and the scan needs no snapshot. The stream then goes on from where it stood when the scan began.
+//! A reseed sends the holder two things, mixed in one sequence of chunks:
+//!
+//! - **The past**, from a [`Scan`] of this site's rows: what this site wrote between the point at which the holder fell
+//!   off and the *base*, which is where the stream stood when the reseed began.
+//! - **The present**, from the stream: every update after the base, as it is committed.
+//!
+//! The holder merges versions by position, so their order does not matter, it loses nothing newer from another writer,
+//! and the scan needs no snapshot. The last chunk says how far the stream has been covered, and the stream goes on from
+//! there. Because the reseed reads the stream as it grows, the stream need not be kept for as long as the scan takes.
+//! So a reseed ends however long that is, provided that the link is faster than the site writes.
 
-use std::ops::ControlFlow;
+mod scan;
+mod window;
 
-use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Operation, Position, SiteId, Span};
+use tidemark_base::{Position, SiteId};
 
+use self::scan::Scan;
+use self::window::Window;
 use super::Surroundings;
 use super::contacts::Contacts;
+use super::sender::Recent;
 use crate::context::Context;
 use crate::message::Body;
-use crate::site::FeedEnd;
-use crate::stream::{ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
-use crate::{DiskError, LogIndex, Store, Term, Version};
+use crate::site::SiteState;
+use crate::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update};
+use crate::{DiskError, LogIndex, Term};
 
 pub(super) struct Reseed {
     term: Term,
     holder: SiteId,
+    /// The holder has all that this site committed before this position.
     since: Position,
-    /// The store must hold this entry before the reseed goes on.
+    /// The entry that gives up this site's fences at the holder. The base must come after it.
     barrier: LogIndex,
-    base: Option<Base>,
-    /// Where the scan goes on, unless it is finished.
-    next_key: Option<Bytes>,
-    gathered: Vec<Update>,
-    gathered_bytes: usize,
-    next_chunk: u64,
-    /// The chunk that the holder has yet to confirm, and when to send it again.
-    unconfirmed: Option<(ReseedChunk, Moment)>,
+    /// Absent until the barrier is stored and the holder answers.
+    pass: Option<Pass>,
 }
 
-/// Where the site stood when the scan began.
-struct Base {
-    number: StreamNumber,
-    position: Position,
-    feeds: Vec<(Fragment, FeedEnd)>,
+/// One try at the reseed, from one base.
+struct Pass {
+    /// That of the next chunk.
+    progress: ReseedProgress,
+    /// The scan may begin once the store holds this entry, and with it everything up to the base.
+    base_entry: LogIndex,
+    scan: Scan,
+    /// The stream has been read up to here.
+    followed: StreamNumber,
+    /// For the next chunk.
+    gathered: Gathered,
+    window: Window,
+    /// What the last chunk says, once it has been made: how far the stream is covered, and the site's position there.
+    end: Option<(StreamNumber, Position)>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    updates: Vec<Update>,
+    bytes: usize,
 }
 
 impl Reseed {
     pub fn new(term: Term, holder: SiteId, since: Position, barrier: LogIndex) -> Self {
-        Self {
-            term,
-            holder,
-            since,
-            barrier,
-            base: None,
-            next_key: Some(Fragment::SCHEMA.span().start),
-            gathered: Vec::new(),
-            gathered_bytes: 0,
-            next_chunk: 0,
-            unconfirmed: None,
-        }
+        Self { term, holder, since, barrier, pass: None }
     }
 
     pub fn is_done(&self, confirmed: StreamNumber) -> bool {
-        self.base.as_ref().is_some_and(|base| confirmed >= base.number)
+        self.pass.as_ref().is_some_and(|pass| confirmed >= pass.progress.base)
+    }
+
+    /// A position before which a holder that has `confirmed` this much is known to have everything.
+    pub fn complete_before(&self, confirmed: StreamNumber) -> Position {
+        let end = self.pass.as_ref().and_then(|pass| pass.end).filter(|&(through, _)| confirmed >= through);
+        end.map_or(self.since, |(_, position)| position)
     }
 
     pub fn note_progress(&mut self, progress: Option<ReseedProgress>) {
-        self.unconfirmed.take_if(|(chunk, _)| Some(chunk.progress) == progress);
+        if let Some((pass, progress)) = self.pass.as_mut().zip(progress) {
+            pass.window.confirm(progress);
+        }
     }
 
     /// Does a little of the work, and says whether more could be done at once.
@@ -70,75 +87,99 @@ impl Reseed {
         context: &Context,
         around: &mut Surroundings,
         contacts: &Contacts,
+        recent: &Recent,
     ) -> Result<bool, DiskError> {
-        let (replica, state) = (around.replica, &around.replica.state);
-        let Some(lineage) = state.frontier.lineage.filter(|_| replica.stored >= self.barrier) else { return Ok(false) };
-        if self.base.is_none() {
-            let feeds = state.feed.ends_of(context.site).filter(|(fragment, _)| self.is_wanted(context, *fragment));
-            self.base =
-                Some(Base { number: state.outbox.last, position: state.frontier.position, feeds: feeds.collect() });
-            self.barrier = state.applied.index;
-            return Ok(true);
+        let state = &around.replica.state;
+        let cut = state.outbox.holders.get(&self.holder).and_then(|holder| holder.cut_short);
+        // The holder was away, or too slow, for so long that the stream has been trimmed past the reseed as well.
+        self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.followed < cut.through));
+        let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(around.now, self.holder));
+        let Some(leader) = leader.filter(|_| around.replica.stored >= self.barrier) else { return Ok(false) };
+        let pass = self.pass.get_or_insert_with(|| Pass::new(self.term, self.holder, self.since, state));
+        if pass.has_room(context.tuning.in_flight_bytes_max) && around.replica.stored >= pass.base_entry {
+            pass.gather(context, around, self.holder, recent)?;
         }
-        let chunk_bytes = 4 * context.tuning.packet_bytes;
-        if self.gathered_bytes < chunk_bytes {
-            self.scan(context, &*replica.view.store)?;
+        let chunks = pass.window.take_due(around.now, &context.tuning);
+        around.outputs.extend(chunks.into_iter().map(|chunk| Body::Reseed(chunk).to(leader)));
+        Ok(pass.has_room(context.tuning.in_flight_bytes_max / 2) || pass.window.has_unsent())
+    }
+}
+
+impl Pass {
+    fn new(term: Term, holder: SiteId, since: Position, state: &SiteState) -> Self {
+        Self {
+            progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
+            base_entry: state.applied.index,
+            scan: Scan::new(holder, since),
+            followed: state.outbox.last,
+            gathered: Gathered::default(),
+            window: Window::default(),
+            end: None,
         }
-        let is_gathered = self.next_key.is_none() || self.gathered_bytes >= chunk_bytes;
-        if let Some(base) = self.base.as_ref().filter(|_| is_gathered && self.unconfirmed.is_none()) {
-            let exact_from = state.history.retention.horizon;
-            let end = self.next_key.is_none().then(|| ReseedEnd {
-                position: base.position,
-                exact_from,
-                feeds: base.feeds.clone(),
-            });
-            let progress = ReseedProgress { term: self.term, base: base.number, chunk: self.next_chunk };
-            let chunk = ReseedChunk { lineage, progress, updates: std::mem::take(&mut self.gathered), end };
-            (self.unconfirmed, self.gathered_bytes) = (Some((chunk, around.now)), 0);
-            self.next_chunk += 1;
-        }
-        if let Some((chunk, send_at)) = self.unconfirmed.as_mut().filter(|(_, send_at)| around.now >= *send_at)
-            && let Some(leader) = contacts.leader(self.holder).filter(|_| !contacts.is_silent(around.now, self.holder))
-        {
-            *send_at = around.now + 2 * context.tuning.silence;
-            around.outputs.push(Body::Reseed(chunk.clone()).to(leader));
-        }
-        Ok(self.next_key.is_some() && self.gathered_bytes < chunk_bytes)
     }
 
-    fn is_wanted(&self, context: &Context, fragment: Fragment) -> bool {
-        context.holding(fragment).is_some_and(|holding| holding.audience.contains(&self.holder))
+    /// Whether there is more to gather, and less than `bytes_max` is unconfirmed.
+    fn has_room(&self, bytes_max: usize) -> bool {
+        self.end.is_none() && self.window.bytes() < bytes_max
     }
 
-    fn scan(&mut self, context: &Context, store: &dyn Store) -> Result<(), DiskError> {
-        let Some(start) = self.next_key.take() else { return Ok(()) };
-        let (mut visited, mut current) = (0, Vec::new());
-        store.versions(&Span { start, end: Bytes::from_static(&[u8::MAX; Fragment::BYTES]) }, &mut |key, version| {
-            if key != current {
-                let fragment = Fragment::of(key);
-                if !self.is_wanted(context, fragment) {
-                    self.next_key = Some(fragment.span().end);
-                    return ControlFlow::Break(());
-                }
-                if visited >= context.tuning.step_versions_max || self.gathered_bytes >= 4 * context.tuning.packet_bytes
-                {
-                    self.next_key = Some(Bytes::copy_from_slice(key));
-                    return ControlFlow::Break(());
-                }
-                key.clone_into(&mut current);
+    /// Reads the stream first, since it does not wait, and lets the scan fill only half of the window.
+    fn gather(
+        &mut self,
+        context: &Context,
+        around: &Surroundings,
+        holder: SiteId,
+        recent: &Recent,
+    ) -> Result<(), DiskError> {
+        let (state, store) = (&around.replica.state, &*around.replica.view.store);
+        let chunk_bytes = context.tuning.packet_bytes;
+        // Records that are gone were not for this holder, or the pass would have been given up.
+        self.followed = self.followed.max(state.outbox.trimmed);
+        for record in recent.read(store, self.followed, state.outbox.last, 2 * chunk_bytes)?.iter() {
+            self.followed = record.number;
+            #[cfg(debug_assertions)]
+            if crate::Mistake::ReseedSkipsStream.is_planted() {
+                continue;
             }
-            visited += 1;
-            if version.position.site == context.site && version.position >= self.since {
-                self.gather(key, version);
+            for item in record.items.iter().filter_map(|item| item.part_for(&[holder], context.placement())) {
+                // Notices are left out: the end of a reseed lifts every fence, and the holder asks again for its own.
+                if let Item::Update(update) = item {
+                    self.add(update, state, chunk_bytes);
+                }
             }
-            ControlFlow::Continue(())
-        })
+        }
+        if self.followed < state.outbox.last || !self.has_room(context.tuning.in_flight_bytes_max / 2) {
+            return Ok(());
+        }
+        for update in self.scan.step(context, store, state.history.retention.horizon)? {
+            self.add(update, state, chunk_bytes);
+        }
+        if self.scan.is_finished() {
+            let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
+            let end = ReseedEnd {
+                through: self.followed,
+                position: state.frontier.position,
+                exact_from: state.history.retention.horizon,
+                feeds: state.feed.ends_of(context.site).filter(|&(fragment, _)| is_held(fragment)).collect(),
+            };
+            self.end = Some((end.through, end.position));
+            self.close_chunk(state, Some(end));
+        }
+        Ok(())
     }
 
-    fn gather(&mut self, key: &[u8], Version { position, number, value }: Version) {
-        let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
-        let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
-        self.gathered_bytes += Position::BYTES + write.bytes();
-        self.gathered.push(Update { position, writes: vec![write] });
+    fn add(&mut self, update: Update, state: &SiteState, chunk_bytes: usize) {
+        self.gathered.bytes += update.bytes();
+        self.gathered.updates.push(update);
+        if self.gathered.bytes >= chunk_bytes {
+            self.close_chunk(state, None);
+        }
+    }
+
+    fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
+        let lineage = state.frontier.lineage.expect("a site that has a stream has a lineage");
+        let Gathered { updates, bytes } = std::mem::take(&mut self.gathered);
+        self.window.push(ReseedChunk { lineage, progress: self.progress, updates, end }, bytes);
+        self.progress.chunk += 1;
     }
 }

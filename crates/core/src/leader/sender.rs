@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidemark_base::{Moment, SiteId, Tick};
 
 use self::cursor::Cursor;
-use self::recent::Recent;
+pub(super) use self::recent::Recent;
 use super::Surroundings;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
@@ -94,7 +94,7 @@ impl Sender {
             let cut = outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
             if let Some(cut) = cut.filter(|cut| cursor.sent.max(cursor.confirmed) < cut.through) {
                 tracing::warn!(holder = self.context.name(holder), "a holder has fallen off the stream; reseeding it");
-                cursor.reseed = Some(Reseed::new(self.term, holder, cut.since, barrier));
+                cursor.reseed = Some(Reseed::new(self.term, holder, cut.since.max(cursor.complete_before), barrier));
                 begun.push(holder);
             } else if cursor.sent < cursor.confirmed {
                 cursor.accepted = cursor.accepted.max(cursor.confirmed);
@@ -128,7 +128,7 @@ impl Sender {
                 tests.entry(relay).or_default().push(Destination { site: holder, after: None });
             }
             if let Some(reseed) = &mut cursor.reseed {
-                has_more |= reseed.poll(&self.context, around, contacts)?;
+                has_more |= reseed.poll(&self.context, around, contacts, &self.recent)?;
                 continue;
             }
             let addressed = state.outbox.holders.get(&holder).map_or(StreamNumber(0), |holder| holder.addressed);
@@ -188,20 +188,10 @@ impl Sender {
     ) -> Result<Option<Packet>, DiskError> {
         let (state, bytes_max) = (&around.replica.state, self.context.tuning.packet_bytes);
         let Some(mut packet) = self.empty_packet(around, sent) else { return Ok(None) };
-        if has_room && sent < state.outbox.last {
-            let is_stored = self.recent.after(sent).is_none();
-            let stored =
-                if is_stored { Outbox::read(&*around.replica.view.store, sent, bytes_max)? } else { Vec::new() };
-            let mut bytes = 0;
-            // After a restart the store may be ahead of the state.
-            let unsent = (state.outbox.last.0 - sent.0) as usize;
-            for record in stored.iter().chain(self.recent.after(sent).into_iter().flatten()).take(unsent) {
+        if has_room {
+            for record in self.recent.read(&*around.replica.view.store, sent, state.outbox.last, bytes_max)? {
                 packet.records.extend(record.part_for(holders, self.context.placement()));
                 (packet.through, packet.mark) = (record.number, record.mark);
-                bytes += record.bytes();
-                if bytes >= bytes_max {
-                    break;
-                }
             }
         }
         if packet.through == state.outbox.last {

@@ -126,6 +126,10 @@ impl Node {
             Input::HandOver => self.consensus.hand_over(),
         }
         self.resign_if_deposed(now);
+        // Any number of inputs may come before the next poll, and no entry may hold them all.
+        if self.leader.as_ref().is_some_and(Leader::has_full_entry) {
+            self.lead(now)?;
+        }
         Ok(())
     }
 

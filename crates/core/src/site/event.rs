@@ -63,6 +63,18 @@ pub(crate) struct Tidy {
 }
 
 impl Event {
+    /// Roughly what it adds to an entry.
+    pub fn bytes(&self) -> usize {
+        let carried = match self {
+            Self::Publish(item) => item.bytes(),
+            Self::Receive { items, .. } => items.iter().map(Item::bytes).sum(),
+            Self::Reseed { chunk, .. } => chunk.updates.iter().map(Update::bytes).sum(),
+            Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
+            _ => 0,
+        };
+        16 + carried
+    }
+
     /// The updates that this installs in the site's rows.
     pub fn updates(&self) -> impl Iterator<Item = &Update> {
         let (items, reseeded): (&[Item], &[Update]) = match self {

@@ -242,7 +242,7 @@ impl Frontier {
         inbox.reseed_chunks += 1;
         let Some(end) = &chunk.end else { return };
         inbox.reseed = None;
-        inbox.received = chunk.progress.base;
+        inbox.received = inbox.received.max(end.through);
         inbox.last_update = end.position;
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
         let first_fence = inbox.fences.iter().map(|fence| fence.start).min();

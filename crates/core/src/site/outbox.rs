@@ -101,7 +101,8 @@ impl Outbox {
         }
         let before = self.trimmed;
         while let Some(&Segment { last, since, .. }) = self.segments.front() {
-            let is_over_limit = self.bytes() > tidy.stream_bytes_max;
+            // The newest segment is spared, since a healthy holder has had no time to take the end of it.
+            let is_over_limit = self.bytes() > tidy.stream_bytes_max && last < self.last;
             let needs = |holder: &Holder| holder.needless < holder.addressed.min(last);
             if !is_over_limit && self.holders.values().any(needs) {
                 break;

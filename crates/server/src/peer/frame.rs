@@ -8,18 +8,20 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const HEADER_BYTES: usize = 8;
-/// The largest transaction, with room to spare.
+/// The largest request that a gateway forwards, with room to spare. All other messages are far smaller.
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 
-pub fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    let start = buffer.len();
-    make_room(buffer, HEADER_BYTES + serialized_size(value).expect("postcard can encode every message"));
+/// Leaves `buffer` as it was if the value is too large for any peer to take.
+pub fn append(value: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let (start, length) = (buffer.len(), serialized_size(value).expect("postcard can encode every message"));
+    check_length(length)?;
+    make_room(buffer, HEADER_BYTES + length);
     buffer.extend([0; HEADER_BYTES]);
     *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("postcard can encode every message");
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
-    assert!(payload.len() <= PAYLOAD_BYTES_MAX, "a message of {} bytes could never be received", payload.len());
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    Ok(())
 }
 
 /// Makes room for all of the frame that `input` starts with, once its header is there.
@@ -56,9 +58,14 @@ fn make_room(buffer: &mut Vec<u8>, bytes: usize) {
 
 fn parse_header(header: [u8; HEADER_BYTES]) -> io::Result<(usize, u32)> {
     let header = u64::from_le_bytes(header);
-    match header as u32 as usize {
-        length @ ..=PAYLOAD_BYTES_MAX => Ok((length, (header >> 32) as u32)),
-        length => Err(invalid(format!("a frame of {length} bytes is too large"))),
+    Ok((check_length(header as u32 as usize)?, (header >> 32) as u32))
+}
+
+fn check_length(length: usize) -> io::Result<usize> {
+    if length <= PAYLOAD_BYTES_MAX {
+        Ok(length)
+    } else {
+        Err(invalid(format!("a frame of {length} bytes is too large")))
     }
 }
 
@@ -86,9 +93,16 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let mut buffer = Vec::new();
-        append(&"hi", &mut buffer);
+        append(&"hi", &mut buffer).unwrap();
         assert_eq!(buffer, FRAME);
         assert_eq!(read::<String>(&mut &FRAME[..]).unwrap(), "hi");
+    }
+
+    #[test]
+    fn a_message_that_is_too_large_is_an_error_and_spoils_no_other() {
+        let (mut buffer, part) = (FRAME.to_vec(), "x".repeat(1 << 20));
+        assert!(append(&vec![&part; 257], &mut buffer).is_err());
+        assert_eq!(buffer, FRAME);
     }
 
     #[test]

@@ -93,15 +93,18 @@ impl Network {
             return;
         }
         let sent = now + self.faults.jitter(to, &mut self.jitter);
-        match connection {
+        let framed = match connection {
             Some(connection) if sent + self.faults.delay(to) == now && link.held_bytes() == 0 => {
-                frame::append(message, connection.output());
+                frame::append(message, connection.output())
             }
             _ => {
                 let mut frame = Vec::with_capacity(256);
-                frame::append(message, &mut frame);
-                link.hold(sent, frame);
+                frame::append(message, &mut frame).map(|()| link.hold(sent, frame))
             }
+        };
+        if let Err(error) = framed {
+            tracing::error!(%error, "dropped a message that no peer would take");
+            link.messages_dropped += 1;
         }
     }
 

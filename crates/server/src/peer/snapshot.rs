@@ -39,7 +39,7 @@ impl Transfer<'_> {
         loop {
             let chunk = self.noting_damage(checkpoint.next_chunk())?;
             buffer.clear();
-            frame::append(&chunk, &mut buffer);
+            frame::append(&chunk, &mut buffer)?;
             self.wait_out_cuts()?;
             self.wire.write_all(&buffer)?;
             self.wire.flush()?;

@@ -7,6 +7,7 @@ mod clocks;
 mod cluster;
 mod hot_rows;
 mod neighbours_load;
+mod reseeds;
 mod restarts;
 mod schema_changes;
 mod tides;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Moment, Position, SiteId, Tick};
 
 use crate::Tuning;
 use crate::context::Context;
@@ -30,6 +30,8 @@ pub(super) struct Cursor {
     in_flight_bytes: usize,
     pub route: Route,
     pub reseed: Option<Reseed>,
+    /// An earlier reseed has brought the holder all that this site committed before this position.
+    pub complete_before: Position,
 }
 
 impl Cursor {
@@ -50,6 +52,7 @@ impl Cursor {
             in_flight_bytes: 0,
             route: Route::new(context, now, holder),
             reseed: None,
+            complete_before: Position::MIN,
         }
     }
 
@@ -64,8 +67,11 @@ impl Cursor {
         if let Some(reseed) = &mut self.reseed {
             reseed.note_progress(progress.reseed);
         }
-        let is_reseeded = self.reseed.take_if(|reseed| reseed.is_done(progress.confirmed)).is_some();
-        is_reseeded || progress.gap > self.rewound_at
+        if let Some(reseed) = self.reseed.take_if(|reseed| reseed.is_done(progress.confirmed)) {
+            self.complete_before = reseed.complete_before(progress.confirmed);
+            return true;
+        }
+        progress.gap > self.rewound_at
     }
 
     /// The oldest packet does not count, or one large transaction would hold up the marks behind it.

@@ -1,12 +1,14 @@
 //! The end of this site's stream, in memory: every record that is not yet stored, and a few that are.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
-use crate::LogIndex;
+use crate::site::Outbox;
 use crate::stream::{Record, StreamNumber};
+use crate::{DiskError, LogIndex, Store};
 
 #[derive(Default)]
-pub(super) struct Recent {
+pub(in crate::leader) struct Recent {
     /// Without gaps, each with its log entry and its size.
     records: VecDeque<(LogIndex, Record, usize)>,
     bytes: usize,
@@ -19,10 +21,28 @@ impl Recent {
         self.records.push_back((index, record, bytes));
     }
 
-    /// The records after `sent`, unless the first of them must be read from the store.
-    pub fn after(&self, sent: StreamNumber) -> Option<impl Iterator<Item = &Record>> {
-        let skipped = (sent.0 + 1).checked_sub(self.records.front()?.1.number.0)?;
-        Some(self.records.range(skipped as usize..).map(|(_, record, _)| record))
+    /// The records after `after` and up to `last`, until they come to `bytes_max`. Older ones are read from `store`, and
+    /// must not have been trimmed.
+    pub fn read(
+        &self,
+        store: &dyn Store,
+        after: StreamNumber,
+        last: StreamNumber,
+        bytes_max: usize,
+    ) -> Result<Vec<Cow<'_, Record>>, DiskError> {
+        if after >= last {
+            return Ok(Vec::new());
+        }
+        let Some(skipped) = self.records.front().and_then(|(_, first, _)| (after.0 + 1).checked_sub(first.number.0))
+        else {
+            // After a restart the store may be ahead of the state.
+            let stored = Outbox::read(store, after, bytes_max)?.into_iter();
+            return Ok(stored.take_while(|record| record.number <= last).map(Cow::Owned).collect());
+        };
+        let mut total = 0;
+        let fits = |bytes: usize, total: &mut usize| std::mem::replace(total, *total + bytes) < bytes_max;
+        let records = self.records.range(skipped as usize..).take_while(|(.., bytes)| fits(*bytes, &mut total));
+        Ok(records.map(|(_, record, _)| Cow::Borrowed(record)).collect())
     }
 
     pub fn trim(&mut self, stored: LogIndex, bytes_max: usize) {

@@ -1,0 +1,137 @@
+//! Finds in the store, a bounded step at a time, the versions that this site wrote while a holder was away.
+//!
+//! Deletions are included: the site keeps them for this. A step may end between two versions of one row, since a hot
+//! row can have gigabytes of them.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Operation, Position, SiteId, Span};
+
+use crate::context::Context;
+use crate::stream::{Update, Write};
+use crate::{DiskError, Store, Version};
+
+/// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.
+const SKIPPED_MAX: usize = 8;
+
+pub(super) struct Scan {
+    holder: SiteId,
+    since: Position,
+    next: Next,
+}
+
+enum Next {
+    /// The rows from this key on.
+    Rows(Bytes),
+    /// The versions of this row before this position, and then the rows after it.
+    Versions(Bytes, Position),
+    Finished,
+}
+
+/// What one step has found, and how much it has read to find that.
+struct Step<'a> {
+    context: &'a Context,
+    since: Position,
+    horizon: Position,
+    found: Vec<Update>,
+    versions_read: usize,
+    bytes_read: usize,
+}
+
+impl Scan {
+    pub fn new(holder: SiteId, since: Position) -> Self {
+        Self { holder, since, next: Next::Rows(Fragment::SCHEMA.span().start) }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        matches!(self.next, Next::Finished)
+    }
+
+    /// Returns an update for each version found. The holder will not read before `horizon`, the site's own, so a
+    /// version that was already hidden by then is left out, whether or not the store has collected it yet.
+    pub fn step(&mut self, context: &Context, store: &dyn Store, horizon: Position) -> Result<Vec<Update>, DiskError> {
+        let mut step = Step { context, since: self.since, horizon, found: Vec::new(), versions_read: 0, bytes_read: 0 };
+        while !step.is_spent() {
+            self.next = match &self.next {
+                Next::Rows(start) => self.read_rows(store, start.clone(), &mut step)?,
+                Next::Versions(key, before) => {
+                    let older = store.get(key, before.previous())?.filter(|older| older.position < *before);
+                    older.and_then(|older| step.take(key, older)).map_or_else(|| after(key), |at| resume(key, at))
+                }
+                Next::Finished => break,
+            };
+        }
+        Ok(step.found)
+    }
+
+    fn read_rows(&self, store: &dyn Store, start: Bytes, step: &mut Step) -> Result<Next, DiskError> {
+        let (mut next, mut row, mut skipped) = (Next::Finished, Vec::new(), 0);
+        // The position of the row's last version, for as long as older ones are wanted.
+        let mut wanted_before = None;
+        store.versions(
+            &Span { start, end: Bytes::from_static(&[u8::MAX; Fragment::BYTES]) },
+            &mut |key, version| {
+                if key != row {
+                    let fragment = Fragment::of(key);
+                    if !step.context.holding(fragment).is_some_and(|held| held.audience.contains(&self.holder)) {
+                        step.count(key, &version);
+                        next = Next::Rows(fragment.span().end);
+                        return ControlFlow::Break(());
+                    }
+                    key.clone_into(&mut row);
+                    (wanted_before, skipped) = (Some(Position::MAX), 0);
+                }
+                if wanted_before.is_some() {
+                    wanted_before = step.take(key, version);
+                } else {
+                    step.count(key, &version);
+                    skipped += 1;
+                }
+                #[cfg(debug_assertions)]
+                if crate::Mistake::ReseedStopsInsideRow.is_planted() && step.is_spent() {
+                    wanted_before = None;
+                }
+                if step.is_spent() || skipped == SKIPPED_MAX {
+                    next = wanted_before.map_or_else(|| after(key), |at| resume(key, at));
+                    return ControlFlow::Break(());
+                }
+                ControlFlow::Continue(())
+            },
+        )?;
+        Ok(next)
+    }
+}
+
+impl Step<'_> {
+    fn is_spent(&self) -> bool {
+        let tuning = &self.context.tuning;
+        self.versions_read >= tuning.step_versions_max || self.bytes_read >= 4 * tuning.packet_bytes
+    }
+
+    fn count(&mut self, key: &[u8], version: &Version) {
+        self.versions_read += 1;
+        self.bytes_read += key.len() + version.value.as_ref().map_or(0, Bytes::len);
+    }
+
+    /// Keeps `version` if the holder may lack it. Returns its position if the holder may need older ones too.
+    fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
+        self.count(key, &version);
+        let Version { position, number, value } = version;
+        if position.site == self.context.site && position >= self.since {
+            let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
+            let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
+            self.found.push(Update { position, writes: vec![write] });
+        }
+        // The schema's history is never collected, and is read at any position.
+        (position > self.since && (position > self.horizon || Fragment::of(key).is_schema())).then_some(position)
+    }
+}
+
+fn after(key: &[u8]) -> Next {
+    Next::Rows([key, &[0]].concat().into())
+}
+
+fn resume(key: &[u8], before: Position) -> Next {
+    Next::Versions(Bytes::copy_from_slice(key), before)
+}

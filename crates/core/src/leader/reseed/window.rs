@@ -1,0 +1,60 @@
+//! The chunks of a reseed that the holder has yet to confirm.
+//!
+//! The holder takes chunks only in order. If it confirms nothing for a while, all of them are sent again (go-back-N).
+
+use std::collections::VecDeque;
+
+use tidemark_base::Moment;
+
+use crate::Tuning;
+use crate::stream::{ReseedChunk, ReseedProgress};
+
+/// Keeps a repeat of the whole window from holding up the node's thread.
+const CHUNKS_AT_ONCE_MAX: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// Consecutive, each with its size.
+    chunks: VecDeque<(ReseedChunk, usize)>,
+    bytes: usize,
+    /// How many from the front are on their way.
+    sent_count: usize,
+    /// When to take those for lost. Unset until the wait for the present front has begun.
+    resend_at: Option<Moment>,
+}
+
+impl Window {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent_count < self.chunks.len()
+    }
+
+    pub fn push(&mut self, chunk: ReseedChunk, bytes: usize) {
+        self.bytes += bytes;
+        self.chunks.push_back((chunk, bytes));
+    }
+
+    /// The holder has stored every chunk up to `progress`, which may belong to another reseed.
+    pub fn confirm(&mut self, progress: ReseedProgress) {
+        let Some(last) = self.chunks.iter().position(|(chunk, _)| chunk.progress == progress) else { return };
+        self.bytes -= self.chunks.drain(..=last).map(|(_, bytes)| bytes).sum::<usize>();
+        (self.sent_count, self.resend_at) = (self.sent_count.saturating_sub(last + 1), None);
+    }
+
+    /// The chunks to send now.
+    pub fn take_due(&mut self, now: Moment, tuning: &Tuning) -> Vec<ReseedChunk> {
+        if self.resend_at.take_if(|at| now >= *at).is_some() {
+            self.sent_count = 0;
+        }
+        if !self.chunks.is_empty() {
+            self.resend_at.get_or_insert(now + 2 * tuning.silence);
+        }
+        let due = self.chunks.range(self.sent_count..).take(CHUNKS_AT_ONCE_MAX);
+        let due: Vec<_> = due.map(|(chunk, _)| chunk.clone()).collect();
+        self.sent_count += due.len();
+        due
+    }
+}

@@ -1,0 +1,67 @@
+//! A reseed ends, and none of its messages is large, whatever the writer has done or goes on doing.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tidemark_core::Outcome;
+use tidemark_simulator::{Op, Path, Simulation};
+
+use crate::cluster::{LOW, Script, TOP, Words, everyone_but, members, millis, mix, start_with};
+
+#[test]
+fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
+    let mut mix = mix();
+    // The reseed takes several seconds, and the stream keeps about a second of the writes.
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    let mut cluster = start_with(mix)?;
+    let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for key in 0..=250 {
+        cluster.write(writer, vec![Op::Put { place: berths, key, padding: 100 }])?;
+    }
+    cluster.heal()?;
+    let mut has_caught_up = false;
+    for _ in 0..600 {
+        let Outcome::Finished(finished) =
+            cluster.write(writer, vec![Op::Put { place: berths, key: 0, padding: 100 }])?
+        else {
+            panic!("a lazy write needs no holder")
+        };
+        cluster.run_for(millis(30))?;
+        has_caught_up |= finished.position.tick.since(cluster.scan(holder, berths).position.tick) < millis(500);
+    }
+    assert!(cluster.coverage().count(Path::Reseeded) > 30 && has_caught_up);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_versions_of_one_hot_row_do_not_all_go_into_one_chunk() -> Script {
+    let mut mix = mix();
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.collection) = (5000, 2000, 0.0);
+    let mut cluster = start_with(mix)?;
+    let (berths, writer) = (cluster.place("berths", "TOP"), members(TOP)[0]);
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for _ in 0..100 {
+        cluster.write(writer, vec![Op::Put { place: berths, key: 0, padding: 1000 }])?;
+        cluster.run_for(millis(20))?;
+    }
+    cluster.run_for(millis(1500))?;
+    let largest = watch_messages_between_sites(&mut cluster);
+    cluster.heal()?;
+    cluster.settle()?;
+    assert!(cluster.coverage().count(Path::Reseeded) > 0);
+    assert!((1000..5000).contains(&largest.get()), "{} bytes", largest.get());
+    cluster.finish().map(drop)
+}
+
+/// The size of the largest from now on.
+fn watch_messages_between_sites(cluster: &mut Simulation) -> Rc<Cell<usize>> {
+    let largest = Rc::new(Cell::new(0));
+    let shared = largest.clone();
+    cluster.tap(move |from, to, message| {
+        if from.site != to.site {
+            shared.set(shared.get().max(postcard::to_stdvec(message).unwrap().len()));
+        }
+    });
+    largest
+}
