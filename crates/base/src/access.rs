@@ -63,7 +63,8 @@ pub trait Access {
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
 
-    /// Accounts for computation; a unit is about 100 ns. Reads and writes account for themselves.
+    /// Accounts for computation; a unit is about 100 ns. Work that cannot be interrupted must be paid for before it is
+    /// done, so that it is never started on a thread that cannot afford it. Reads and writes account for themselves.
     fn spend(&mut self, units: u32) -> Result<(), Stop>;
 
     /// Tells that the caller holds, or is about to, this much memory in all. Amounts under a mebibyte need not be told.
@@ -95,7 +96,7 @@ pub enum Stop {
     NotOwned(Fragment),
     /// A write in a read-only transaction.
     ReadOnly,
-    /// More rows or bytes than one transaction may write, or read and then write.
+    /// More rows or bytes than one transaction may write, or more memory than it may hold.
     TooLarge,
     /// The run has had its share of the thread, or has been cancelled.
     OutOfTime,
@@ -103,8 +104,8 @@ pub enum Stop {
     Incomplete,
     /// The disk failed.
     Disk(String),
-    /// Other large runs have the node's memory for now.
-    OutOfRoom,
+    /// Other large statements are using the memory pool. It may be tried again.
+    OutOfMemory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,6 +5,7 @@
 
 mod access;
 mod key;
+mod memory;
 mod names;
 mod placement;
 mod plan;
@@ -13,6 +14,7 @@ mod time;
 
 pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Page, Row, Stop, Verdict};
 pub use key::{Fragment, Span, TableId};
+pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
 pub use names::{LayoutId, NodeId, OwnerId, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};
 pub use plan::{FencePolicy, Plan, Settings};

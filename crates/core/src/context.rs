@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Executor, Fragment, Holding, Placement, Plan, SiteId};
+use tidemark_base::{Executor, Fragment, Holding, MemoryPool, PerWorkload, Placement, Plan, SiteId};
 
 use crate::Tuning;
-use crate::run::Room;
 
 pub(crate) struct Context {
     pub plan: Arc<Plan>,
     pub site: SiteId,
     pub tuning: Tuning,
     pub executor: Arc<dyn Executor>,
-    pub room: Arc<Room>,
+    /// The memory of large statements, from when they start until what they wrote is in the store.
+    pub memory: PerWorkload<Arc<MemoryPool>>,
 }
 
 impl Context {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_base::PerWorkload;
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How often members of a site, and leaders of neighbouring sites, show that they are there.
@@ -52,8 +54,10 @@ pub struct Tuning {
     pub transaction_memory_max: usize,
     /// ...unless it writes no more rows than this, index entries aside.
     pub promised_rows: usize,
-    /// The memory that large runs share. The eldest may take more.
-    pub room_bytes: usize,
+    /// The memory that large statements share. The oldest in each pool may overdraw it...
+    pub memory_pool_bytes: PerWorkload<usize>,
+    /// ...but no statement may hold more than this in rows, values and plans.
+    pub statement_memory_max: usize,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
     /// A leader also sheds them while its waiting transactions would take this long to run. Those that wait for a tide
@@ -114,7 +118,8 @@ impl Default for Tuning {
             transaction_bytes_max: 64 << 20,
             transaction_memory_max: 576 << 20,
             promised_rows: 101_000,
-            room_bytes: 256 << 20,
+            memory_pool_bytes: PerWorkload { read: 128 << 20, write: 128 << 20 },
+            statement_memory_max: 256 << 20,
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),
             shed_from: 500,

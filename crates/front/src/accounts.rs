@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ring::hmac;
 use tidemark_base::Position;
+use tidemark_base::Workload;
 use tidemark_core::{Attempt, Freshness, ReadRequest};
 use tidemark_sql::{NAME_BYTES_MAX, Role, Verifier};
 use tidemark_value::Result;
@@ -77,7 +78,12 @@ async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Pos
 
     loop {
         let max_lag = (Instant::now() < deadline).then_some(Duration::ZERO);
-        let request = ReadRequest { began, freshness: Freshness { max_lag, after: None }, previous: Position::MIN };
+        let request = ReadRequest {
+            began,
+            freshness: Freshness { max_lag, after: None },
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
         match backend.read(request, |access| Role::find(name, access)) {
             Some(Attempt::Answered(answer)) => return Ok((answer.value?, answer.position)),
             Some(Attempt::Wait(_)) if max_lag.is_some() => sleep(RETRY_INTERVAL).await,

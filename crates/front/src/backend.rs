@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Moment, Position};
+use tidemark_base::{Access, Moment, Position, Workload};
 use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request, Ticket, View};
 use tidemark_sql::Error;
 use tidemark_value::SqlError;
@@ -42,7 +42,12 @@ impl dyn Backend {
 
     /// What `list` finds in the catalog: nothing, if it cannot tell just now.
     pub(crate) fn list<T>(&self, list: fn(&mut dyn Access) -> Result<Vec<T>, Error>) -> Vec<T> {
-        let request = ReadRequest { began: self.now(), freshness: Freshness::default(), previous: Position::MIN };
+        let request = ReadRequest {
+            began: self.now(),
+            freshness: Freshness::default(),
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
         let Some(Attempt::Answered(answer)) = self.read(request, list) else { return Vec::new() };
         answer.value.inspect_err(|error| tracing::warn!(%error, "cannot read the catalog")).unwrap_or_default()
     }

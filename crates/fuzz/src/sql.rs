@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use tidemark_base::{Access, Executor, Moment, Position, Stop, Verdict};
+use tidemark_base::{Access, Executor, Moment, Position, Stop, Verdict, Workload};
 use tidemark_core::{Budget, Freshness, Outcome, ReadRequest, Request, Snapshot, Step, View};
 use tidemark_sql::{Command, Engine, Error, split};
 use tidemark_value::{Context, Timestamp, Value, wire};
@@ -52,7 +52,8 @@ pub fn examples() -> Vec<Vec<u8>> {
 /// The rows as text, or the error's code. `None` if the core ended it.
 fn transaction(engine: &Engine, text: &str) -> Option<Result<Vec<String>, String>> {
     let (view, now) = &*LOADED;
-    let request = ReadRequest { began: *now, freshness: Freshness::default(), previous: Position::MIN };
+    let request =
+        ReadRequest { began: *now, freshness: Freshness::default(), previous: Position::MIN, workload: Workload::Read };
     let budget = Budget { units: UNITS_MAX, interrupted: &|| false };
     let step = Snapshot::new(request, true).run(view, *now, budget, &mut |access| match run(engine, text, access) {
         Ok(rows) => Ok(Ok(rows)),

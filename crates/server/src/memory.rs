@@ -3,13 +3,14 @@
 //! | share | for |
 //! | --- | --- |
 //! | 7/16 | the store's caches and write buffers |
-//! | 4/16 | client connections; and since few nodes have that many, large sorts, joins and transactions too |
+//! | 4/16 | client connections; and since few nodes have that many, large statements too: half for reads, half for writes |
 //! | 2/16 | clients' large messages, open transactions and unsent answers |
 //! | 1/16 | frames that wait for peers |
 //! | 2/16 | the core: log entries on their way to the store, the tails of the log and the stream, and open requests |
 //!
 //! The floors keep a small node working: it must still take the largest transaction that users are promised.
 
+use tidemark_base::PerWorkload;
 use tidemark_core::Tuning;
 use tidemark_front::Limits;
 
@@ -45,7 +46,9 @@ impl MemoryBudget {
     }
 
     pub fn limit_core(self, tuning: &mut Tuning) {
-        tuning.room_bytes = (4 * self.sixteenth).max(64 * MIB);
+        let pool_bytes = (2 * self.sixteenth).max(32 * MIB);
+        tuning.memory_pool_bytes = PerWorkload { read: pool_bytes, write: pool_bytes };
+        tuning.statement_memory_max = tuning.statement_memory_max.max(4 * self.sixteenth);
         // All but the store's share, for as long as it takes to commit.
         tuning.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
         // For the rest, more than the defaults would only lengthen queues.

@@ -121,10 +121,10 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
         }
         Stop::ReadOnly => read_only("a write"),
         Stop::TooLarge => {
-            SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the transaction writes or reads too many rows")
+            SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the transaction writes or holds too much data")
                 .with_hint("Split the work into smaller transactions. The limit follows from the node's --memory-mib.")
         }
-        Stop::OutOfRoom => SqlError::new(sqlstate::OUT_OF_MEMORY, "out of memory for large statements")
+        Stop::OutOfMemory => SqlError::new(sqlstate::OUT_OF_MEMORY, "out of memory for large statements")
             .with_hint("Others are using it. Retry later, or in smaller pieces."),
         Stop::OutOfTime => timed_out(),
         Stop::Incomplete => SqlError::new(sqlstate::COPY_TOO_STALE, format!("a copy at site {here} is too far behind")),

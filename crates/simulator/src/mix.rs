@@ -166,7 +166,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         page_bytes: dice.pick(&[usual.page_bytes, 60, 1]),
         feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
         feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
-        room_bytes: dice.pick(&[usual.room_bytes, 2000]),
+        memory_pool_bytes: dice.pick(&[usual.memory_pool_bytes, usual.memory_pool_bytes.map(|_| 2000)]),
         ..usual
     }
 }

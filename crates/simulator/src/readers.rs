@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, NodeId, Position, Stop};
+use tidemark_base::{Access, NodeId, Position, Stop, Workload};
 use tidemark_core::{Answer, Attempt, Budget, Freshness, ReadRequest, Refusal, Snapshot, Step, View};
 
 use crate::check::{Violation, ensure};
@@ -30,7 +30,7 @@ pub struct Reader {
 
 const BUDGET: Budget = Budget { units: u64::MAX, interrupted: &|| false };
 /// As in a session, such a read is tried again. A write never gets this: the leader tries it again itself.
-const OUT_OF_ROOM: Refusal = Refusal::Stopped(Stop::OutOfRoom);
+const OUT_OF_MEMORY: Refusal = Refusal::Stopped(Stop::OutOfMemory);
 const WAIT: Duration = Duration::from_millis(25);
 const WAITS_MAX: u32 = 40;
 
@@ -88,7 +88,7 @@ impl Simulation {
                     );
                     self.wait(&mut reader)
                 }
-                Attempt::Refused(OUT_OF_ROOM) => self.check_crowded(node, &view).map(|()| self.wait(&mut reader))?,
+                Attempt::Refused(OUT_OF_MEMORY) => self.check_crowded(node, &view).map(|()| self.wait(&mut reader))?,
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
@@ -107,7 +107,12 @@ impl Simulation {
         Some(Box::new(Reader {
             id,
             began: self.now,
-            request: ReadRequest { began, freshness, previous: previous.unwrap_or(Position::MIN) },
+            request: ReadRequest {
+                began,
+                freshness,
+                previous: previous.unwrap_or(Position::MIN),
+                workload: Workload::Write,
+            },
             statements: statements.into_iter().map(|ops| Program { id, ops }).collect(),
             can_write: false,
             snapshot: None,
@@ -130,7 +135,7 @@ impl Simulation {
         let mut run = |access: &mut dyn Access| reader.statements[reader.held].run(access);
         let transcript = match snapshot.run(view, now, BUDGET, &mut run) {
             Step::Done(transcript) => transcript,
-            step @ (Step::Replay | Step::Wait(_) | Step::Refused(OUT_OF_ROOM)) => {
+            step @ (Step::Replay | Step::Wait(_) | Step::Refused(OUT_OF_MEMORY)) => {
                 if matches!(step, Step::Refused(_)) {
                     self.check_crowded(node, view)?;
                 }
@@ -166,9 +171,14 @@ impl Simulation {
         Ok(Some(self.dice.millis(0..=longest)))
     }
 
-    /// Only other runs' memory excuses a read that is turned away for want of room.
+    /// Only other runs' memory excuses a read that is turned away for want of it.
     fn check_crowded(&self, node: NodeId, view: &View) -> Result<(), Violation> {
-        ensure!(!view.has_room(), Availability, "{} turned a read away, though its room is clear", self.name(node));
+        ensure!(
+            !view.has_free_memory(Workload::Write),
+            Availability,
+            "{} turned a read away, though its memory is free",
+            self.name(node)
+        );
         Ok(())
     }
 

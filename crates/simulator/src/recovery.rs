@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Mode, NodeId, Position, SiteId};
+use tidemark_base::{Mode, NodeId, Position, SiteId, Workload};
 use tidemark_core::{Freshness, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
@@ -72,10 +72,11 @@ impl Simulation {
     fn check_rooms_clear(&mut self) -> Result<(), Violation> {
         self.eventually(|simulation| {
             let nodes = simulation.nodes();
-            let is_crowded =
-                |&node: &NodeId| simulation.process(node).view.as_ref().is_some_and(|view| !view.has_room());
+            let is_crowded = |&node: &NodeId| {
+                simulation.process(node).view.as_ref().is_some_and(|view| !view.has_free_memory(Workload::Write))
+            };
             let crowded = nodes.into_iter().find(is_crowded);
-            Ok(crowded.map(|node| format!("{} has no room for a large run", simulation.name(node))))
+            Ok(crowded.map(|node| format!("{} has no memory for a large run", simulation.name(node))))
         })
     }
 

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Position};
+use tidemark_base::{Moment, Position, Reservation};
 
-use crate::run::{Changed, Overlay, Share};
+use crate::run::{Changed, Overlay};
 use crate::site::{Event, Frontier, SiteState};
 use crate::stream::{Item, Notice, Sites};
 use crate::{LogIndex, Tuning};
@@ -27,7 +27,7 @@ pub(super) struct Ahead {
     overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
     overlaid_now: Vec<(Bytes, Position)>,
     /// The memory of the large transactions in each entry.
-    shares: VecDeque<(LogIndex, Box<Share>)>,
+    shares: VecDeque<(LogIndex, Box<Reservation>)>,
 }
 
 impl Ahead {
@@ -78,7 +78,7 @@ impl Ahead {
         self.events.push(event);
     }
 
-    pub fn keep_until_stored(&mut self, share: Option<Box<Share>>) {
+    pub fn keep_until_stored(&mut self, share: Option<Box<Reservation>>) {
         let index = self.next_index();
         self.shares.extend(share.map(|share| (index, share)));
     }

@@ -145,7 +145,7 @@ impl LongRuns {
         if turn.now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
             return Next::Refuse(Refusal::TimedOut);
         }
-        let lacks_memory = long.is_crowded_out && !self.context.room.is_clear();
+        let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
         let is_too_soon = is_alone && turn.now < self.alone_from;
         if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
             return Next::Wait(Blocker::Room);
@@ -184,7 +184,7 @@ impl LongRuns {
         self.running -= 1;
         self.follow_writes(turn.ahead);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
-        let is_crowded_out = ran.result == Err(Stop::OutOfRoom);
+        let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         let is_crowded_out_again = is_crowded_out && long.is_crowded_out;
         if !transaction.has_timeout && !is_crowded_out_again {
             // It must now wait for others as long as itself, which takes more than a wait for a peer may.

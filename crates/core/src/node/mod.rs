@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Moment, NodeId, Tick};
+use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
 
 use crate::codec::decode;
 use crate::consensus::{Consensus, Incarnation};
@@ -17,7 +17,6 @@ use crate::leader::Leader;
 use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
-use crate::run::Room;
 use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
@@ -56,7 +55,7 @@ impl Node {
             site: setup.node.site,
             tuning: setup.tuning.clone(),
             executor: setup.executor.clone(),
-            room: Room::new(setup.tuning.room_bytes),
+            memory: setup.tuning.memory_pool_bytes.map(MemoryPool::with_overdraft),
         });
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let replica = Replica::load(context.clone(), setup.store.clone(), time)?;

@@ -9,7 +9,7 @@ mod view;
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position, SiteId};
+use tidemark_base::{Moment, Position, SiteId, Workload};
 
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::snapshot::{Snapshot, Step};
@@ -23,6 +23,8 @@ pub struct ReadRequest {
     pub freshness: Freshness,
     /// The position of the connection's last transaction. The read goes below it only if a copy has stalled.
     pub previous: Position,
+    /// Whose memory pool it draws on. Never [`Workload::Write`] for a role that may not write.
+    pub workload: Workload,
 }
 
 /// What came of one try at a read-only transaction.

@@ -3,7 +3,7 @@
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop};
+use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop, Workload};
 
 use super::{Answer, Pin, ReadRequest, View};
 use crate::run::{Run, WriteSet};
@@ -65,7 +65,8 @@ impl Snapshot {
     /// A read-only snapshot that waits for `at` and never moves, so that it needs no replay. It is refused if `at` is no
     /// longer kept.
     pub fn exactly_at(at: Position, began: Moment) -> Self {
-        let request = ReadRequest { began, freshness: Default::default(), previous: Position::MIN };
+        let request =
+            ReadRequest { began, freshness: Default::default(), previous: Position::MIN, workload: Workload::Read };
         let anchor = Anchor { position: Some(at), ..Anchor::default() };
         Self { anchor, exactly: Some(at), ..Self::new(request, false) }
     }
@@ -95,12 +96,12 @@ impl Snapshot {
             let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
             return refusal.filter(|_| before.anchor.position.is_none()).map_or(Step::Replay, Step::Wait);
         };
-        let mut run = Run::on_snapshot(view, now, at, budget);
+        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
-        run.writes.share = None;
+        run.writes.reservation = None;
         let pin = run.pin.or_else(|| view.readers.pin(run.at));
         let accepted = view.accept(now, self.request, run.at, run.limit);
         // A position that is not accepted is given up for a newer one, which may change answers just as well.
@@ -109,7 +110,7 @@ impl Snapshot {
         let awaited = run.limit.filter(|_| run.at < at && would_change && may_hold);
         match (result, accepted) {
             (Err(stop @ Stop::Disk(_)), _) => Step::Refused(Refusal::Stopped(stop)),
-            (Err(stop @ (Stop::OutOfTime | Stop::OutOfRoom)), _) => {
+            (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory)), _) => {
                 // The caller will try again with more time, and the earlier statements should see what they saw.
                 self.anchor = before.anchor;
                 Step::Refused(Refusal::Stopped(stop))
@@ -181,9 +182,9 @@ impl Snapshot {
         if self.anchor.pin.is_none() {
             return Step::Refused(Refusal::Expired(at));
         }
-        let mut run = Run::on_snapshot(view, now, at, budget);
+        let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         match (statement(&mut run), run.limit) {
-            (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime | Stop::OutOfRoom)), _) | (Err(stop), None) => {
+            (Err(stop @ (Stop::Disk(_) | Stop::OutOfTime | Stop::OutOfMemory)), _) | (Err(stop), None) => {
                 Step::Refused(Refusal::Stopped(stop))
             }
             // A copy sent the run back, so what it read is of no use.

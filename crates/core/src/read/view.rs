@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, CopyState, Fragment, Moment, Plan, Position, SiteId, Stop};
+use tidemark_base::{Access, CopyState, Fragment, Moment, Plan, Position, SiteId, Stop, Workload};
 
 use super::{Answer, Attempt, ReadRequest, Readers};
 use crate::context::Context;
@@ -43,9 +43,9 @@ impl View {
         self.requests_ended
     }
 
-    /// Whether a run that got [`Stop::OutOfRoom`] should be tried again now.
-    pub fn has_room(&self) -> bool {
-        self.context.room.is_clear()
+    /// Whether a run that got [`Stop::OutOfMemory`] should be tried again now.
+    pub fn has_free_memory(&self, workload: Workload) -> bool {
+        self.context.memory[workload].is_mostly_free()
     }
 
     /// Runs a read-only transaction, perhaps several times, at the newest position through which all that it reads
@@ -62,13 +62,13 @@ impl View {
             if let Err(refusal) = self.accept(now, request, at, limit) {
                 return Attempt::Wait(refusal);
             }
-            let mut run = Run::on_snapshot(self, now, at, budget);
+            let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
             let result = statements(&mut run);
             let has_moved = run.at < at;
             (at, limit) = (run.at, run.limit.or(limit));
             match (result, self.accept(now, request, at, limit)) {
                 (Err(Stop::Incomplete), _) if has_moved => {}
-                (Err(stop @ (Stop::OutOfTime | Stop::OutOfRoom | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
+                (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
                     return Attempt::Refused(Refusal::Stopped(stop));
                 }
                 (_, Err(refusal)) => return Attempt::Wait(refusal),

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Row, SiteId, Span};
+use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Reservation, Row, SiteId, Span};
 
-use super::Share;
 use super::rows::merge_by_key;
 use crate::context::Context;
 use crate::memory::range;
@@ -165,7 +164,7 @@ pub(crate) struct WriteSet {
     bytes: usize,
     index_entries: usize,
     /// The run's memory, which lasts as long as its writes do.
-    pub share: Option<Box<Share>>,
+    pub reservation: Option<Box<Reservation>>,
     /// The last key read and its `_version`. Most writes follow a read of their key, and need not repeat it.
     last_read: (Vec<u8>, Option<u64>),
 }

@@ -1,16 +1,20 @@
-//! One run of a transaction: [`Access`] on a node's rows, at one position, with its writes held back.
+//! One execution attempt of a transaction, called a run: [`Access`] on a node's rows at one position, with its writes
+//! buffered until the leader decides that this attempt commits.
+//!
+//! This is also where a transaction's use of the node is limited. Every read, write and step of computation spends from a
+//! [`Budget`] of time, and all that it holds is reserved from a memory pool. Reads come in pages that are bounded in bytes,
+//! so no single call can overshoot either limit by more than one page or one row.
 
 mod changed;
 mod footprint;
 mod memo;
 mod overlay;
-mod room;
 mod rows;
 
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Mode, Moment, OwnerId, Page, Placement, Position, Row,
-    SiteId, Span, Stop, TableId, Verdict,
+    SiteId, Span, Stop, TableId, Verdict, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -18,7 +22,6 @@ pub(crate) use self::footprint::{Keys, ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
-pub(crate) use self::room::{Room, Share};
 use self::rows::Rows;
 use crate::context::Context;
 use crate::read::{Pin, View};
@@ -60,6 +63,7 @@ pub(crate) struct Run<'a> {
     frontier: &'a Frontier,
     rows: Rows<'a>,
     discipline: Discipline,
+    workload: Workload,
     now: Moment,
     budget: Budget<'a>,
     pub can_write: bool,
@@ -97,8 +101,13 @@ pub(crate) struct Ran {
 }
 
 impl<'a> Run<'a> {
-    pub fn on_snapshot(view: &'a View, now: Moment, at: Position, budget: Budget<'a>) -> Self {
-        Self { can_write: false, at, ..Self::new(view, &view.frontier, None, Discipline::Snapshot, now, budget) }
+    pub fn on_snapshot(view: &'a View, now: Moment, at: Position, workload: Workload, budget: Budget<'a>) -> Self {
+        Self {
+            can_write: false,
+            at,
+            workload,
+            ..Self::new(view, &view.frontier, None, Discipline::Snapshot, now, budget)
+        }
     }
 
     /// A run at the site's next position. `overlay` has what `frontier` has seen and `view` has not.
@@ -121,6 +130,7 @@ impl<'a> Run<'a> {
                 tuning: &view.context.tuning,
             },
             discipline,
+            workload: Workload::Write,
             now,
             budget,
             can_write: true,
@@ -252,18 +262,24 @@ impl<'a> Run<'a> {
         Ok(number)
     }
 
-    /// Takes the memory that the run needs by now, with what its writes will need if they commit.
-    fn take_room(&mut self) -> Result<(), Stop> {
-        let Context { tuning, room, .. } = &*self.view.context;
+    /// Reserves the memory that the run needs by now, with what its writes will need if they commit.
+    fn reserve_memory(&mut self) -> Result<(), Stop> {
+        let Context { tuning, memory, .. } = &*self.view.context;
         let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory_to_commit());
         let counted = if self.writes.table_rows() > tuning.promised_rows { for_reads + for_writes } else { for_reads };
-        if counted > tuning.transaction_memory_max {
+        if counted > tuning.transaction_memory_max || self.held_bytes > tuning.statement_memory_max {
             return Err(Stop::TooLarge);
         }
         let for_writes = if self.discipline == Discipline::Snapshot { self.writes.memory() } else { for_writes };
         // What the executor holds is gone by the commit.
         let bytes = for_reads + for_writes.max(self.writes.memory() + self.held_bytes);
-        if room.take(&mut self.writes.share, bytes) { Ok(()) } else { Err(Stop::OutOfRoom) }
+        let pool = &memory[self.workload];
+        if pool.is_negligible(bytes) {
+            return Ok(());
+        }
+        // It never shrinks, so a statement that has once been granted its peak is not refused later for less.
+        let reservation = self.writes.reservation.get_or_insert_with(|| Box::new(pool.reserve()));
+        if reservation.try_resize(bytes.max(reservation.bytes())) { Ok(()) } else { Err(Stop::OutOfMemory) }
     }
 
     fn fail(&mut self, error: DiskError) -> Stop {
@@ -389,14 +405,14 @@ impl Access for Run<'_> {
             if self.discipline == Discipline::Snapshot && self.pin.is_none() {
                 self.pin = self.view.readers.pin(self.at);
             }
-            self.take_room()?;
+            self.reserve_memory()?;
         }
         Ok(())
     }
 
     fn hold(&mut self, bytes: usize) -> Result<(), Stop> {
         self.held_bytes = bytes;
-        self.take_room()
+        self.reserve_memory()
     }
 }
 

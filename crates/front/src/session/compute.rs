@@ -133,7 +133,7 @@ impl Session {
             match tried {
                 Some(Try::Done(value)) => return Ok((state, value)),
                 Some(Try::Refused(Refusal::Stopped(Stop::OutOfTime))) if !is_long => is_long = true,
-                Some(Try::Refused(Refusal::Stopped(Stop::OutOfRoom))) => Box::pin(self.await_room(patience)).await?,
+                Some(Try::Refused(Refusal::Stopped(Stop::OutOfMemory))) => Box::pin(self.await_room(patience)).await?,
                 Some(Try::Refused(refusal)) => return Err(self.explain(&refusal)),
                 Some(Try::Wait(refusal)) => Box::pin(self.await_view(view, Some(refusal), patience)).await?,
                 None => Box::pin(self.await_view(view, None, patience)).await?,
@@ -221,14 +221,14 @@ impl Session {
     async fn await_room(&mut self, patience: Patience) -> Result<()> {
         loop {
             if patience.left_or(self.front.limits.run_time_max, self.now()).is_zero() {
-                return Err(self.explain(&Refusal::Stopped(Stop::OutOfRoom)));
+                return Err(self.explain(&Refusal::Stopped(Stop::OutOfMemory)));
             }
             tokio::select! {
                 () = tokio::time::sleep(RETRY_INTERVAL) => {}
                 () = self.registration.signals.cancelled() => return Err(errors::cancelled()),
                 () = self.socket.closed() => return Err(errors::cancelled()),
             }
-            if self.front.backend.view().is_none_or(|view| view.has_room()) {
+            if self.front.backend.view().is_none_or(|view| view.has_free_memory(tidemark_base::Workload::Read)) {
                 return Ok(());
             }
         }

@@ -111,7 +111,12 @@ impl Session {
     }
 
     pub(super) fn read_request(&self) -> ReadRequest {
-        ReadRequest { began: self.now(), freshness: Default::default(), previous: self.floor }
+        ReadRequest {
+            began: self.now(),
+            freshness: Default::default(),
+            previous: self.floor,
+            workload: tidemark_base::Workload::Read,
+        }
     }
 
     fn begin_work(&mut self, first: &Statement) -> Box<Work> {

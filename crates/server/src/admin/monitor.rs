@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{NodeId, Plan};
+use tidemark_base::{NodeId, Plan, Workload};
 use tidemark_core::{Attempt, Budget, ReadRequest, Role, View};
 use tidemark_front::{Tally, Traffic};
 use tokio::sync::Mutex;
@@ -74,7 +74,12 @@ pub async fn activity(State(admin): State<Arc<Admin>>) -> Json<Activity> {
 
 fn name_hot_rows(view: &View, hot_rows: &HotRows) -> Vec<HotRow> {
     let (rates, now) = (hot_rows.read(), clock::now());
-    let request = ReadRequest { began: now, freshness: Default::default(), previous: tidemark_base::Position::MIN };
+    let request = ReadRequest {
+        began: now,
+        freshness: Default::default(),
+        previous: tidemark_base::Position::MIN,
+        workload: Workload::Read,
+    };
     let named = view.read(now, request, Budget { units: u64::MAX, interrupted: &|| false }, &mut |access| {
         let name = |(key, rate): &(bytes::Bytes, f64)| HotRow {
             row: tidemark_sql::describe_key(key, access),

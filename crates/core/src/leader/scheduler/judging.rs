@@ -53,7 +53,7 @@ impl Scheduler {
                 let ran = self.run_here(turn, transaction, limit)?;
                 self.spent += ran.spent;
                 self.runs += 1;
-                if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfRoom)) {
+                if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) {
                     self.long.adopt(id);
                     return self.attempt(turn, id, transaction);
                 }
@@ -129,7 +129,7 @@ impl Scheduler {
         }
         // It may have waited for longer than the first warning lasted.
         turn.strain.expect_commit(turn.now, &ran.writes);
-        turn.ahead.keep_until_stored(ran.writes.share.take());
+        turn.ahead.keep_until_stored(ran.writes.reservation.take());
         turn.ahead.record(Event::Publish(Item::Update(Update { position, writes: ran.writes.into_writes() })));
         self.grant_place(turn, transaction);
         let mut waited_for = std::mem::take(&mut transaction.waited_for);

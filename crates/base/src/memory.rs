@@ -1,0 +1,177 @@
+//! Pools of memory that many users share, so that no number of clients can take a node beyond its budget.
+//!
+//! A pool allocates nothing. Each user says how much it holds, through a [`Reservation`], and is refused if the pool is
+//! full. Amounts are rounded down to whole grains. An ordinary transaction stays under one grain, so it never takes the
+//! pool's lock, and is never refused because of what others hold.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+/// What a statement is run for. Each workload has pools of its own, so nothing that readers can use up is needed by a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    Read,
+    /// Also the statements of an open transaction that may go on to write.
+    Write,
+}
+
+/// One `T` for each [`Workload`].
+#[derive(Clone, Copy, Debug)]
+pub struct PerWorkload<T> {
+    pub read: T,
+    pub write: T,
+}
+
+pub struct MemoryPool {
+    grain_bytes: usize,
+    grains_max: usize,
+    allows_overdraft: bool,
+    ledger: Mutex<Ledger>,
+}
+
+/// What one user holds of a pool. Dropping it gives all back.
+pub struct Reservation {
+    pool: Arc<MemoryPool>,
+    bytes: usize,
+    /// Its key in [`Ledger::large`], while it is there.
+    ticket: Option<u64>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    grains: usize,
+    /// The reservations that hold an eighth of the pool or more, in the order in which they came to.
+    large: BTreeSet<u64>,
+}
+
+impl<T> PerWorkload<T> {
+    pub fn map<U>(self, convert: impl Fn(T) -> U) -> PerWorkload<U> {
+        PerWorkload { read: convert(self.read), write: convert(self.write) }
+    }
+}
+
+impl<T> std::ops::Index<Workload> for PerWorkload<T> {
+    type Output = T;
+
+    fn index(&self, workload: Workload) -> &T {
+        match workload {
+            Workload::Read => &self.read,
+            Workload::Write => &self.write,
+        }
+    }
+}
+
+impl MemoryPool {
+    /// A pool that grants no more than `bytes` in all. It suits buffers, whose owners can pass a refusal on to a client.
+    pub fn strict(bytes: usize, grain_bytes: usize) -> Arc<Self> {
+        let grains_max = bytes / grain_bytes;
+        Arc::new(Self { grain_bytes, grains_max, allows_overdraft: false, ledger: Mutex::default() })
+    }
+
+    /// A pool for statements, which find out only as they run how much they need. One that is refused gives back what it
+    /// has, and starts again once the pool [is mostly free](Self::is_mostly_free). So that one of them always finishes, the
+    /// oldest of the large ones may overdraw the pool, as may one that finds it mostly free. The caller must bound those.
+    pub fn with_overdraft(bytes: usize) -> Arc<Self> {
+        const GRAINS: usize = 128;
+        let grain_bytes = bytes.div_ceil(GRAINS);
+        Arc::new(Self { grain_bytes, grains_max: GRAINS, allows_overdraft: true, ledger: Mutex::default() })
+    }
+
+    /// A reservation of nothing so far.
+    pub fn reserve(self: &Arc<Self>) -> Reservation {
+        Reservation { pool: self.clone(), bytes: 0, ticket: None }
+    }
+
+    /// Whether `bytes` is too little to count, so that it needs no reservation.
+    pub fn is_negligible(&self, bytes: usize) -> bool {
+        bytes < self.grain_bytes
+    }
+
+    pub fn is_mostly_free(&self) -> bool {
+        self.ledger().grains <= self.grains_max / 4
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Holds `bytes` from now on, and returns true; or else leaves the reservation as it is. Shrinking never fails.
+    #[must_use]
+    pub fn try_resize(&mut self, bytes: usize) -> bool {
+        self.resize(bytes, false)
+    }
+
+    /// Records memory that is already held, even if that takes the pool beyond its size.
+    pub fn force(&mut self, bytes: usize) {
+        self.resize(bytes, true);
+    }
+
+    fn resize(&mut self, bytes: usize, is_forced: bool) -> bool {
+        let pool = &*self.pool;
+        let (had, wanted) = (self.bytes / pool.grain_bytes, bytes / pool.grain_bytes);
+        if wanted != had {
+            let mut ledger = pool.ledger();
+            let others = ledger.grains - had;
+            let is_oldest = self.ticket.is_some() && self.ticket == ledger.large.first().copied();
+            let may_overdraw = pool.allows_overdraft && (is_oldest || others <= pool.grains_max / 4);
+            if wanted > had && others + wanted > pool.grains_max && !may_overdraw && !is_forced {
+                return false;
+            }
+            ledger.grains = others + wanted;
+            // A small one is never the oldest, or one that is small and slow would keep that place from the rest.
+            match (self.ticket, wanted >= (pool.grains_max / 8).max(1)) {
+                (None, true) => {
+                    let ticket = ledger.large.last().map_or(0, |last| last + 1);
+                    ledger.large.insert(*self.ticket.insert(ticket));
+                }
+                (Some(ticket), false) => {
+                    ledger.large.remove(&ticket);
+                    self.ticket = None;
+                }
+                _ => {}
+            }
+        }
+        self.bytes = bytes;
+        true
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.force(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_pool_refuses_large_reservations_but_not_small_ones() {
+        let pool = MemoryPool::strict(4000, 1000);
+        let (mut first, mut second) = (pool.reserve(), pool.reserve());
+        assert!(!first.try_resize(5000) && first.try_resize(4000));
+        assert!(second.try_resize(100) && !second.try_resize(1100));
+        assert_eq!(second.bytes(), 100);
+        drop(first);
+        assert!(second.try_resize(1100));
+    }
+
+    #[test]
+    fn the_oldest_large_statement_may_overdraw() {
+        let pool = MemoryPool::with_overdraft(1280);
+        let (mut slow, mut first, mut second) = (pool.reserve(), pool.reserve(), pool.reserve());
+        assert!(slow.try_resize(20) && first.try_resize(500) && second.try_resize(700));
+        assert!(!second.try_resize(800) && !pool.is_mostly_free());
+        assert!(first.try_resize(5000));
+        assert!(second.try_resize(9) && !second.try_resize(10));
+        drop(first);
+        assert!(pool.is_mostly_free() && second.try_resize(5000));
+    }
+}
