@@ -27,7 +27,7 @@ namespaces and are not in the repository; each fix has a test that is. Figures a
 The peer and admin ports already had a [lobby that evicts](node-threads.md#a-bound-on-handshakes-must-not-become-a-queue), of 128
 and 64 places. That size, or a limit for each address, would turn away honest terminals: thousands reconnect at once, perhaps
 from one address. So the client port's lobby has every place that sessions leave free, and a crowd that the node could hold is
-not evicted. All three ports now use that one lobby (`front/src/strangers/`), which finds the busiest address without a scan.
+not evicted. All three ports now use that one lobby (now `front/src/unauthenticated/`), which finds the busiest address without a scan.
 
 Counting sockets does not bound memory, since TLS keeps up to 64 KiB of an unfinished message. A hard limit on bytes would have to
 allow the largest honest login, 16,384 times over. Instead a connection takes another place for each 4 KiB that it sends.
@@ -49,6 +49,8 @@ wait for it; nor lock accounts, as anyone could then lock out a port's terminals
 
 The first administrator needs nothing from the catalog, and so did not wait for it. Making it always wait would add up to a second
 to each of its logins during a partition. It now waits until it has once logged in from that address, and never on loopback.
+
+Three of these defences had [holes of their own](unauthenticated-callers.md).
 
 ## Left as it is
 

@@ -82,4 +82,4 @@ Found by reading, not by an attack. The node port took 128 handshakes at a time 
 made the next caller wait. A connection that says nothing holds its place for 5 or 10 s, and a peer gives up after about 1 s.
 So a stranger with some 30 connections a second could have kept a restarted node away from its site. Shorter timeouts would
 only raise that number, and distant peers need them long. Now a newcomer always gets a place, and the address that holds the
-most gives up its oldest (`lobby.rs`). A crowd from many addresses, or from a peer's own, can still displace a slow handshake.
+most gives up its oldest (`limiter.rs`). A crowd from many addresses, or from a peer's own, can still displace a slow handshake.

@@ -1,6 +1,6 @@
 //! Finds what a user's password must be checked against.
 //!
-//! Nothing that a stranger sees tells a name that exists from one that does not: an unknown name waits as long, and
+//! Nothing that a caller sees tells a name that exists from one that does not: an unknown name waits as long, and
 //! gets a salt that, like a real one, is the same at every node and every time. The founder needs nothing from the
 //! catalog, and is spared the wait at this machine and wherever its password has been proved before.
 
@@ -16,7 +16,7 @@ use tidemark_sql::{NAME_BYTES_MAX, Role, Verifier};
 use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
-use crate::strangers::Origin;
+use crate::unauthenticated::Origin;
 use crate::{Backend, FrontConfig, errors};
 use tidemark_executor::Identity;
 
@@ -41,12 +41,14 @@ pub struct Account {
     pub position: Position,
 }
 
+/// What a node keeps of the founder's password. Its salt is the one that an unknown user of that name would be given.
+pub fn founder_verifier(user: &str, password: &str, shared_secret: &[u8]) -> Verifier {
+    Verifier::new(password, salt(&salt_key(shared_secret), user))
+}
+
 impl Accounts {
     pub fn new(config: &FrontConfig) -> Self {
-        // A key of its own, because strangers choose what it signs.
-        let shared = hmac::Key::new(hmac::HMAC_SHA256, &config.shared_secret);
-        let salts = hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&shared, b"tidemark login salts").as_ref());
-        let founder_verifier = Verifier::new(&config.password, salt(&salts, &config.user));
+        let (founder_verifier, salts) = (config.verifier.clone(), salt_key(&config.shared_secret));
         Self { founder: config.user.clone(), founder_verifier, founder_origins: Mutex::default(), salts }
     }
 
@@ -92,6 +94,12 @@ async fn look_up(name: &str, backend: &dyn Backend) -> Result<(Option<Role>, Pos
     }
 }
 
+/// Callers choose what this key signs, so it is derived from the shared secret and used for nothing else.
+fn salt_key(shared_secret: &[u8]) -> hmac::Key {
+    let shared = hmac::Key::new(hmac::HMAC_SHA256, shared_secret);
+    hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&shared, b"tidemark login salts").as_ref())
+}
+
 fn salt(key: &hmac::Key, user: &str) -> [u8; 16] {
     *hmac::sign(key, user.as_bytes()).as_ref().first_chunk().expect("a tag has 32 bytes")
 }
@@ -107,7 +115,7 @@ mod tests {
 
     use super::*;
     use crate::Submitted;
-    use crate::strangers::origin;
+    use crate::unauthenticated::origin;
 
     struct CountingLooks(watch::Receiver<Option<Arc<View>>>, AtomicUsize);
 

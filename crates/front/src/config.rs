@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use tidemark_sql::Verifier;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::{Connections, Limits, Tally};
+use crate::{Connections, Limits, Tally, founder_verifier};
 
 #[derive(Clone)]
 pub struct FrontConfig {
     /// The founder: the administrator who is not in the catalog.
     pub user: String,
-    pub password: String,
+    /// From [`founder_verifier`]. The node never needs the password itself.
+    pub verifier: Verifier,
     /// The same at every node, so that all give an unknown user the same salt.
     pub shared_secret: Vec<u8>,
     /// If given, clients must use TLS.
@@ -31,9 +33,13 @@ pub struct Tls {
 
 impl FrontConfig {
     /// No TLS, and the default limits.
-    pub fn new(user: impl Into<String>, password: impl Into<String>) -> Self {
+    pub fn new(user: &str, password: &str) -> Self {
+        let shared_secret = rand::random::<[u8; 32]>();
+        Self::with_verifier(user, founder_verifier(user, password, &shared_secret), &shared_secret)
+    }
+
+    pub fn with_verifier(user: &str, verifier: Verifier, shared_secret: &[u8]) -> Self {
         let (limits, connections, tally) = Default::default();
-        let shared_secret = rand::random::<[u8; 32]>().into();
-        Self { user: user.into(), password: password.into(), shared_secret, tls: None, limits, connections, tally }
+        Self { user: user.into(), verifier, shared_secret: shared_secret.into(), tls: None, limits, connections, tally }
     }
 }

@@ -1,7 +1,7 @@
 //! Accepts connections, and takes each through its login to a session.
 //!
-//! Until it has logged in, a connection is a guest of the [`Lobby`], which has all the room that sessions leave. So a
-//! crowd of terminals that the node can hold gets in whole, and strangers can keep none of them out.
+//! Until it has logged in, a connection counts against the [`ConnectionLimiter`], whose capacity is whatever the sessions
+//! leave of the node's limit on connections. So no terminal of a crowd that the node can hold is evicted.
 
 use std::io;
 use std::pin::pin;
@@ -22,9 +22,9 @@ use crate::registry::Registration;
 use crate::session::{Login, Session};
 use crate::settings::Settings;
 use crate::shared::Front;
-use crate::strangers::{Guest, Lobby, Metered, Origin};
 use crate::tally::LoginOutcome;
 use crate::trial::end_abandoned_trials;
+use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
 use crate::{Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
@@ -55,22 +55,25 @@ pub async fn serve(
     background.spawn(build_indexes(front.backend.clone()));
     background.spawn(end_abandoned_trials(front.backend.clone()));
     let mut connections = JoinSet::new();
-    let places = front.limits.connections_max + SPARE_CONNECTIONS;
-    let lobby = Lobby::new("client", places);
+    let capacity = front.limits.connections_max + SPARE_CONNECTIONS;
+    let limiter = ConnectionLimiter::new("client", capacity);
+    let accept_warning = LogThrottle::default();
     tokio::pin!(shutdown);
     loop {
-        let has_room = connections.len() < places + LEAVING_MAX;
+        let has_room = connections.len() < capacity + LEAVING_MAX;
         tokio::select! {
             () = &mut shutdown => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((stream, address)) => {
-                    lobby.resize(places - front.registry.count());
-                    connections.spawn(connect(front.clone(), Arc::new(lobby.enter(address.ip().into())), stream));
+                    limiter.resize(capacity - front.registry.count());
+                    connections.spawn(connect(front.clone(), Arc::new(limiter.admit(address.ip().into())), stream));
                 }
                 // Most likely out of file descriptors, which passes when some connection ends.
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
+                    if accept_warning.is_due() {
+                        tracing::warn!(%error, "cannot accept a client");
+                    }
                     tokio::time::sleep(ACCEPT_PAUSE).await;
                 }
             },
@@ -83,20 +86,24 @@ pub async fn serve(
     Ok(())
 }
 
-async fn connect(front: Arc<Front>, guest: Arc<Guest>, stream: TcpStream) {
+async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
-    let mut socket = Socket::new(Metered::new(stream, &guest), &front.memory);
+    let mut socket = Socket::new(Metered::new(stream, &pending), &front.memory);
     // Boxed, so that the many idle connections do not each keep room for a login.
-    match Box::pin(admit(&front, &mut socket, guest)).await {
+    match Box::pin(admit(&front, &mut socket, pending)).await {
         Ok((login, registration)) => Session::new(front, socket, registration, login).run().await,
         Err(hangup) => socket.hang_up(hangup).await,
     }
 }
 
-async fn admit(front: &Front, socket: &mut Socket, guest: Arc<Guest>) -> Result<(Login, Registration), Hangup> {
-    let login = pin!(timeout(front.limits.login_time_max, log_in(front, socket, guest.origin())));
-    let Some(login) = guest.unless_evicted(login).await else {
+async fn admit(
+    front: &Front,
+    socket: &mut Socket,
+    pending: Arc<PendingConnection>,
+) -> Result<(Login, Registration), Hangup> {
+    let login = pin!(timeout(front.limits.login_time_max, log_in(front, socket, pending.origin())));
+    let Some(login) = pending.unless_evicted(login).await else {
         front.tally.count_login(LoginOutcome::Evicted);
         return Err(too_many_clients());
     };
@@ -125,7 +132,7 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
         front.tally.count_login(LoginOutcome::WrongPassword);
         if front.wrong_password_warning.is_due() {
-            // The name is the stranger's own text.
+            // The name is the caller's own text.
             let user: String = user.chars().take(LOGGED_NAME_LETTERS_MAX).collect();
             tracing::warn!(%origin, ?user, "a wrong password or an unknown user; tidemark_logins_total counts them all");
         }

@@ -9,7 +9,7 @@ use crate::memory::Memory;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
 use crate::shedding::Shedding;
-use crate::{Backend, FrontConfig, Limits, Seldom, SqlExecutor, Tally};
+use crate::{Backend, FrontConfig, Limits, LogThrottle, SqlExecutor, Tally};
 
 pub struct Front {
     pub backend: Arc<dyn Backend>,
@@ -23,8 +23,8 @@ pub struct Front {
     pub registry: Arc<Registry>,
     pub gate: Gate,
     pub accounts: Accounts,
-    pub wrong_password_warning: Seldom,
-    pub full_warning: Seldom,
+    pub wrong_password_warning: LogThrottle,
+    pub full_warning: LogThrottle,
 }
 
 impl Front {
@@ -37,8 +37,8 @@ impl Front {
             registry: config.connections.0.clone(),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),
-            wrong_password_warning: Seldom::default(),
-            full_warning: Seldom::default(),
+            wrong_password_warning: LogThrottle::default(),
+            full_warning: LogThrottle::default(),
             shedding: Arc::default(),
             tally: config.tally,
             limits: config.limits,

@@ -19,7 +19,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
 
-    /// The file with the cluster's passwords, the same at every node
+    /// The secrets.toml in this node's folder, from `tidemark deploy`
     #[arg(long, value_name = "FILE", env = "TIDEMARK_SECRETS")]
     pub secrets: PathBuf,
 

@@ -9,14 +9,14 @@ use tidemark_plan::{Cluster, NodeAddresses};
 
 use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
-use crate::{Credentials, NodeArguments, Secrets};
+use crate::{Credentials, NodeArguments, NodeSecrets};
 
 pub struct Config {
     pub plan: Arc<Plan>,
     pub node: NodeId,
     /// Of every node in the plan.
     pub addresses: BTreeMap<NodeId, NodeAddresses>,
-    pub secrets: Secrets,
+    pub secrets: NodeSecrets,
     pub memory: MemoryBudget,
     pub tls: Option<Arc<Credentials>>,
     pub lost_members: Vec<u8>,
@@ -41,8 +41,7 @@ impl Config {
             lost_members.push(lost.member);
         }
         let addresses = addresses(&cluster, placement).with_context(|| path.to_string())?;
-        let secrets = Secrets::load(&arguments.secrets)?;
-        ensure!(!secrets.node_secret.is_empty(), "{} lacks node_secret", arguments.secrets.display());
+        let secrets = NodeSecrets::load(&arguments.secrets)?;
         let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
         Ok(Self { node, addresses, secrets, memory, tls: tls.transpose()?, lost_members, plan })
@@ -109,7 +108,8 @@ impl Config {
             settings: Default::default(),
         };
         let node = plan.placement.node_named(name).unwrap();
-        let secrets = Secrets { node_secret: "shared by the example".into(), ..Secrets::generate() };
+        let secrets =
+            crate::Secrets { node_secret: "shared by the example".into(), ..crate::Secrets::generate() }.for_node();
         Self {
             plan: Arc::new(plan),
             node,

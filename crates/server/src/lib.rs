@@ -23,8 +23,8 @@ mod driver;
 mod faults;
 mod hot_rows;
 mod lifetime;
+mod limited_port;
 mod listeners;
-mod lobby;
 mod mailbox;
 mod memory;
 mod peer;
@@ -40,6 +40,6 @@ pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatu
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;
-pub use secrets::Secrets;
+pub use secrets::{NodeSecrets, Secrets};
 pub use start::run;
 pub use tls::{AUTHORITY_FILE, Authority, Credentials, Trust};

@@ -11,6 +11,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidemark_front::Layer;
 use tracing::{error, warn};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 use crate::LogFormat;
 
@@ -26,15 +28,7 @@ const PREDECESSOR_PAUSE: Duration = Duration::from_millis(50);
 const PREDECESSOR_TRIES: u32 = 40;
 
 pub fn prepare(format: LogFormat) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
-    // A log that cannot be written, as on a full disk, must not stop the node.
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-    let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).with_target(false);
-    // If whoever called us has set up logging, theirs stays.
-    let _ = match format {
-        LogFormat::Text => logger.try_init(),
-        LogFormat::Json => logger.json().try_init(),
-    };
+    start_logging(format);
 
     // With one thread gone, the rest could go on answering from a state that nobody maintains. A client's
     // statement or connection maintains none, and no client may be able to stop the node.
@@ -55,6 +49,20 @@ pub fn prepare(format: LogFormat) {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
         warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+fn start_logging(format: LogFormat) {
+    let levels = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    // Only our own lines, whose rate and length we bound. Libraries quote what any caller sends them, as often as it likes.
+    let own_lines = filter_fn(|line| line.target().starts_with("tidemark"));
+    // A log that cannot be written, as on a full disk, must not stop the node.
+    let logger = tracing_subscriber::fmt().with_env_filter(levels).log_internal_errors(false);
+    let logger = logger.with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal()).with_target(false);
+    // If whoever called us has set up logging, theirs stays.
+    let _ = match format {
+        LogFormat::Text => logger.finish().with(own_lines).try_init(),
+        LogFormat::Json => logger.json().finish().with(own_lines).try_init(),
+    };
 }
 
 pub fn open_files_max() -> usize {

@@ -1,11 +1,18 @@
-//! The secrets file: one credential each for clients, nodes, operators and fault injection, so that none implies another.
+//! The secrets files: one credential each for clients, nodes, operators and fault injection, so that none implies another.
+//!
+//! [`Secrets`] are what callers present. A node only has to check them, so its own file ([`NodeSecrets`]) holds a SCRAM
+//! verifier and digests in their place: whoever steals it cannot log in with it, or call an admin port.
 
 use std::fmt;
 use std::path::Path;
 
 use anyhow::{anyhow, ensure};
+use ring::digest;
 use ring::rand::{SecureRandom, SystemRandom};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use tidemark_sql::Verifier;
 
 use crate::private_files;
 
@@ -25,6 +32,22 @@ pub struct Secrets {
     pub fault_token: String,
 }
 
+/// Kept like [`Secrets`].
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSecrets {
+    pub(crate) client_user: String,
+    #[serde(with = "verifier_as_text")]
+    pub(crate) client_verifier: Verifier,
+    pub(crate) node_secret: String,
+    pub(crate) admin_token_sha256: TokenDigest,
+    pub(crate) fault_token_sha256: Option<TokenDigest>,
+}
+
+/// In hexadecimal. A token is long and random, so it needs neither a salt nor a slow hash.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TokenDigest(String);
+
 /// An eavesdropper can test guesses of the node secret at leisure, so it must not be short.
 const TOKEN_LENGTH_MIN: usize = 16;
 
@@ -42,10 +65,7 @@ impl Secrets {
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let shown = path.display();
-        let text = private_files::read(path)?;
-        // The parser's full message quotes the line, and so would put a secret in the log.
-        let secrets: Self =
-            toml::from_str(&text).map_err(|error| anyhow!("the secrets file {shown}: {}", error.message()))?;
+        let secrets: Self = read_toml(path)?;
         ensure!(!secrets.client_password.is_empty(), "client_password in {shown} is empty");
         let given = [&secrets.node_secret, &secrets.fault_token].into_iter().filter(|token| !token.is_empty());
         ensure!(
@@ -65,6 +85,70 @@ impl Secrets {
             Self::generate().save(path)?;
         }
         Self::load(path)
+    }
+
+    pub fn for_node(&self) -> NodeSecrets {
+        let Self { client_user, client_password, node_secret, admin_token, fault_token } = self;
+        NodeSecrets {
+            client_user: client_user.clone(),
+            client_verifier: tidemark_front::founder_verifier(client_user, client_password, node_secret.as_bytes()),
+            node_secret: node_secret.clone(),
+            admin_token_sha256: TokenDigest::of(admin_token.as_bytes()),
+            fault_token_sha256: (!fault_token.is_empty()).then(|| TokenDigest::of(fault_token.as_bytes())),
+        }
+    }
+}
+
+impl NodeSecrets {
+    /// Also takes a file of [`Secrets`], as when the nodes and their operator share one machine and one folder.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let secrets = match read_toml::<toml::Table>(path)?.contains_key("client_password") {
+            true => Secrets::load(path)?.for_node(),
+            false => read_toml(path)?,
+        };
+        let shown = path.display();
+        ensure!(
+            secrets.node_secret.len() >= TOKEN_LENGTH_MIN,
+            "{shown} lacks node_secret, which must have at least {TOKEN_LENGTH_MIN} characters"
+        );
+        Ok(secrets)
+    }
+
+    /// Writes a file with mode 0600, in place of any that is there.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        private_files::replace(path, &toml::to_string(self)?)
+    }
+}
+
+impl TokenDigest {
+    fn of(token: &[u8]) -> Self {
+        Self(hex::encode(digest::digest(&digest::SHA256, token)))
+    }
+
+    pub fn matches(&self, token: &[u8]) -> bool {
+        Self::of(token).0.as_bytes().ct_eq(self.0.as_bytes()).into()
+    }
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    // The parser's full message quotes the line, and so would put a secret in the log.
+    toml::from_str(&private_files::read(path)?)
+        .map_err(|error| anyhow!("the secrets file {}: {}", path.display(), error.message()))
+}
+
+/// The form that PostgreSQL keeps in `pg_authid`.
+mod verifier_as_text {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use tidemark_sql::Verifier;
+
+    pub fn serialize<S: Serializer>(verifier: &Verifier, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&verifier.to_text())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Verifier, D::Error> {
+        let verifier = Verifier::parse(&String::deserialize(deserializer)?);
+        verifier.ok_or_else(|| D::Error::custom("client_verifier is not a SCRAM-SHA-256 verifier"))
     }
 }
 

@@ -23,7 +23,7 @@ use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
 use crate::secrets::random_bytes;
-use crate::{NodeArguments, clock, process};
+use crate::{NodeArguments, NodeSecrets, clock, process};
 
 /// For handshakes, admin requests, the log and snapshots.
 const SPARE_FILES: usize = 384;
@@ -101,8 +101,8 @@ impl Parts {
 
         let front_config = front_config(&config);
         let admin = Admin {
-            token: config.secrets.admin_token.clone(),
-            fault_token: config.secrets.fault_token.clone(),
+            token: config.secrets.admin_token_sha256.clone(),
+            fault_token: config.secrets.fault_token_sha256.clone(),
             tls: config.tls.as_ref().map(|tls| tls.public.config.clone().into()),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
@@ -160,8 +160,8 @@ fn front_config(config: &Config) -> FrontConfig {
     let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
     let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
-    let mut front = FrontConfig::new(&config.secrets.client_user, &config.secrets.client_password);
-    front.shared_secret = config.secrets.node_secret.clone().into();
+    let NodeSecrets { client_user, client_verifier, node_secret, .. } = &config.secrets;
+    let mut front = FrontConfig::with_verifier(client_user, client_verifier.clone(), node_secret.as_bytes());
     front.tls = config.tls.as_ref().map(|tls| tls.public.clone());
     config.memory.limit_clients(&mut front.limits, front.tls.is_some());
     front.limits.connections_max = front.limits.connections_max.min(for_clients);

@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::io::{Read, Write};
 use std::net::Ipv4Addr;
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -191,6 +192,53 @@ fn a_local_cluster_keeps_tls_when_it_is_resumed_and_binds_logins_to_it() {
         psql.args(["-X", &format!("{}&channel_binding=require", cluster.dsn("A")), "-c", "SHOW server_version"]);
     let bound = bound.output().unwrap();
     assert!(bound.status.success(), "{}", String::from_utf8_lossy(&bound.stderr));
+}
+
+#[test]
+fn no_file_of_a_node_holds_a_password_or_a_token() {
+    let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
+    let cluster = Cluster::new(&format!("[sites]\nA = ['{host}:21031']\n"), "");
+    cluster.run("deploy cluster.toml --out out --data-dir disk --memory 64 --inject-faults");
+    let node = Node::start(&cluster, "A-1", &[]);
+    let site = Endpoints::read(&cluster.path("out/operator/endpoints.json")).unwrap().direct("A").unwrap();
+    let role = "CREATE ROLE desk LOGIN PASSWORD 'open-sesame'";
+    await_value(&site, &format!("SET tidemark.request_id = 'role'; {role}; SELECT 1"), "1");
+    drop(node);
+
+    let secrets = Secrets::load(&cluster.path("out/operator/secrets.toml")).unwrap();
+    let is_in_files = |text: &str| {
+        let search =
+            Command::new("grep").args(["-rqF", text, "out/nodes", "disk"]).current_dir(cluster.path("")).status();
+        search.unwrap().success()
+    };
+    assert!(is_in_files("desk"));
+    for secret in [&secrets.client_password, &secrets.admin_token, &secrets.fault_token, "open-sesame"] {
+        assert!(!is_in_files(secret), "{secret}");
+    }
+}
+
+#[test]
+fn what_a_caller_sends_to_the_tls_library_does_not_reach_the_log() {
+    let cluster = Cluster::new("[sites]\nA = 1\n", "");
+    cluster.run(&format!("{} --tls", up()));
+    let endpoints: Value =
+        serde_json::from_slice(&std::fs::read(cluster.path("data/endpoints.json")).unwrap()).unwrap();
+    let node = &endpoints["sites"]["A"]["nodes"][0];
+    let log_bytes = || std::fs::metadata(node["log"].as_str().unwrap()).unwrap().len();
+
+    // A ClientHello whose server name is 16,000 illegal characters.
+    let sized =
+        |width: usize, parts: &[&[u8]]| [&parts.concat().len().to_be_bytes()[8 - width..], &parts.concat()].concat();
+    let name = sized(2, &[b"\0\0", &sized(2, &[&sized(2, &[b"\0", &sized(2, &[&[0x7f; 16_000]])])])]);
+    let body = sized(3, &[b"\x03\x03", &[0; 33], b"\0\x02\x13\x01\x01\0", &name]);
+    let hello = [&b"\x16\x03\x01"[..], &sized(2, &[b"\x01", &body])].concat();
+    let before = log_bytes();
+    for _ in 0..10 {
+        let mut caller = std::net::TcpStream::connect(node["admin"].as_str().unwrap()).unwrap();
+        caller.write_all(&hello).unwrap();
+        let _ = caller.read_to_end(&mut Vec::new());
+    }
+    assert!(log_bytes() - before < 16_000);
 }
 
 /// The first value of the last statement.

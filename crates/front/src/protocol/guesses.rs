@@ -6,21 +6,21 @@
 
 use std::time::Duration;
 
-use crate::strangers::{Origin, Turns};
+use crate::unauthenticated::{KeyedMutex, Origin};
 
 const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Guesses {
     /// Taken first, so that many terminals with one outdated password count as one in their origin's queue.
-    users: Turns<(Origin, String)>,
-    origins: Turns<Origin>,
+    users: KeyedMutex<(Origin, String)>,
+    origins: KeyedMutex<Origin>,
 }
 
 impl Guesses {
     pub async fn check<T>(&self, origin: Origin, user: &str, check: impl FnOnce() -> Option<T>) -> Option<T> {
-        let _of_user = self.users.take((origin, user.to_owned())).await;
-        let of_origin = self.origins.take(origin).await;
+        let _of_user = self.users.lock((origin, user.to_owned())).await;
+        let of_origin = self.origins.lock(origin).await;
         let outcome = check();
         if outcome.is_none() {
             // A task of its own, so that hanging up does not end the pause.
@@ -41,7 +41,7 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
-    use crate::strangers::origin;
+    use crate::unauthenticated::origin;
 
     #[tokio::test(start_paused = true)]
     async fn guessing_in_parallel_gains_nothing_and_costs_others_little() {

@@ -4,6 +4,7 @@
 //! a few hashes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -12,13 +13,12 @@ use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{GssEncRequest, SASLInitialResponse, SslRequest, Startup};
 use tidemark_sql::Verifier;
 use tidemark_value::{SqlError, sqlstate};
-use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 
 use super::guesses::Guesses;
 use super::{Frame, Hangup, Socket, reply, tag};
 use crate::FrontConfig;
-use crate::strangers::{Origin, Pace, Turns};
+use crate::unauthenticated::{KeyedMutex, Origin, RateLimiter};
 
 /// Nobody who has not logged in may make the node hold more than this.
 const MESSAGE_BYTES_MAX: usize = 10_000;
@@ -30,24 +30,20 @@ const AUTHENTICATION_SASL: u32 = 10;
 const AUTHENTICATION_SASL_CONTINUE: u32 = 11;
 const AUTHENTICATION_SASL_FINAL: u32 = 12;
 
-/// Answering a challenge costs a client milliseconds of CPU. When thousands log in at once from this machine, they would
-/// starve the node of it, so only this many are challenged at a time...
-const CHALLENGES_MAX: usize = 1;
-/// ...but nobody waits longer than this for one that is slow or far away.
+/// Answering a challenge costs a client milliseconds of CPU. Thousands of clients on the node's own machine would starve
+/// it, so each origin has one challenge open at a time. The next waits at most this long for a client that is slow or far.
 const CHALLENGE_TURN: Duration = Duration::from_millis(4);
 
-/// A TLS handshake costs the threads that serve transactions as much as several of those, and its caller nothing.
+/// A TLS handshake costs the threads that serve transactions as much as several transactions, and its caller nothing.
 const HANDSHAKES_PER_SECOND_MAX: u32 = 2000;
 
 pub struct Gate {
-    handshakes: Pace,
-    /// Taken before `challenges`, so that an origin whose clients never answer cannot fill the queue for those.
-    challenge_turns: Turns<Origin>,
-    challenges: Semaphore,
+    handshakes: RateLimiter,
+    challenges: KeyedMutex<Origin>,
     guesses: Guesses,
     scram: ScramServerAuth,
-    tls: Option<TlsAcceptor>,
-    patience: Duration,
+    tls: Option<Arc<ServerConfig>>,
+    write_timeout: Duration,
 }
 
 /// What a new connection is for.
@@ -65,13 +61,12 @@ impl Gate {
             tracing::warn!(%error, "clients cannot bind their logins to this kind of certificate");
         }
         Self {
-            handshakes: Pace::per_second(HANDSHAKES_PER_SECOND_MAX),
-            challenge_turns: Turns::default(),
-            challenges: Semaphore::new(CHALLENGES_MAX),
+            handshakes: RateLimiter::per_second(HANDSHAKES_PER_SECOND_MAX),
+            challenges: KeyedMutex::default(),
             guesses: Guesses::default(),
             scram,
-            tls: config.tls.as_ref().map(|tls| tls.config.clone().into()),
-            patience: config.limits.login_time_max,
+            tls: config.tls.as_ref().map(|tls| tls.config.clone()),
+            write_timeout: config.limits.login_time_max,
         }
     }
 
@@ -84,19 +79,16 @@ impl Gate {
             match code.ok_or_else(|| Hangup::violation("invalid length of startup packet"))? {
                 SslRequest::BODY_MAGIC_NUMBER if !asked_tls => {
                     asked_tls = true;
-                    if self.tls.is_some() {
-                        self.handshakes.wait(origin).await;
-                    }
                     socket.output.push(if self.tls.is_some() { b'S' } else { b'N' });
-                    socket.flush(self.patience).await?;
-                    if let Some(acceptor) = &self.tls {
-                        Box::pin(socket.accept_tls(acceptor)).await?;
+                    socket.flush(self.write_timeout).await?;
+                    if let Some(config) = &self.tls {
+                        Box::pin(socket.accept_tls(config.clone(), self.handshakes.wait(origin))).await?;
                     }
                 }
                 GssEncRequest::BODY_MAGIC_NUMBER if !asked_gss => {
                     asked_gss = true;
                     socket.output.push(b'N');
-                    socket.flush(self.patience).await?;
+                    socket.flush(self.write_timeout).await?;
                 }
                 CANCEL_REQUEST if body.len() == 12 => return Ok(Greeting::Cancel(body.split_off(4).get_u64())),
                 version if version >> 16 != 3 => {
@@ -134,13 +126,12 @@ impl Gate {
             .scram
             .on_client_first_message_with_secret(&first, secret)
             .map_err(|_| Hangup::violation("malformed SCRAM message"))?;
-        let of_origin = self.challenge_turns.take(origin).await;
-        let turn = self.challenges.acquire().await.expect("the semaphore is never closed");
+        let turn = self.challenges.lock(origin).await;
         let proof = {
             let proof = self.ask(socket, AUTHENTICATION_SASL_CONTINUE, challenge.as_bytes());
             tokio::pin!(proof);
             let prompt = tokio::time::timeout(CHALLENGE_TURN, &mut proof).await;
-            drop((turn, of_origin));
+            drop(turn);
             if let Ok(proof) = prompt { proof } else { proof.await }?
         };
         let signature = tokio::select! {
@@ -175,7 +166,7 @@ impl Gate {
 
     async fn ask(&self, socket: &mut Socket, code: u32, data: &[u8]) -> Result<Frame, Hangup> {
         reply::authentication(&mut socket.output, code, data);
-        socket.flush(self.patience).await?;
+        socket.flush(self.write_timeout).await?;
         let frame = socket.frame(MESSAGE_BYTES_MAX).await?;
         match frame.tag {
             tag::SASL_RESPONSE => Ok(frame),
@@ -185,7 +176,7 @@ impl Gate {
     }
 }
 
-/// Turns down later minor versions and protocol extensions, and returns the ordinary parameters.
+/// KeyedMutex down later minor versions and protocol extensions, and returns the ordinary parameters.
 fn negotiate(socket: &mut Socket, startup: Startup) -> BTreeMap<String, String> {
     let (extensions, parameters): (BTreeMap<_, _>, _) =
         startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));

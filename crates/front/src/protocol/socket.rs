@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::server::Acceptor;
 
 use super::reply::{self, Severity};
 use super::{Frame, Hangup};
@@ -116,13 +118,20 @@ impl Socket {
         if self.broken { Err(Hangup::Quiet) } else { Ok(()) }
     }
 
-    pub async fn accept_tls(&mut self, acceptor: &TlsAcceptor) -> Result<(), Hangup> {
+    /// Waits for `permission` between the client's hello and the costly answer to it.
+    pub async fn accept_tls(
+        &mut self,
+        config: Arc<ServerConfig>,
+        permission: impl Future<Output = ()>,
+    ) -> Result<(), Hangup> {
         // Bytes sent ahead of the handshake could be anyone's, and must not pass for the client's.
         if !self.input.is_empty() {
             return Err(Hangup::violation("received unencrypted data after SSL request"));
         }
         let plain = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
-        self.stream = Box::new(acceptor.accept(plain).await.map_err(|_| Hangup::Quiet)?);
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), plain).await.map_err(|_| Hangup::Quiet)?;
+        permission.await;
+        self.stream = Box::new(hello.into_stream(config).await.map_err(|_| Hangup::Quiet)?);
         Ok(())
     }
 

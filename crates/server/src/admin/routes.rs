@@ -12,7 +12,6 @@ use axum::{Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use subtle::ConstantTimeEq;
 use tidemark_core::View;
 use tidemark_front::Connections;
 use tokio::net::{TcpListener, TcpStream};
@@ -22,15 +21,16 @@ use tokio_rustls::TlsAcceptor;
 use super::{Monitor, monitor};
 use crate::mailbox::Mailbox;
 use crate::peer::Injector;
+use crate::secrets::TokenDigest;
 use crate::tls::Stream;
-use crate::{DiskStatus, Faults, NodeStatus, lobby};
+use crate::{DiskStatus, Faults, NodeStatus, limited_port};
 
 const CONNECTIONS_MAX: usize = 64;
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Admin {
-    pub token: String,
-    pub fault_token: String,
+    pub token: TokenDigest,
+    pub fault_token: Option<TokenDigest>,
     pub tls: Option<TlsAcceptor>,
     pub mailbox: Arc<Mailbox>,
     pub injector: Arc<Injector>,
@@ -58,7 +58,7 @@ impl Admin {
             .route("/ready", get(ready));
         let router = router.with_state(admin);
         // `axum::serve` takes any number of connections, and keeps them for ever.
-        lobby::serve(listener, "admin", CONNECTIONS_MAX, |stream, _| {
+        limited_port::serve(listener, "admin", CONNECTIONS_MAX, |stream, _| {
             let request = answer_one_request(stream, tls.clone(), router.clone());
             // A caller that fails or dawdles concerns nobody else.
             async move { drop(tokio::time::timeout(REQUEST_TIME_MAX, request).await) }
@@ -92,10 +92,10 @@ async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next
     let token =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     let (name, wanted) = match *request.method() {
-        Method::GET | Method::HEAD => ("admin_token", &admin.token),
-        _ => ("fault_token", &admin.fault_token),
+        Method::GET | Method::HEAD => ("admin_token", Some(&admin.token)),
+        _ => ("fault_token", admin.fault_token.as_ref()),
     };
-    if wanted.is_empty() || !token.is_some_and(|token| token.ct_eq(wanted.as_bytes()).into()) {
+    if !wanted.zip(token).is_some_and(|(wanted, token)| wanted.matches(token)) {
         let advice = format!("send `Authorization: Bearer` with the {name} from the secrets file\n");
         return Err((StatusCode::UNAUTHORIZED, advice));
     }

@@ -26,7 +26,6 @@ const VERSION: u16 = 3;
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
 const GREETING_BYTES: usize = 81;
 const PROOF_BYTES: usize = 32;
-const TLS_FAILED: &str = "TLS failed; both nodes need --tls, with certificates from the same `tidemark deploy`";
 
 /// What the dialer wants the connection for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +75,7 @@ impl Handshake {
             return Ok(Wire::plain(socket.into_std()?));
         };
         let connected = credentials.dialer.connect(&self.plan.placement.node_name(peer), socket).await;
-        let mut stream = connected.context(TLS_FAILED)?;
+        let mut stream = connected.map_err(explain_tls_failure)?;
         self.dial(&mut stream, peer, purpose).await?;
         Ok(Wire::encrypted(stream.into())?)
     }
@@ -86,7 +85,7 @@ impl Handshake {
             let (peer, purpose) = self.accept(&mut socket).await?;
             return Ok(Call { peer, purpose, wire: Wire::plain(socket.into_std()?) });
         };
-        let mut stream = credentials.peers.accept(socket).await.context(TLS_FAILED)?;
+        let mut stream = credentials.peers.accept(socket).await.map_err(explain_tls_failure)?;
         let (peer, purpose) = self.accept(&mut stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         tls::check_identity(chain, &self.plan.placement.node_name(peer))?;
@@ -170,6 +169,15 @@ impl Handshake {
     }
 }
 
+/// Gives advice only if TLS itself objected, and not if the connection merely broke, as it does when a node is killed.
+fn explain_tls_failure(error: std::io::Error) -> anyhow::Error {
+    let explanation = match error.get_ref().is_some_and(|cause| cause.is::<tokio_rustls::rustls::Error>()) {
+        true => "TLS failed; both nodes need --tls, with certificates from the same `tidemark deploy`",
+        false => "the connection broke during the TLS handshake",
+    };
+    anyhow::Error::new(error).context(explanation)
+}
+
 fn transcript(role: &[u8], dialer: &Greeting, listener: &Greeting) -> Vec<u8> {
     [role, dialer, listener].concat()
 }
@@ -206,5 +214,18 @@ mod tests {
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
+    }
+
+    #[tokio::test]
+    async fn only_an_objection_of_tls_comes_with_advice_on_certificates() {
+        let folder = tempfile::tempdir().unwrap();
+        tls::Authority::load_or_generate(folder.path()).unwrap().issue(folder.path(), "A-1", &[]).unwrap();
+        let node = Handshake { tls: Some(Credentials::load(folder.path(), "A-1").unwrap().into()), ..node("A-1") };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (sent, has_advice) in [(&b"\x16\x03"[..], false), (MAGIC, true)] {
+            TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().write_all(sent).await.unwrap();
+            let error = node.answer(listener.accept().await.unwrap().0).await.err().unwrap();
+            assert_eq!(format!("{error:#}").contains("certificates"), has_advice, "{error:#}");
+        }
     }
 }

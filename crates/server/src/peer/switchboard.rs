@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_base::NodeId;
 use tidemark_core::Input;
-use tidemark_front::Seldom;
+use tidemark_front::LogThrottle;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -20,7 +20,7 @@ use super::snapshot::Transfer;
 use super::{Injector, Wire};
 use crate::config::Config;
 use crate::disk::Disk;
-use crate::lobby;
+use crate::limited_port;
 use crate::mailbox::{Event, Mailbox};
 
 /// With a few round trips on top: how long to try to connect, and how long what was sent may go unacknowledged by the
@@ -44,7 +44,9 @@ pub struct Switchboard {
     snapshots_sent: Semaphore,
     /// How long to wait if the next fetch fails.
     snapshot_pause: Mutex<Duration>,
-    warning: Seldom,
+    /// Apart, so that calls from just anyone cannot hide that this node fails to reach a peer.
+    dial_warning: LogThrottle,
+    call_warning: LogThrottle,
 }
 
 impl Switchboard {
@@ -56,8 +58,20 @@ impl Switchboard {
         injector: Arc<Injector>,
     ) -> Arc<Self> {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
-        let (snapshot_pause, warning) = (Mutex::new(RETRY_PAUSE), Seldom::default());
-        Arc::new(Self { config, handshake, runtime, mailbox, disk, injector, snapshots_sent, snapshot_pause, warning })
+        let snapshot_pause = Mutex::new(RETRY_PAUSE);
+        let (dial_warning, call_warning) = Default::default();
+        Arc::new(Self {
+            config,
+            handshake,
+            runtime,
+            mailbox,
+            disk,
+            injector,
+            snapshots_sent,
+            snapshot_pause,
+            dial_warning,
+            call_warning,
+        })
     }
 
     /// Posts [`Event::Connected`] or [`Event::DialFailed`].
@@ -69,7 +83,10 @@ impl Switchboard {
                 connected.and_then(|wire| own.hand_to_core(peer, wire, |peer, wire| Event::Connected { peer, wire }))
             {
                 let address = &own.config.addresses[&peer].peer;
-                own.complain(&error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))));
+                log_failure(
+                    &own.dial_warning,
+                    &error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))),
+                );
                 own.mailbox.post(Event::DialFailed(peer));
             }
         });
@@ -103,14 +120,17 @@ impl Switchboard {
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
-        lobby::serve(listener, "peer", HANDSHAKES_MAX, |socket, address| {
+        limited_port::serve(listener, "peer", HANDSHAKES_MAX, |socket, address| {
             let own = self.clone();
             async move {
                 let call = own.identify(socket).await;
-                // Out of the lobby, since a snapshot takes long and must not be dropped to make room.
+                // On a task that the limiter cannot evict, since a snapshot takes long.
                 tokio::spawn(async move {
                     if let Err(error) = async { own.answer(call?).await }.await {
-                        own.complain(&error.context(format!("a call from {address} came to nothing")));
+                        log_failure(
+                            &own.call_warning,
+                            &error.context(format!("a call from {address} came to nothing")),
+                        );
                     }
                 });
             }
@@ -163,13 +183,13 @@ impl Switchboard {
     fn patience(&self, peer: NodeId) -> Duration {
         PATIENCE + 4 * self.config.plan.round_trip(self.config.node.site, peer.site)
     }
+}
 
-    fn complain(&self, error: &anyhow::Error) {
-        if self.warning.is_due() {
-            warn!("{error:#}");
-        } else {
-            debug!("{error:#}");
-        }
+fn log_failure(throttle: &LogThrottle, error: &anyhow::Error) {
+    if throttle.is_due() {
+        warn!("{error:#}");
+    } else {
+        debug!("{error:#}");
     }
 }
 

@@ -4,6 +4,7 @@
 //! is what counts among nodes, so one that takes over another's address does not become it.
 
 mod authority;
+mod verifier;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,11 +15,11 @@ use ring::digest;
 use tidemark_front::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::rustls::client::{Resumption, verify_server_name};
+use tokio_rustls::rustls::client::{Resumption, WantsClientCert, verify_server_name};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto};
+use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
 use crate::private_files;
@@ -54,7 +55,7 @@ impl Credentials {
             let chain = vec![CertificateDer::from_pem_slice(&certificate_pem).context(CERTIFICATE_FILE)?];
             let key = PrivateKeyDer::from_pem_slice(private_files::read(&folder.join(KEY_FILE))?.as_bytes())?;
             check_identity(&chain, node)?;
-            let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+            let verifier = verifier::of_callers(roots.clone())?;
             let now = UnixTime::now();
             verifier.verify_client_cert(&chain[0], &[], now).context("run `tidemark deploy` again to renew it")?;
 
@@ -69,7 +70,7 @@ impl Credentials {
             };
             let public = Tls { config: listening(WebPkiClientVerifier::no_client_auth())?, certificate_pem };
             let peers = listening(verifier)?.into();
-            let dialer = calling().with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+            let dialer = calling(roots)?.with_client_auth_cert(chain, key)?;
             anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer) })
         };
         load().with_context(|| format!("cannot use the certificate in {}", folder.display()))
@@ -79,7 +80,7 @@ impl Credentials {
 impl Trust {
     /// For a caller that has no certificate of its own.
     pub fn load(authority_file: &Path) -> anyhow::Result<Self> {
-        Ok(Self::new(calling().with_root_certificates(roots(authority_file)?).with_no_client_auth()))
+        Ok(Self::new(calling(Arc::new(roots(authority_file)?))?.with_no_client_auth()))
     }
 
     /// Fails unless the other end holds `node`'s key.
@@ -121,9 +122,9 @@ fn roots(path: &Path) -> anyhow::Result<RootCertStore> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn calling() -> ConfigBuilder<ClientConfig, WantsVerifier> {
-    let builder = ClientConfig::builder_with_provider(provider());
-    builder.with_safe_default_protocol_versions().expect("ring has ciphers for them")
+fn calling(roots: Arc<RootCertStore>) -> anyhow::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    Ok(builder.dangerous().with_custom_certificate_verifier(verifier::of_listeners(roots)?))
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without more C tools")]

@@ -41,14 +41,14 @@ impl Verifier {
     }
 
     /// The form that [`Self::parse`] reads.
-    pub(crate) fn to_text(&self) -> String {
+    pub fn to_text(&self) -> String {
         let [salt, stored_key, server_key] =
             [&self.salt[..], &self.stored_key, &self.server_key].map(|bytes| BASE64_STANDARD.encode(bytes));
         format!("SCRAM-SHA-256${}:{salt}${stored_key}:{server_key}", self.iterations)
     }
 
     /// PostgreSQL's text form, which psql's `\password` sends so that the password itself never travels.
-    pub(super) fn parse(text: &str) -> Option<Self> {
+    pub fn parse(text: &str) -> Option<Self> {
         let (parameters, keys) = text.strip_prefix("SCRAM-SHA-256$")?.split_once('$')?;
         let ((iterations, salt), (stored_key, server_key)) = (parameters.split_once(':')?, keys.split_once(':')?);
         let decode = |text| BASE64_STANDARD.decode(text).ok();

@@ -99,7 +99,7 @@ fn write_node(
 ) -> anyhow::Result<()> {
     out_folder::make_private(folder)?;
     fs::write(folder.join("cluster.toml"), roster.cluster.to_toml())?;
-    replace_secrets(&folder.join("secrets.toml"), &roster.secrets)?;
+    roster.secrets.for_node().save(&folder.join("secrets.toml"))?;
     authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
 
     let (name, memory) = (&member.name, arguments.memory);

@@ -1,21 +1,23 @@
-//! Bounds what callers can take from a node before they have proved who they are: room, time and lines in the log.
+//! Bounds what callers can take from a node before they have proved who they are: sockets, memory, CPU time and lines
+//! in the log.
 //!
-//! Nothing tells a stranger from an honest caller at that point, except where it calls from. So whatever is scarce is
-//! shared out by [`Origin`], and an origin that overreaches delays or displaces only its own.
+//! At that point only its address tells an attacker from an honest caller. So whatever is scarce is divided among
+//! addresses ([`Origin`]), and an address that asks for too much mostly delays itself. That is no defence against an
+//! attacker who shares an honest caller's address, or has very many. docs/deploying.md says exactly what is promised.
 
-mod lobby;
+mod keyed_mutex;
+mod limiter;
+mod log_throttle;
 mod metered;
-mod pace;
-mod seldom;
-mod turns;
+mod rate;
 
 use std::net::{IpAddr, Ipv6Addr};
 
-pub use lobby::{Guest, Lobby};
+pub use keyed_mutex::KeyedMutex;
+pub use limiter::{ConnectionLimiter, PendingConnection};
+pub use log_throttle::LogThrottle;
 pub use metered::Metered;
-pub use pace::Pace;
-pub use seldom::Seldom;
-pub use turns::Turns;
+pub use rate::RateLimiter;
 
 /// An IPv4 address, or the first half of an IPv6 one, since one machine may choose the second half freely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

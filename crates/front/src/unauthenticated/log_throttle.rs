@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 const INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Seldom(Mutex<Option<Instant>>);
+pub struct LogThrottle(Mutex<Option<Instant>>);
 
-impl Seldom {
+impl LogThrottle {
     /// True the first time, and then once in each interval.
     pub fn is_due(&self) -> bool {
         let mut last = self.0.lock();

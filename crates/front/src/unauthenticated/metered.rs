@@ -1,7 +1,7 @@
-//! Makes a guest take another place in the lobby for every few kilobytes that it sends.
+//! Makes a connection that has not logged in take another slot of the limiter for every few kilobytes that it sends.
 //!
-//! It sits beneath TLS, which keeps up to 64 KiB of a message that is never finished. So the lobby bounds memory, and
-//! not only sockets.
+//! It sits beneath TLS, which keeps up to 64 KiB of a message that is never finished. So the limiter bounds memory,
+//! and not only sockets.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,31 +11,31 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::Guest;
+use super::PendingConnection;
 
-/// A whole login usually fits in one place, even with post-quantum keys in its TLS hello.
-const PLACE_BYTES: usize = 4 << 10;
+/// A whole login usually fits in one slot, even with post-quantum keys in its TLS hello.
+const SLOT_BYTES: usize = 4 << 10;
 
 pub struct Metered {
     stream: TcpStream,
-    /// `None` from the first read after it has left the lobby.
-    guest: Option<Weak<Guest>>,
+    /// `None` from the first read after the login.
+    pending: Option<Weak<PendingConnection>>,
     bytes_unpaid: usize,
 }
 
 impl Metered {
-    pub fn new(stream: TcpStream, guest: &Arc<Guest>) -> Self {
-        Self { stream, guest: Some(Arc::downgrade(guest)), bytes_unpaid: 0 }
+    pub fn new(stream: TcpStream, pending: &Arc<PendingConnection>) -> Self {
+        Self { stream, pending: Some(Arc::downgrade(pending)), bytes_unpaid: 0 }
     }
 
     fn charge(&mut self, bytes: usize) {
-        let Some(guest) = self.guest.as_ref().and_then(Weak::upgrade) else {
-            self.guest = None;
+        let Some(pending) = self.pending.as_ref().and_then(Weak::upgrade) else {
+            self.pending = None;
             return;
         };
         self.bytes_unpaid += bytes;
-        (0..self.bytes_unpaid / PLACE_BYTES).for_each(|_| guest.take_place());
-        self.bytes_unpaid %= PLACE_BYTES;
+        (0..self.bytes_unpaid / SLOT_BYTES).for_each(|_| pending.take_slot());
+        self.bytes_unpaid %= SLOT_BYTES;
     }
 }
 
