@@ -25,6 +25,8 @@ pub struct Summary {
     pub coverage: Coverage,
     pub events: u64,
     pub simulated: Duration,
+    /// The sum of the passed seeds' trace hashes. A change that keeps every behaviour keeps this too.
+    pub trace_hash: u64,
 }
 
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
@@ -69,6 +71,7 @@ impl Summary {
                 self.coverage.add(&report.coverage);
                 self.events += report.events;
                 self.simulated += report.simulated;
+                self.trace_hash = self.trace_hash.wrapping_add(report.trace_hash);
             }
             Err(failure) => self.failures.push(failure),
         }
@@ -83,10 +86,11 @@ impl fmt::Display for Failure {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { passed, failures, coverage, events, simulated } = self;
+        let Self { passed, failures, coverage, events, simulated, trace_hash } = self;
         write!(formatter, "{coverage}")?;
         failures.iter().try_for_each(|failure| writeln!(formatter, "{failure}"))?;
-        write!(formatter, "{passed} seeds passed ({events} events, {} simulated seconds)", simulated.as_secs())?;
+        let seconds = simulated.as_secs();
+        write!(formatter, "{passed} seeds passed ({events} events, {seconds} simulated seconds, trace {trace_hash:x})")?;
         let Some(Failure { seed, .. }) = failures.first() else { return Ok(()) };
         writeln!(formatter, " and {} failed. To watch the first again:", failures.len())?;
         write!(formatter, "cargo run -p tidemark-simulator --example simulate -- --seed {seed} --trace debug")
