@@ -113,3 +113,25 @@ impl Span {
         self.start < other.end && other.start < self.end
     }
 }
+
+/// What one read covered, whether or not rows exist there.
+#[derive(Clone, Copy, Debug)]
+pub enum Keys<'a> {
+    One(&'a [u8]),
+    /// From the first up to but not including the second.
+    Span(&'a [u8], &'a [u8]),
+}
+
+impl Keys<'_> {
+    pub fn fragment(self) -> Fragment {
+        let (Self::One(start) | Self::Span(start, _)) = self;
+        Fragment::of(start)
+    }
+
+    pub fn overlaps(self, span: &Span) -> bool {
+        match self {
+            Self::One(key) => span.contains(key),
+            Self::Span(start, end) => start < &span.end[..] && &span.start[..] < end,
+        }
+    }
+}

@@ -13,7 +13,7 @@ mod position;
 mod time;
 
 pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Page, Row, Stop, Verdict};
-pub use key::{Fragment, Span, TableId};
+pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
 pub use names::{LayoutId, NodeId, OwnerId, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};

@@ -22,6 +22,7 @@ mod node;
 mod read;
 mod replica;
 mod retention;
+mod rules;
 mod run;
 mod site;
 mod status;

@@ -90,7 +90,10 @@ impl fmt::Display for Summary {
         write!(formatter, "{coverage}")?;
         failures.iter().try_for_each(|failure| writeln!(formatter, "{failure}"))?;
         let seconds = simulated.as_secs();
-        write!(formatter, "{passed} seeds passed ({events} events, {seconds} simulated seconds, trace {trace_hash:x})")?;
+        write!(
+            formatter,
+            "{passed} seeds passed ({events} events, {seconds} simulated seconds, trace {trace_hash:x})"
+        )?;
         let Some(Failure { seed, .. }) = failures.first() else { return Ok(()) };
         writeln!(formatter, " and {} failed. To watch the first again:", failures.len())?;
         write!(formatter, "cargo run -p tidemark-simulator --example simulate -- --seed {seed} --trace debug")

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, Reservation};
 
+use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
 use crate::site::{Event, Frontier, SiteState};
-use crate::stream::{Item, Notice, Sites};
+use crate::stream::{Item, Notice, Sites, Update, Write};
 use crate::{LogIndex, Tuning};
 
 pub(super) struct Ahead {
@@ -76,6 +77,11 @@ impl Ahead {
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
         self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
         self.events.push(event);
+    }
+
+    /// Commits one transaction's writes, at the position for which the write rule has been checked.
+    pub fn commit(&mut self, covered: Covered, writes: Vec<Write>) {
+        self.record(Event::Publish(Item::Update(Update { position: covered.position(), writes })));
     }
 
     pub fn keep_until_stored(&mut self, share: Option<Box<Reservation>>) {

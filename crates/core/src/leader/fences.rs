@@ -1,7 +1,7 @@
-//! The fences that this site has asked for, and **the write rule**: [`Fences::cover`] lets a transaction write only
-//! keys that every eager peer has fenced from its position or earlier.
+//! Decides which fences this site asks for, and when it postpones and lifts them. All of this is policy: whether a write
+//! may commit is for [`write_rule`] to say.
 //!
-//! A write to quiet data asks for a fence on its own rows, and lifts it when it is done. A crowded fragment has a
+//! A write to quiet data asks for a fence on its own rows, and lifts it when it is done. A contended fragment has a
 //! *standing* fence instead, which covers all of it and is never lifted, only postponed from one tide to the next.
 //! Postponing needs no answer, since it only takes back part of what was granted.
 
@@ -10,38 +10,36 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{FencePolicy, Fragment, Position, SiteId, Span, Tick};
+use tidemark_base::{FencePolicy, Fragment, Moment, Position, SiteId, Span, Tick};
 
 use super::ahead::Ahead;
-use super::crowding::Crowding;
+use super::contacts::Contacts;
+use super::contention::Contention;
 use super::needs::Needs;
-use super::scheduler::Turn;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
+use crate::rules::{Covered, HeldFence, write_rule};
 use crate::stream::{FenceId, Notice, Sites};
 use crate::{Status, Term};
 
 pub(super) struct Fences {
     context: Arc<Context>,
     next: FenceId,
+    /// The next tide.
+    tide: Tick,
     asked: BTreeMap<FenceId, Asked>,
     standing: BTreeMap<Fragment, FenceId>,
-    /// The fragments whose standing fences have been needed beside a crowded one's since the last tide.
+    /// The fragments whose standing fences have been needed beside a contended one's since the last tide.
     wanted: BTreeSet<Fragment>,
     /// The rows that some transaction has a fence of its own for.
     taken: BTreeMap<Bytes, FenceId>,
-    crowding: Crowding,
+    contention: Contention,
     postponements: u64,
     closings: u64,
 }
 
 struct Asked {
-    spans: Arc<[Span]>,
-    peers: Sites,
-    /// The peers that have not granted it yet.
-    missing: Sites,
-    /// It may be used from here on: the latest start at any peer.
-    start: Position,
+    held: HeldFence,
     /// The earliest start at any peer.
     earliest: Position,
     is_open: bool,
@@ -70,11 +68,12 @@ impl Claim {
 }
 
 impl Fences {
-    pub fn new(context: Arc<Context>, term: Term) -> Self {
+    pub fn new(context: Arc<Context>, term: Term, tide: Tick) -> Self {
         Self {
-            crowding: Crowding::new(2 * context.plan.longest_trip()),
+            contention: Contention::new(2 * context.plan.longest_trip()),
             context,
             next: FenceId { term, serial: 0 },
+            tide,
             asked: BTreeMap::new(),
             standing: BTreeMap::new(),
             wanted: BTreeSet::new(),
@@ -90,15 +89,37 @@ impl Fences {
         (status.tides.postponements, status.tides.fences_closed) = (self.postponements, self.closings);
     }
 
-    /// `None` if the write rule allows `needs` at the site's next position. Otherwise asks for what is lacking, and
+    /// Proof that `needs` may be written at the site's next position. Otherwise asks for the fences that are lacking, and
     /// says what to wait for.
     pub fn cover(
         &mut self,
-        turn: &mut Turn,
+        now: Moment,
         claim: &mut Claim,
         needs: &Needs,
+        contacts: &Contacts,
+        ahead: &mut Ahead,
+        waiting: &mut Waiting,
+    ) -> Result<Covered, Blocker> {
+        if let Some(blocker) = self.acquire(now, claim, needs, contacts, ahead, waiting) {
+            return Err(blocker);
+        }
+        let ids = claim.own.iter().chain(claim.shared.iter().map(|fragment| &self.standing[fragment]));
+        let held: SmallVec<[_; 4]> = ids.map(|fence| &self.asked[fence].held).collect();
+        let covered = write_rule(needs.keys_with_peers(&self.context), &held, ahead.frontier.next_position());
+        Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
+    }
+
+    /// Gives the claim fences that suit `needs`, and says what keeps them from being used now.
+    fn acquire(
+        &mut self,
+        now: Moment,
+        claim: &mut Claim,
+        needs: &Needs,
+        contacts: &Contacts,
+        ahead: &mut Ahead,
         waiting: &mut Waiting,
     ) -> Option<Blocker> {
+        let at = ahead.frontier.next_position();
         claim.shared.clear();
         if needs.keys.is_empty() {
             return None;
@@ -106,22 +127,22 @@ impl Fences {
         let policy = self.context.plan.settings.fences;
         let may_share = policy == FencePolicy::Adaptive && !needs.changes_schema();
         if may_share && !std::mem::replace(&mut claim.is_counted, true) {
-            self.crowding.note(turn.now, &needs.keys, &needs.fragments);
+            self.contention.note(now, &needs.keys, &needs.fragments);
         }
         if let Some(fence) = claim.own {
             if self.asked[&fence].covers(needs) {
-                return self.blocker(fence, turn.ahead);
+                return self.blocker(fence, at);
             }
             claim.wrong_guesses = claim.wrong_guesses.saturating_add(1);
             if may_share {
-                self.crowding.note_wrong_guess(&needs.fragments);
+                self.contention.note_wrong_guess(&needs.fragments);
             }
-            self.release(claim, turn.ahead, waiting);
+            self.release(claim, ahead, waiting);
         }
         let is_shared =
-            |fragment: &Fragment| self.standing.contains_key(fragment) || self.crowding.is_crowded(*fragment);
+            |fragment: &Fragment| self.standing.contains_key(fragment) || self.contention.is_contended(*fragment);
         // Quiet fragments get no new standing fences: each would be lifted while the write waited for the other's.
-        let is_busy = needs.fragments.iter().any(|&fragment| !self.crowding.is_quiet(fragment));
+        let is_busy = needs.fragments.iter().any(|&fragment| !self.contention.is_quiet(fragment));
         let all_stand = || needs.fragments.iter().all(|fragment| self.standing.contains_key(fragment));
         if may_share && (is_busy && needs.fragments.iter().any(is_shared) || all_stand()) {
             claim.shared.clone_from(&needs.fragments);
@@ -130,8 +151,8 @@ impl Fences {
             }
             // All are asked for before any is waited for.
             let blockers = needs.fragments.iter().filter_map(|&fragment| {
-                let fence = self.standing_fence(turn, fragment);
-                self.blocker(fence, turn.ahead)
+                let fence = self.standing_fence(fragment, contacts, ahead);
+                self.blocker(fence, at)
             });
             return blockers.max();
         }
@@ -143,32 +164,36 @@ impl Fences {
             }
             self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
         }
-        claim.own = Some(self.ask(spans.into(), needs.peers.clone(), None, turn.ahead));
-        self.blocker(fence, turn.ahead)
+        claim.own = Some(self.ask(spans.into(), needs.peers.clone(), None, ahead));
+        self.blocker(fence, at)
     }
 
     /// What keeps the claim's own fence, if it has one, from being used now.
-    pub fn own_blocker(&self, claim: &Claim, ahead: &Ahead) -> Option<Blocker> {
-        self.blocker(claim.own?, ahead)
+    pub fn own_blocker(&self, claim: &Claim, at: Position) -> Option<Blocker> {
+        self.blocker(claim.own?, at)
     }
 
     /// The same for those of the standing fences that it relied on that still stand.
-    pub fn shared_blocker(&self, claim: &Claim, ahead: &Ahead) -> Option<Blocker> {
-        claim.shared.iter().filter_map(|fragment| self.blocker(*self.standing.get(fragment)?, ahead)).max()
+    pub fn shared_blocker(&self, claim: &Claim, at: Position) -> Option<Blocker> {
+        claim.shared.iter().filter_map(|fragment| self.blocker(*self.standing.get(fragment)?, at)).max()
     }
 
     /// Whether the claim has a fence of its own at `peer`.
     pub fn is_at(&self, claim: &Claim, peer: SiteId) -> bool {
-        claim.own.is_some_and(|fence| self.asked[&fence].peers.contains(&peer))
+        claim.own.is_some_and(|fence| self.asked[&fence].held.peers.contains(&peer))
     }
 
-    pub fn is_taken(&self, row: &[u8]) -> bool {
-        self.taken.contains_key(row)
+    /// Only the first in a row's queue is woken. If it had been waiting for `blocker` and did not take the row, the next
+    /// must have the chance.
+    pub fn pass_row_on(&self, blocker: Option<Blocker>, waiting: &mut Waiting) {
+        if let Some(blocker) = blocker.filter(|it| matches!(it, Blocker::Row(row) if !self.taken.contains_key(row))) {
+            waiting.wake_first(blocker);
+        }
     }
 
     /// The peers that have yet to grant `fence`.
     pub fn missing_peers(&self, fence: FenceId) -> impl Iterator<Item = SiteId> {
-        self.asked.get(&fence).into_iter().flat_map(|asked| asked.missing.iter().copied())
+        self.asked.get(&fence).into_iter().flat_map(|asked| asked.held.missing.iter().copied())
     }
 
     pub fn note_grant(
@@ -180,21 +205,21 @@ impl Fences {
         waiting: &mut Waiting,
     ) {
         let Some(asked) = self.asked.get_mut(&fence) else { return };
-        asked.missing.retain(|peer| *peer != holder);
-        (asked.start, asked.earliest) = (asked.start.max(start), asked.earliest.min(start));
-        if asked.missing.is_empty() {
+        asked.held.missing.retain(|peer| *peer != holder);
+        (asked.held.start, asked.earliest) = (asked.held.start.max(start), asked.earliest.min(start));
+        if asked.held.missing.is_empty() {
             waiting.wake(Blocker::Grants(fence));
             // A peer that is behind the others would keep its readers waiting, or even hold its clock for them, for a
             // write that cannot happen until that clock has moved.
-            if asked.earliest < asked.start && asked.start > ahead.frontier.next_position() {
-                asked.postpone(fence, asked.start.tick, ahead);
+            if asked.earliest < asked.held.start && asked.held.start > ahead.frontier.next_position() {
+                asked.postpone(fence, asked.held.start.tick, ahead);
             }
         }
     }
 
     /// The claim's transaction is waiting for something at `obstacle`. Were its own fence to start before that, a peer
     /// could hold its clock for the fence and so keep the obstacle from ever clearing.
-    pub fn stand_back(&mut self, claim: &Claim, obstacle: Position, ahead: &mut Ahead) {
+    pub fn postpone_past(&mut self, claim: &Claim, obstacle: Position, ahead: &mut Ahead) {
         let Some(fence) = claim.own else { return };
         let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
         if asked.earliest.tick < obstacle.tick {
@@ -205,40 +230,50 @@ impl Fences {
     /// Lifts the claim's own fence. Whatever was written under it must already be recorded, so that it arrives first.
     pub fn release(&mut self, claim: &mut Claim, ahead: &mut Ahead, waiting: &mut Waiting) {
         let Some(asked) = claim.own.take().and_then(|fence| self.lift(fence, ahead)) else { return };
-        for span in asked.spans.iter().filter(|span| self.taken.remove(&span.start).is_some()) {
+        for span in asked.held.spans.iter().filter(|span| self.taken.remove(&span.start).is_some()) {
             waiting.wake_first(Blocker::Row(span.start.clone()));
         }
     }
 
     /// The tide has turned: postpones the standing fences to the next, and lifts those that are no longer worth it.
-    pub fn turn_tide(&mut self, turn: &mut Turn, waiting: &mut Waiting) {
-        self.crowding.fade(turn.now);
+    pub fn turn_tide(
+        &mut self,
+        now: Moment,
+        next: Tick,
+        contacts: &Contacts,
+        ahead: &mut Ahead,
+        waiting: &mut Waiting,
+    ) {
+        self.tide = next;
+        self.contention.fade(now);
         let is_useless = |this: &Self, fragment, asked: &Asked| {
-            asked.peers.iter().any(|&peer| turn.contacts.is_silent(turn.now, peer))
-                || asked.missing.is_empty() && this.crowding.is_quiet(fragment) && !this.wanted.contains(&fragment)
+            asked.held.peers.iter().any(|&peer| contacts.is_silent(now, peer))
+                || asked.held.missing.is_empty()
+                    && this.contention.is_quiet(fragment)
+                    && !this.wanted.contains(&fragment)
         };
         let useless: Vec<_> = self.standing_where(is_useless);
-        self.lift_standing(useless, turn.ahead, waiting);
+        self.lift_standing(useless, ahead, waiting);
         self.wanted.clear();
-        self.postpone_standing(turn);
+        self.postpone_standing(contacts, ahead);
     }
 
     /// Postpones each standing fence that starts earlier than it should.
-    pub fn postpone_standing(&mut self, turn: &mut Turn) {
+    pub fn postpone_standing(&mut self, contacts: &Contacts, ahead: &mut Ahead) {
         for (&fragment, &fence) in &self.standing {
             let asked = self.asked.get_mut(&fence).expect("a standing fence is asked for");
-            let is_open = may_stay_open(turn, fragment, &asked.peers);
+            let is_open = may_stay_open(contacts, fragment, &asked.held.peers);
             self.closings += u64::from(std::mem::replace(&mut asked.is_open, is_open) && !is_open);
-            let until = next_use(turn, is_open);
-            if asked.earliest.min(asked.start).tick < until {
+            let until = next_use(self.tide, ahead, is_open);
+            if asked.earliest.min(asked.held.start).tick < until {
                 self.postponements += 1;
-                asked.postpone(fence, until, turn.ahead);
+                asked.postpone(fence, until, ahead);
             }
         }
     }
 
     pub fn lift_standing_at(&mut self, peer: SiteId, ahead: &mut Ahead, waiting: &mut Waiting) {
-        let there = self.standing_where(|_, _, asked| asked.peers.contains(&peer));
+        let there = self.standing_where(|_, _, asked| asked.held.peers.contains(&peer));
         self.lift_standing(there, ahead, waiting);
     }
 
@@ -259,24 +294,24 @@ impl Fences {
         }
     }
 
-    fn standing_fence(&mut self, turn: &mut Turn, fragment: Fragment) -> FenceId {
+    fn standing_fence(&mut self, fragment: Fragment, contacts: &Contacts, ahead: &mut Ahead) -> FenceId {
         if let Some(&fence) = self.standing.get(&fragment) {
             return fence;
         }
         let peers: Sites = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
-        let wanted = next_use(turn, may_stay_open(turn, fragment, &peers));
-        let fence = self.ask([fragment.span()].into(), peers, Some(wanted), turn.ahead);
+        let wanted = next_use(self.tide, ahead, may_stay_open(contacts, fragment, &peers));
+        let fence = self.ask([fragment.span()].into(), peers, Some(wanted), ahead);
         self.standing.insert(fragment, fence);
         fence
     }
 
-    /// The write rule, for one fence.
-    fn blocker(&self, fence: FenceId, ahead: &Ahead) -> Option<Blocker> {
+    /// What keeps `fence` from being used at `at`.
+    fn blocker(&self, fence: FenceId, at: Position) -> Option<Blocker> {
         let asked = &self.asked[&fence];
-        if !asked.missing.is_empty() {
+        if !asked.held.missing.is_empty() {
             return Some(Blocker::Grants(fence));
         }
-        (asked.start > ahead.frontier.next_position()).then_some(Blocker::Clock(asked.start.tick))
+        (asked.held.start > at).then_some(Blocker::Clock(asked.held.start.tick))
     }
 
     /// With a tick to start from, it asks for a standing fence.
@@ -290,48 +325,39 @@ impl Fences {
             is_standing: standing_from.is_some(),
         };
         ahead.give_notice(peers.clone(), ask);
-        self.asked.insert(
-            fence,
-            Asked {
-                spans,
-                missing: peers.clone(),
-                peers,
-                start: Position::MIN,
-                earliest: Position::MAX,
-                is_open: false,
-            },
-        );
+        let held = HeldFence { spans, missing: peers.clone(), peers, start: Position::MIN };
+        self.asked.insert(fence, Asked { held, earliest: Position::MAX, is_open: false });
         fence
     }
 
     fn lift(&mut self, fence: FenceId, ahead: &mut Ahead) -> Option<Asked> {
         let asked = self.asked.remove(&fence)?;
-        ahead.give_notice(asked.peers.clone(), Notice::Lift(fence));
+        ahead.give_notice(asked.held.peers.clone(), Notice::Lift(fence));
         Some(asked)
     }
 }
 
 impl Asked {
     fn covers(&self, needs: &Needs) -> bool {
-        needs.peers.iter().all(|peer| self.peers.contains(peer))
-            && needs.keys.iter().all(|key| self.spans.iter().any(|span| span.contains(key)))
+        needs.peers.iter().all(|peer| self.held.peers.contains(peer))
+            && needs.keys.iter().all(|key| self.held.spans.iter().any(|span| span.contains(key)))
     }
 
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
         let start = Position::start_of(until, ahead.frontier.position.site);
-        (self.start, self.earliest) = (self.start.max(start), self.earliest.max(start));
+        (self.held.start, self.earliest) = (self.held.start.max(start), self.earliest.max(start));
         #[cfg(debug_assertions)]
         let until = crate::mistake::overstate(until);
-        ahead.give_notice(self.peers.clone(), Notice::Postpone { fence, until });
+        ahead.give_notice(self.held.peers.clone(), Notice::Postpone { fence, until });
     }
 }
 
 /// See [`super::interest`].
-fn may_stay_open(turn: &Turn, fragment: Fragment, peers: &[SiteId]) -> bool {
-    !peers.iter().any(|&peer| turn.contacts.has_interest(peer, fragment))
+fn may_stay_open(contacts: &Contacts, fragment: Fragment, peers: &[SiteId]) -> bool {
+    !peers.iter().any(|&peer| contacts.has_interest(peer, fragment))
 }
 
 /// When a standing fence should next be used.
-fn next_use(turn: &Turn, is_open: bool) -> Tick {
-    if is_open { turn.ahead.frontier.clock() } else { turn.tide }
+fn next_use(tide: Tick, ahead: &Ahead, is_open: bool) -> Tick {
+    if is_open { ahead.frontier.clock() } else { tide }
 }

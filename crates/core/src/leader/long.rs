@@ -14,12 +14,12 @@ use bytes::Bytes;
 use tidemark_base::{Moment, Position, Stop};
 
 use super::ahead::Ahead;
-use super::scheduler::{Transaction, Turn};
-use super::waiting::{Blocker, TransactionId};
+use super::transaction::Transaction;
+use super::waiting::TransactionId;
 use crate::aside::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex};
-use crate::{AsideJob, Output, Refusal, Term};
+use crate::{AsideJob, Refusal, Term, View};
 
 const RUNNING_MAX: usize = 4;
 /// The first may have been slow only because its rows were not in memory.
@@ -61,11 +61,15 @@ enum Stage {
     Conflicted,
 }
 
+/// What is to be done with a transaction that should run now.
 pub(super) enum Next {
-    RunHere,
     /// This is as good as a run at the site's next position.
     Judge(Box<Ran>),
-    Wait(Blocker),
+    /// It has turned out to be long. Look at it again as such.
+    Again,
+    Start(AsideJob),
+    /// There is no thread or memory for it now, or it cannot have the site to itself yet.
+    WaitForRoom,
     Refuse(Refusal),
 }
 
@@ -125,64 +129,68 @@ impl LongRuns {
         }
     }
 
-    pub fn next(&mut self, turn: &mut Turn, id: TransactionId, transaction: &Transaction) -> Next {
-        if !self.transactions.contains_key(&id) {
-            return Next::RunHere;
-        }
-        self.follow_writes(turn.ahead);
-        let (long, tuning) = (self.transactions.get_mut(&id).expect("it was just found"), &self.context.tuning);
-        let at = turn.ahead.frontier.next_position();
+    pub fn next(
+        &mut self,
+        now: Moment,
+        view: &Arc<View>,
+        ahead: &mut Ahead,
+        id: TransactionId,
+        transaction: &Transaction,
+    ) -> Next {
+        self.follow_writes(ahead);
+        let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
+        let at = ahead.frontier.next_position();
         if let Stage::Prepared(ran, _) = &mut long.stage {
             match ran.take().filter(|ran| ran.newest_seen < at) {
                 Some(mut ran) => {
-                    ran.limit = ran.reads.limit(&self.context, &turn.ahead.frontier, at);
+                    ran.limit = ran.reads.limit(&self.context, &ahead.frontier, at);
                     return Next::Judge(ran);
                 }
                 None => long.stage = Stage::Conflicted,
             }
         }
         let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0;
-        if turn.now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
+        if now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
             return Next::Refuse(Refusal::TimedOut);
         }
         let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
-        let is_too_soon = is_alone && turn.now < self.alone_from;
+        let is_too_soon = is_alone && now < self.alone_from;
         if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
-            return Next::Wait(Blocker::Room);
+            return Next::WaitForRoom;
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
-            (self.alone, self.alone_oldest) = (Some(id), turn.ahead.overlay.oldest());
-            client_deadline.unwrap_or(Moment::MAX).min(turn.now + tuning.exclusive_time_max)
+            (self.alone, self.alone_oldest) = (Some(id), ahead.overlay.oldest());
+            client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
-            long.stage = Stage::Optimistic(Some(turn.ahead.overlay.keys().cloned().collect()));
-            client_deadline.unwrap_or(turn.now + tuning.aside_time_max)
+            long.stage = Stage::Optimistic(Some(ahead.overlay.keys().cloned().collect()));
+            client_deadline.unwrap_or(now + tuning.aside_time_max)
         };
         self.running += 1;
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
-            view: turn.view.clone(),
-            frontier: turn.ahead.frontier.clone(),
-            overlay: is_alone.then(|| turn.ahead.overlay.clone()),
+            view: view.clone(),
+            frontier: ahead.frontier.clone(),
+            overlay: is_alone.then(|| ahead.overlay.clone()),
             deadline,
             is_cancelled: long.is_cancelled.clone(),
         }));
-        turn.outputs.push(Output::RunAside(AsideJob { term: self.term, job }));
-        Next::Wait(Blocker::Aside)
+        Next::Start(AsideJob { term: self.term, job })
     }
 
     /// Takes in a run's result. Returns it if it is final, or if it had the site to itself; otherwise [`Self::next`]
     /// says what it is worth.
     pub fn finish(
         &mut self,
-        turn: &mut Turn,
+        now: Moment,
+        ahead: &mut Ahead,
         result: LongResult,
         transaction: Option<&mut Transaction>,
     ) -> Option<Ran> {
         let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
         self.running -= 1;
-        self.follow_writes(turn.ahead);
+        self.follow_writes(ahead);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         let is_crowded_out_again = is_crowded_out && long.is_crowded_out;
@@ -193,7 +201,7 @@ impl LongRuns {
         }
         let was_alone = self.alone.take_if(|alone| *alone == id).is_some();
         if was_alone {
-            self.alone_from = turn.now + 4 * took;
+            self.alone_from = now + 4 * took;
         }
         if is_crowded_out {
             (long.stage, long.is_crowded_out) = (Stage::New, true);

@@ -4,27 +4,33 @@
 //! Nothing here is durable, and nothing leaves the site until the log has committed it. A leader that is deposed is
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
+mod admission;
 mod ahead;
 mod clock;
 mod contacts;
-mod crowding;
+mod contention;
+mod execution;
 mod fences;
 mod intake;
 mod interest;
+mod last_run;
 mod long;
 mod needs;
-mod overload;
-mod places;
+mod prefetch;
 mod receive;
+mod refusals;
 mod reseed;
 mod route;
+mod row_queues;
 mod scheduler;
 mod sender;
 mod strain;
+mod tide_demand;
 mod tides;
 mod timetable;
+mod transaction;
+mod transactions;
 mod waiting;
-mod warming;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +42,7 @@ use self::ahead::Ahead;
 use self::clock::Clock;
 use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
-use self::scheduler::{Scheduler, Turn};
+use self::scheduler::{Environment, Scheduler};
 use self::sender::Sender;
 use self::strain::Strain;
 pub(crate) use self::strain::{Warning as StrainWarning, longest_strain};
@@ -98,15 +104,16 @@ impl Leader {
         if !fenced.is_empty() {
             ahead.give_notice(fenced, Notice::LiftAll);
         }
+        let tides = Tides::new(&context, ahead.frontier.clock());
         Self {
             term,
             clock: Clock::new(context.clone(), now, &ahead.frontier),
-            tides: Tides::new(&context, ahead.frontier.clock()),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
             strain: Strain::new(context.clone()),
             sender: Sender::new(context.clone(), term),
-            scheduler: Scheduler::new(context.clone(), term),
+            scheduler: Scheduler::new(context.clone(), term, tides.next),
+            tides,
             context,
             admissions: BTreeMap::new(),
             intake: Intake::default(),
@@ -169,14 +176,14 @@ impl Leader {
         let (oldest_open, requests) = match errand {
             Errand::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
             Errand::Cancel { sequence } => {
-                self.with_scheduler(around, |scheduler, turn| scheduler.cancel(turn, origin(sequence)));
+                self.with_scheduler(around, |scheduler, env| scheduler.cancel(env, origin(sequence)));
                 return Vec::new();
             }
             _ => return Vec::new(),
         };
         let Sorted { new, returned } = self.intake.sort(member, incarnation, oldest_open, requests);
         for request in new {
-            self.with_scheduler(around, |scheduler, turn| scheduler.submit(turn, origin(request.sequence), request));
+            self.with_scheduler(around, |scheduler, env| scheduler.submit(env, origin(request.sequence), request));
         }
         returned
     }
@@ -218,9 +225,9 @@ impl Leader {
             return Ok(());
         }
         match result.done? {
-            Done::Long(result) => self.with_scheduler(around, |scheduler, turn| scheduler.finish_aside(turn, *result)),
+            Done::Long(result) => self.with_scheduler(around, |scheduler, env| scheduler.finish_aside(env, *result)),
             Done::Warmed(ids) => {
-                self.scheduler.note_warmed(ids);
+                self.scheduler.note_prefetched(ids);
                 Ok(())
             }
         }
@@ -280,7 +287,7 @@ impl Leader {
         let warning = self.strain.warning(around.now);
         self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), warning, is_beat);
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
-            self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, holder));
+            self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, holder));
         }
         self.sender.settle_doubt(around.replica.state.applied.index, self.ahead.next_index())?;
         let has_more = self.sender.send(around, &self.contacts, &self.tides, is_beat)?;
@@ -301,9 +308,8 @@ impl Leader {
         let mut target =
             self.clock.target(around.now, around.time, &self.tides.timetable, &self.ahead.frontier, &self.contacts);
         loop {
-            self.with_scheduler(around, Scheduler::postpone_standing);
             self.with_scheduler(around, Scheduler::run)?;
-            if self.scheduler.take_pressure() {
+            if self.scheduler.take_starvation_warning() {
                 self.tides.note_pressure(around.now);
             }
             if !self.scheduler.lets_clock_move(around.now, &self.ahead.frontier, target, self.tides.next) {
@@ -311,7 +317,7 @@ impl Leader {
             }
             if self.ahead.frontier.clock() == self.tides.next {
                 let is_pressed = self.tides.is_pressed(around.now);
-                let wants_hold = self.scheduler.holds_tide(is_pressed, |site| self.contacts.is_too_slow(site));
+                let wants_hold = self.scheduler.holds_tide(|site| is_pressed && !self.contacts.is_too_slow(site));
                 if wants_hold && self.tides.may_hold(around.now) {
                     return Ok(());
                 }
@@ -321,7 +327,7 @@ impl Leader {
                 // Whoever has waited since before the last tide is rare, and can afford to read again.
                 self.ahead.changed.forget_through(Position::start_of(self.tides.last, self.context.site));
                 self.tides.turn(around.now, time, target);
-                self.with_scheduler(around, Scheduler::turn_tide);
+                self.scheduler.turn_tide(around.now, self.tides.next, &self.contacts, &mut self.ahead);
                 self.ahead.hurry();
             }
             let step = target.min(self.tides.next);
@@ -366,11 +372,14 @@ impl Leader {
         }
     }
 
-    fn with_scheduler<T>(&mut self, around: &mut Surroundings, act: impl FnOnce(&mut Scheduler, &mut Turn) -> T) -> T {
-        let mut turn = Turn {
+    fn with_scheduler<T>(
+        &mut self,
+        around: &mut Surroundings,
+        act: impl FnOnce(&mut Scheduler, &mut Environment) -> T,
+    ) -> T {
+        let mut env = Environment {
             now: around.now,
             time: around.time.at(around.now),
-            tide: self.tides.next,
             view: &around.replica.view,
             is_congested: around.is_congested,
             is_disk_full: around.is_disk_full,
@@ -381,6 +390,6 @@ impl Leader {
             sender: &self.sender,
             outputs: around.outputs,
         };
-        act(&mut self.scheduler, &mut turn)
+        act(&mut self.scheduler, &mut env)
     }
 }

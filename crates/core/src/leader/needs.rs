@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Span};
+use tidemark_base::{Fragment, SiteId, Span};
 
 use crate::context::Context;
 use crate::stream::Sites;
@@ -37,6 +37,14 @@ impl Needs {
         needs.peers.sort_unstable();
         needs.peers.dedup();
         needs
+    }
+
+    /// Each key with its eager peers.
+    pub fn keys_with_peers<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a [u8], &'a [SiteId])> {
+        self.keys.chunk_by(|one, other| Fragment::of(one) == Fragment::of(other)).flat_map(|keys| {
+            let peers = &context.holding(Fragment::of(&keys[0])).expect("a site holds what it writes").eager_peers;
+            keys.iter().map(|key| (&key[..], &peers[..]))
+        })
     }
 
     pub fn changes_schema(&self) -> bool {

@@ -74,7 +74,7 @@ impl Leader {
         self.scheduler.note_lift_all(writer);
         if is_last {
             // Any grant in the part of its stream that the reseed stands in for will never come.
-            self.with_scheduler(around, |scheduler, turn| scheduler.give_up_on(turn, writer));
+            self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, writer));
         }
     }
 

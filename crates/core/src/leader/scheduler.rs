@@ -1,75 +1,60 @@
-//! Runs a site's transactions one at a time, each to its end.
+//! Runs a site's transactions one at a time, each to its end, and commits a run if both rules allow it.
 //!
-//! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction is set aside and run again when
-//! what it was waiting for has happened, or refused when that cannot happen in time. One that has its fences waits
-//! only for sites lower in the order, so nothing deadlocks.
+//! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction waits, and runs again when what it
+//! was waiting for has happened, or is refused when that cannot happen in time. One that has its fences waits only for
+//! sites lower in the order, so nothing deadlocks.
 //!
-//! This file takes transactions in and wakes them. [`judging`] runs one, [`refusals`] ends those that cannot succeed,
-//! [`at_tides`] says when the clock must wait for them, and [`parties`] deals with `FOR UPDATE`.
+//! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
 
-mod at_tides;
-mod judging;
-mod last_run;
-mod parties;
-mod refusals;
-
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
 
-use self::last_run::LastRun;
+use super::admission::Admission;
 use super::ahead::Ahead;
 use super::clock::Clock;
 use super::contacts::Contacts;
-use super::fences::{Claim, Fences};
-use super::long::LongRuns;
-use super::overload::Overload;
-use super::places::Places;
+use super::execution::Execution;
+use super::fences::Fences;
+use super::last_run::LastRun;
+use super::long::Next;
+use super::needs::Needs;
+use super::prefetch::Prefetch;
+use super::refusals::Outlook;
+use super::row_queues::RowQueues;
 use super::sender::Sender;
 use super::strain::Strain;
-use super::waiting::{Blocker, TransactionId, Waiting};
-use super::warming::Warming;
+use super::tide_demand::TideDemand;
+use super::transaction::{State, Transaction};
+use super::transactions::{Taken, Transactions};
+use super::waiting::{Blocker, TransactionId};
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
-use crate::site::{Event, Limit};
-use crate::stream::{Notice, Sites};
-use crate::{DiskError, Outcome, Output, Queueing, Status, Term, View};
+use crate::rules::Covered;
+use crate::run::Ran;
+use crate::site::{Event, Frontier, Limit};
+use crate::stream::Notice;
+use crate::{DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
-    next_id: u64,
-    transactions: BTreeMap<TransactionId, Transaction>,
-    /// Those that have not run yet.
-    fresh: VecDeque<TransactionId>,
-    waiting: Waiting,
+    admission: Admission,
+    transactions: Transactions,
+    prefetch: Prefetch,
+    execution: Execution,
     fences: Fences,
-    long: LongRuns,
-    warming: Warming,
-    overload: Overload,
-    /// How many of the transactions do not count toward overload, as of the last sweep.
-    parked: usize,
-    places: Places,
-    /// The work done in this poll. The log must be served between bursts.
-    spent: u64,
-    runs: u32,
+    row_queues: RowQueues,
+    tide_demand: TideDemand,
     sweep_at: Moment,
-    /// While the clock is at a tide: the first transaction that came after it got there.
-    tide_latecomers: Option<TransactionId>,
-    /// How often a transaction has met a fence since the last tide.
-    fenced_count: usize,
-    is_pressed: bool,
+    /// The positions of the changes to the schema that the leader has not been told of.
     schema_changes: Vec<Position>,
 }
 
-/// The rest of the leader, as the scheduler needs it for one call.
-pub(super) struct Turn<'a> {
+/// The rest of the leader, lent to the scheduler for one call.
+pub(super) struct Environment<'a> {
     pub now: Moment,
     pub time: Tick,
-    /// The next tide.
-    pub tide: Tick,
     pub view: &'a Arc<View>,
     pub is_congested: bool,
     pub is_disk_full: bool,
@@ -81,245 +66,410 @@ pub(super) struct Turn<'a> {
     pub outputs: &'a mut Vec<Output>,
 }
 
-pub(super) struct Transaction {
-    origin: Origin,
-    pub program: Bytes,
-    /// It must run after this.
-    floor: Position,
-    began: Tick,
-    arrived: Moment,
-    pub deadline: Moment,
-    /// Whether the deadline is the client's own, which bounds computing as well as waiting.
-    pub has_timeout: bool,
-    is_bulk: bool,
-    queueing: Option<Queueing>,
-    claim: Claim,
-    last_run: LastRun,
-    /// The peers that its last run needed: a guess at what the next will.
-    peers: Sites,
-    blocker: Option<Blocker>,
-    /// The incomplete copy that it is waiting for, if that is what it is waiting for.
-    limit: Option<Limit>,
-    waited_for: Vec<SiteId>,
-}
-
-/// What a look at a transaction comes to.
+/// What comes of a look at a transaction.
 enum Decision {
     Wait(Blocker),
+    RunInBackground,
     End(Outcome),
 }
 
 impl Scheduler {
-    pub fn new(context: Arc<Context>, term: Term) -> Self {
+    pub fn new(context: Arc<Context>, term: Term, tide: Tick) -> Self {
         Self {
-            long: LongRuns::new(context.clone(), term),
-            places: Places::new(context.clone()),
-            fences: Fences::new(context.clone(), term),
-            overload: Overload::new(&context.tuning),
-            context,
-            next_id: 0,
-            transactions: BTreeMap::new(),
-            fresh: VecDeque::new(),
-            waiting: Waiting::default(),
-            warming: Warming::new(term),
-            parked: 0,
-            runs: 0,
-            spent: 0,
+            admission: Admission::new(&context.tuning),
+            transactions: Transactions::default(),
+            prefetch: Prefetch::new(term),
+            execution: Execution::new(context.clone(), term),
+            fences: Fences::new(context.clone(), term, tide),
+            row_queues: RowQueues::new(context.clone()),
+            tide_demand: TideDemand::default(),
             sweep_at: Moment(0),
-            tide_latecomers: None,
-            fenced_count: 0,
-            is_pressed: false,
             schema_changes: Vec::new(),
+            context,
         }
     }
 
     pub fn describe(&self, status: &mut Status) {
-        (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.overload.shed);
+        (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
         self.fences.describe(status);
     }
 
     pub fn has_work(&self) -> bool {
-        !self.long.has_site() && (self.waiting.has_woken() || !self.fresh.is_empty())
+        !self.execution.long.has_site() && self.transactions.has_runnable(TransactionId::MAX)
     }
 
     pub fn wake_at(&self, now: Moment) -> Moment {
-        self.places.wake_at(now).min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
+        self.row_queues.wake_at(now).min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
     }
 
     pub fn oldest_overlaid(&self) -> Position {
-        self.long.oldest_overlaid()
+        self.execution.long.oldest_overlaid()
     }
 
     pub fn take_schema_changes(&mut self) -> Vec<Position> {
         std::mem::take(&mut self.schema_changes)
     }
 
-    pub fn submit(&mut self, turn: &mut Turn, origin: Origin, Forwarded { request, began, patience, .. }: Forwarded) {
-        let waiting = self.transactions.len();
-        if let Some(outcome) = self.turned_away(turn, &request).map(Outcome::Refused) {
-            return turn.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
-        }
-        let id = TransactionId(self.next_id);
-        self.next_id += 1;
-        let mut transaction = Transaction {
-            origin,
-            program: request.program,
-            floor: request.freshness.floor(began),
-            began,
-            arrived: turn.now,
-            deadline: turn.now + patience,
-            has_timeout: request.timeout.is_some(),
-            is_bulk: request.is_bulk,
-            queueing: request.queueing,
-            claim: Claim::default(),
-            last_run: LastRun::default(),
-            peers: Sites::new(),
-            blocker: None,
-            limit: None,
-            waited_for: Vec::new(),
-        };
-        let is_worth_warming = turn.view.store.is_waiting_for_disk() || self.overload.is_busy(waiting);
-        if is_worth_warming || self.context.tuning.always_warms {
-            self.warming.push(id, transaction.program.clone());
+    pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
+        let (open, request) = (self.transactions.len(), &forwarded.request);
+        let refusal = if env.is_disk_full {
+            Some(Refusal::DiskFull)
         } else {
-            self.fresh.push_back(id);
+            let is_shed = !self.admission.admits(env.now, open);
+            env.outlook()
+                .lost_among(&request.peers, env.now, request.is_bulk)
+                .or(is_shed.then_some(Refusal::Overloaded))
+        };
+        if let Some(outcome) = refusal.map(Outcome::Refused) {
+            return env.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
         }
-        transaction.bear_with_strain(turn, &self.context.tuning);
-        self.receive_party(turn, &mut transaction);
-        self.transactions.insert(id, transaction);
+        let is_prefetched =
+            env.view.store.is_waiting_for_disk() || self.admission.is_busy(open) || self.context.tuning.always_warms;
+        let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
+        env.outlook().bear_with_strain(&mut transaction, &self.context.tuning);
+        if let Some(mut unneeded) = self.row_queues.receive(env.now, &mut transaction) {
+            self.fences.release(&mut unneeded, env.ahead, &mut self.transactions.waiting);
+        }
+        let program = is_prefetched.then(|| transaction.program.clone());
+        let id = self.transactions.add(transaction);
+        program.into_iter().for_each(|program| self.prefetch.push(id, program));
     }
 
-    pub fn note_warmed(&mut self, ids: Vec<u64>) {
-        self.warming.note_finished();
-        self.fresh.extend(ids.into_iter().map(TransactionId));
+    pub fn cancel(&mut self, env: &mut Environment, origin: Origin) {
+        self.refuse_where(env, |_, _, transaction| (transaction.origin == origin).then_some(Refusal::TimedOut));
+    }
+
+    /// Refuses every transaction that needs `peer`, and so gives up every fence there.
+    pub fn give_up_on(&mut self, env: &mut Environment, peer: SiteId) {
+        self.end_leases(Moment::MAX, env.ahead);
+        self.fences.lift_standing_at(peer, env.ahead, &mut self.transactions.waiting);
+        self.refuse_where(env, |fences, _, transaction| {
+            let needs_peer = transaction.peers.contains(&peer) || fences.is_at(&transaction.claim, peer);
+            needs_peer.then_some(Refusal::Unreachable(peer))
+        });
     }
 
     /// Drops every transaction, and returns whose they were.
     pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
-        self.fresh.clear();
-        self.end_shelters(Moment::MAX, ahead);
-        let all = std::mem::take(&mut self.transactions).into_iter();
-        all.map(|(id, transaction)| self.forget(ahead, id, transaction)).collect()
+        self.end_leases(Moment::MAX, ahead);
+        let all = self.transactions.abandon();
+        let forget = |id| {
+            let taken = self.transactions.take(id).expect("it was just listed");
+            self.forget(ahead, taken)
+        };
+        all.into_iter().map(forget).collect()
+    }
+
+    pub fn note_prefetched(&mut self, ids: Vec<u64>) {
+        self.prefetch.note_finished();
+        ids.into_iter().for_each(|id| self.transactions.note_prefetched(TransactionId(id)));
     }
 
     pub fn note_clock(&mut self, tick: Tick) {
-        self.waiting.wake_clock(tick);
+        self.transactions.waiting.wake_clock(tick);
     }
 
     pub fn note_mark(&mut self, writer: SiteId) {
-        self.waiting.wake(Blocker::Mark(writer));
+        self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
     pub fn note_lift_all(&mut self, writer: SiteId) {
-        self.waiting.wake_lifts(writer);
+        self.transactions.waiting.wake_lifts(writer);
     }
 
     pub fn note_notice(&mut self, ahead: &mut Ahead, from: SiteId, notice: &Notice) {
+        let waiting = &mut self.transactions.waiting;
         match *notice {
             Notice::Ask { .. } => {}
-            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, ahead, &mut self.waiting),
-            Notice::Lift(fence) | Notice::Postpone { fence, .. } => self.waiting.wake(Blocker::Lift(from, fence)),
-            Notice::LiftAll => self.note_lift_all(from),
+            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, ahead, waiting),
+            Notice::Lift(fence) | Notice::Postpone { fence, .. } => waiting.wake(Blocker::Lift(from, fence)),
+            Notice::LiftAll => waiting.wake_lifts(from),
         }
     }
 
-    pub fn finish_aside(&mut self, turn: &mut Turn, result: LongResult) -> Result<(), DiskError> {
-        let id = TransactionId(result.id);
-        self.waiting.wake(Blocker::Room);
-        let Some(mut transaction) = self.transactions.remove(&id) else {
-            self.long.finish(turn, result, None);
+    pub fn finish_aside(&mut self, env: &mut Environment, result: LongResult) -> Result<(), DiskError> {
+        self.transactions.waiting.wake(Blocker::Room);
+        let Some(mut taken) = self.transactions.take_to_run(TransactionId(result.id)) else {
+            self.execution.long.finish(env.now, env.ahead, result, None);
             return Ok(());
         };
-        self.waiting.remove(id, Blocker::Aside);
-        // A run that had the site to itself must be settled before anything else moves.
-        let decision = match self.long.finish(turn, result, Some(&mut transaction)) {
-            Some(ran) => self.judge(turn, id, &mut transaction, ran),
-            None if self.long.has_site() => Decision::Wait(Blocker::Room),
-            None => self.attempt(turn, id, &mut transaction)?,
+        // A run that had the site to itself must be judged before anything else moves.
+        let (id, transaction) = (taken.id, &mut taken.transaction);
+        let decision = match self.execution.long.finish(env.now, env.ahead, result, Some(transaction)) {
+            Some(ran) => self.judge(env, id, transaction, ran),
+            None if self.execution.long.has_site() => Decision::Wait(Blocker::Room),
+            None => self.attempt(env, id, transaction)?,
         };
         // The run saw the copies as they were when it began. What it now waits for may have come meanwhile.
         let awaited = match &decision {
             Decision::Wait(blocker @ (Blocker::Mark(_) | Blocker::Lift(..))) => Some(blocker.clone()),
             _ => None,
         };
-        self.carry_out(turn, id, transaction, decision);
-        awaited.into_iter().for_each(|blocker| self.waiting.wake(blocker));
+        self.carry_out(env, taken, decision);
+        awaited.into_iter().for_each(|blocker| self.transactions.waiting.wake(blocker));
         Ok(())
     }
 
-    pub fn begin_poll(&mut self, turn: &mut Turn) {
-        (self.spent, self.runs) = (0, 0);
-        self.overload.note_poll(turn.now);
-        self.warming.start_jobs(turn);
-        self.long.follow_writes(turn.ahead);
-        self.end_shelters(turn.now, turn.ahead);
-        if turn.now >= self.sweep_at {
-            self.sweep(turn);
+    pub fn begin_poll(&mut self, env: &mut Environment) {
+        self.admission.note_poll(env.now);
+        env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunAside));
+        self.execution.begin_poll(env.ahead);
+        self.end_leases(env.now, env.ahead);
+        if env.now >= self.sweep_at {
+            self.sweep(env);
         }
     }
 
-    pub fn run(&mut self, turn: &mut Turn) -> Result<(), DiskError> {
-        let is_in_batch = self.waiting.has_woken();
-        while self.may_run_more(turn) {
-            // Other sites are waiting for this tide to turn, so latecomers get their first run only after it has.
-            let is_late = |id: &TransactionId| self.tide_latecomers.is_some_and(|first| *id >= first) && is_in_batch;
-            let Some(id) = self.waiting.next_woken().or_else(|| self.fresh.pop_front_if(|id| !is_late(id))) else {
-                break;
-            };
-            let Some(mut transaction) = self.transactions.remove(&id) else { continue };
-            let decision = self.attempt(turn, id, &mut transaction)?;
-            self.carry_out(turn, id, transaction, decision);
+    /// Runs what can run at the present tick, as far as this poll has time for.
+    pub fn run(&mut self, env: &mut Environment) -> Result<(), DiskError> {
+        // A run that has the site to itself was judged by the fences as they stood.
+        if !self.execution.long.has_site() {
+            self.fences.postpone_standing(env.contacts, env.ahead);
         }
-        if self.spent >= self.context.tuning.serial_units_max && self.has_work() {
-            self.overload.note_cut_short(turn.now, self.runs);
+        let is_in_batch = self.transactions.waiting.has_woken();
+        let newcomers = if is_in_batch { self.tide_demand.latecomers() } else { TransactionId::MAX };
+        while self.may_run_more(env)
+            && let Some(mut taken) = self.transactions.take_runnable(newcomers)
+        {
+            let decision = self.attempt(env, taken.id, &mut taken.transaction)?;
+            self.carry_out(env, taken, decision);
+        }
+        if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
+            self.admission.note_cut_short(env.now, runs);
         }
         Ok(())
     }
 
-    fn may_run_more(&self, turn: &Turn) -> bool {
-        let is_log_behind = turn.is_congested || turn.ahead.is_full(&self.context.tuning);
-        self.spent < self.context.tuning.serial_units_max && !is_log_behind && !self.long.has_site()
+    /// Whether the clock may move toward `target`, with the next tide at `tide`.
+    pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
+        let is_at_tide = frontier.clock() == tide;
+        let step = if is_at_tide { target } else { target.min(tide) };
+        !self.execution.long.has_site() && !self.row_queues.holds_clock(now, frontier, step, is_at_tide)
     }
 
-    fn carry_out(&mut self, turn: &mut Turn, id: TransactionId, mut transaction: Transaction, decision: Decision) {
-        match decision {
-            Decision::Wait(blocker) => {
-                let previous = transaction.blocker.replace(blocker.clone());
-                self.pass_row_on(previous);
-                self.waiting.block(id, blocker);
-                self.transactions.insert(id, transaction);
+    /// See [`TideDemand::holds`].
+    pub fn holds_tide(&mut self, is_awaited: impl Fn(SiteId) -> bool) -> bool {
+        self.tide_demand.holds(&self.transactions, self.context.site, is_awaited)
+    }
+
+    /// See [`TideDemand::take_starvation_warning`].
+    pub fn take_starvation_warning(&mut self) -> bool {
+        self.tide_demand.take_starvation_warning()
+    }
+
+    /// The clock leaves a tide, and the next is at `next`.
+    pub fn turn_tide(&mut self, now: Moment, next: Tick, contacts: &Contacts, ahead: &mut Ahead) {
+        self.tide_demand.turn_tide();
+        self.fences.turn_tide(now, next, contacts, ahead, &mut self.transactions.waiting);
+    }
+
+    fn may_run_more(&self, env: &Environment) -> bool {
+        let is_log_behind = env.is_congested || env.ahead.is_full(&self.context.tuning);
+        self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
+    }
+
+    /// Runs the transaction, unless it is already known that the run could not commit.
+    fn attempt(
+        &mut self,
+        env: &mut Environment,
+        id: TransactionId,
+        it: &mut Transaction,
+    ) -> Result<Decision, DiskError> {
+        let at = env.ahead.frontier.next_position();
+        self.execution.note_look();
+        it.limit = None;
+        if at <= it.floor {
+            return Ok(Decision::Wait(Blocker::Clock(it.floor.tick.next())));
+        }
+        if let Some(blocker) = self.row_queues.join(env.now, at.tick, it, &mut self.transactions.waiting) {
+            // It holds no fence while others are ahead of it.
+            if matches!(blocker, Blocker::RowQueue(_)) {
+                self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
             }
+            return Ok(Decision::Wait(blocker));
+        }
+        // Looking at what the last run needed is much cheaper than another run.
+        if let Some(blocker) = self.fences.own_blocker(&it.claim, at) {
+            return Ok(Decision::Wait(blocker));
+        }
+        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
+        if self.execution.long.contains(id)
+            && let Some(blocker) = self.fences.shared_blocker(&it.claim, at)
+        {
+            return Ok(Decision::Wait(blocker));
+        }
+        let limit = it.last_run.reads.limit(&self.context, &env.ahead.frontier, at);
+        if let Some(limit) = limit
+            && (it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit))
+        {
+            return Ok(self.wait_for_copy(env, it, limit));
+        }
+        Ok(match self.execution.run(env.now, env.view, env.ahead, (id, it), limit)? {
+            Next::Judge(ran) => self.judge(env, id, it, *ran),
+            Next::Again => return self.attempt(env, id, it),
+            Next::WaitForRoom => Decision::Wait(Blocker::Room),
+            Next::Refuse(refusal) => Decision::End(Outcome::Refused(refusal)),
+            Next::Start(job) => {
+                env.outputs.push(Output::RunAside(job));
+                Decision::RunInBackground
+            }
+        })
+    }
+
+    /// Commits a run made at the site's next position, if both rules allow it.
+    fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, ran: Ran) -> Decision {
+        let needs = match it.joining() {
+            Some((_, keys)) if ran.writes.is_empty() => Needs::of(&self.context, keys.iter()),
+            _ => Needs::of(&self.context, ran.writes.keys()),
+        };
+        if *it.state() == (State::Running { is_first: true }) || ran.limit.is_some() {
+            ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
+        }
+        it.peers.clone_from(&needs.peers);
+        needs.peers.iter().for_each(|&peer| env.contacts.need(env.now, peer));
+        it.limit = ran.limit;
+        if let Some(refusal) = env.outlook().hopeless(it) {
+            return Decision::End(Outcome::Refused(refusal));
+        }
+        let decision = match ran.limit {
+            Some(limit) if self.must_give_way(limit) => self.wait_for_copy(env, it, limit),
+            limit => {
+                let waiting = &mut self.transactions.waiting;
+                match (self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting), limit) {
+                    (Err(blocker), _) => Decision::Wait(blocker),
+                    (Ok(_), Some(limit)) => self.wait_for_copy(env, it, limit),
+                    (Ok(_), None) if !env.outlook().has_heard_from_peers(it) => {
+                        Decision::Wait(Blocker::Clock(env.ahead.frontier.clock().next()))
+                    }
+                    (Ok(covered), None) => return Decision::End(self.commit(env, it, ran, covered)),
+                }
+            }
+        };
+        it.last_run = self.execution.long.keep(id, ran).map(LastRun::new).unwrap_or_default();
+        decision
+    }
+
+    fn commit(&mut self, env: &mut Environment, it: &mut Transaction, mut ran: Ran, covered: Covered) -> Outcome {
+        let position = covered.position();
+        assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
+        assert!(ran.newest_seen < position, "a run commits only above every version that it read");
+        let verdict = match ran.result {
+            Ok(verdict) => verdict,
+            Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
+            Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
+        };
+        if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
+            self.schema_changes.push(position);
+        }
+        // It may have waited for longer than the first warning lasted.
+        env.strain.expect_commit(env.now, &ran.writes);
+        env.ahead.keep_until_stored(ran.writes.reservation.take());
+        env.ahead.commit(covered, ran.writes.into_writes());
+        if self.row_queues.grant(env.now, it) {
+            // The whole queue waits for this entry.
+            env.ahead.hurry();
+        }
+        let mut waited_for = std::mem::take(&mut it.waited_for);
+        waited_for.extend(&it.peers);
+        waited_for.sort();
+        waited_for.dedup();
+        Outcome::Finished(Finished { answer: verdict.answer, position, lag: it.began.since(position.tick), waited_for })
+    }
+
+    fn wait_for_copy(&mut self, env: &mut Environment, it: &mut Transaction, limit: Limit) -> Decision {
+        if self.must_give_way(limit) {
+            self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+        }
+        self.fences.postpone_past(&it.claim, limit.through, env.ahead);
+        if let Some(fence) = limit.fence {
+            // However long it waits, the fence's writer must go on hearing that someone is waiting.
+            env.contacts.note_read(env.now, limit.fragment);
+            let is_standing = env.ahead.frontier.inbox(limit.writer).is_standing(fence);
+            self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
+        }
+        it.limit = Some(limit);
+        if !it.waited_for.contains(&limit.writer) {
+            it.waited_for.push(limit.writer);
+        }
+        Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
+    }
+
+    /// Only a change to the schema puts a fence at a site below. Whoever meets one must hold no fence while it waits.
+    fn must_give_way(&self, limit: Limit) -> bool {
+        limit.fence.is_some() && limit.writer < self.context.site
+    }
+
+    fn carry_out(&mut self, env: &mut Environment, taken: Taken, decision: Decision) {
+        let state = match decision {
+            Decision::Wait(blocker) => State::Waiting(blocker),
+            Decision::RunInBackground => State::InBackground,
             Decision::End(outcome) => {
                 let changes_schema = match &outcome {
                     Outcome::Finished(finished) => self.schema_changes.last() == Some(&finished.position),
                     _ => false,
                 };
-                let origin = self.forget(turn.ahead, id, transaction);
-                turn.ahead.record(Event::Conclude { origin, outcome, changes_schema });
+                let origin = self.forget(env.ahead, taken);
+                return env.ahead.record(Event::Conclude { origin, outcome, changes_schema });
             }
-        }
+        };
+        self.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
+        self.transactions.put_back(taken.id, taken.transaction, state);
     }
 
-    fn forget(&mut self, ahead: &mut Ahead, id: TransactionId, mut transaction: Transaction) -> Origin {
-        if let Some(blocker) = transaction.blocker.clone() {
-            self.waiting.remove(id, blocker);
-        }
-        self.fences.release(&mut transaction.claim, ahead, &mut self.waiting);
+    fn forget(&mut self, ahead: &mut Ahead, Taken { id, mut transaction, blocker }: Taken) -> Origin {
+        let waiting = &mut self.transactions.waiting;
+        self.fences.release(&mut transaction.claim, ahead, waiting);
         if let Some(Queueing::Join(party, _) | Queueing::Leave(party)) = transaction.queueing {
-            self.places.leave(party, &mut self.waiting);
+            self.row_queues.leave(party, waiting);
         }
-        self.pass_row_on(transaction.blocker);
-        self.long.forget(id);
-        self.warming.forget(id);
+        self.fences.pass_row_on(blocker, waiting);
+        self.execution.long.forget(id);
+        self.prefetch.forget(id);
         transaction.origin
     }
 
-    /// Only the first in a row's queue is woken. If it did not take the row, the next must have the chance.
-    fn pass_row_on(&mut self, previous: Option<Blocker>) {
-        if let Some(Blocker::Row(row)) =
-            previous.filter(|it| matches!(it, Blocker::Row(row) if !self.fences.is_taken(row)))
-        {
-            self.waiting.wake_first(Blocker::Row(row));
+    /// Refuses the transactions whose time is up, or whose wait is known to be hopeless.
+    fn sweep(&mut self, env: &mut Environment) {
+        self.row_queues.expire(env.now, &mut self.transactions.waiting);
+        self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
+        self.transactions.waiting.wake(Blocker::Room);
+        let outlook = env.outlook();
+        self.transactions
+            .iter_mut()
+            .for_each(|transaction| outlook.bear_with_strain(transaction, &self.context.tuning));
+        self.refuse_where(env, |fences, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it, fences)));
+        let (outlook, open) = (env.outlook(), &self.transactions);
+        self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
+        // No tide will turn to postpone them, and they would stop their holders' writers.
+        if env.clock.stopped_by(env.now).is_some() {
+            self.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
         }
+    }
+
+    fn refuse_where(
+        &mut self,
+        env: &mut Environment,
+        why: impl Fn(&Fences, &Outlook, &Transaction) -> Option<Refusal>,
+    ) {
+        let outlook = env.outlook();
+        let refused = self.transactions.iter().filter_map(|(id, it)| Some((id, why(&self.fences, &outlook, it)?)));
+        for (id, refusal) in refused.collect::<Vec<_>>() {
+            let taken = self.transactions.take(id).expect("it was just listed");
+            self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
+        }
+    }
+
+    fn end_leases(&mut self, now: Moment, ahead: &mut Ahead) {
+        for mut claim in self.row_queues.end_leases(now) {
+            self.fences.release(&mut claim, ahead, &mut self.transactions.waiting);
+        }
+    }
+}
+
+impl Environment<'_> {
+    fn outlook(&self) -> Outlook<'_> {
+        let Self { now, time, clock, sender, .. } = *self;
+        let (site, tick) = (self.view.site(), self.ahead.frontier.clock());
+        Outlook { site, now, time, tick, clock, contacts: self.contacts, sender, strain: self.strain }
     }
 }

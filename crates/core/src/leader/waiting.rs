@@ -1,4 +1,4 @@
-//! The transactions that have been set aside, by what each is waiting for. They hold no locks that others wait on
+//! The transactions that are waiting, by what each is waiting for. They hold no locks that others wait on
 //! across sites, and have had no effect.
 
 use std::collections::BTreeSet;
@@ -11,8 +11,12 @@ use crate::Party;
 use crate::stream::FenceId;
 
 /// Transactions are numbered as they come, and the earliest goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TransactionId(pub u64);
+
+impl TransactionId {
+    pub const MAX: Self = Self(u64::MAX);
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Blocker {
@@ -27,11 +31,9 @@ pub(super) enum Blocker {
     /// Another transaction of this site, which is writing the same row.
     Row(Bytes),
     /// Its party's being first in the queues for the rows that it has selected `FOR UPDATE`.
-    Place(Party),
+    RowQueue(Party),
     /// A thread, memory, or the site to itself, for a long run.
     Room,
-    /// The end of its long run.
-    Aside,
 }
 
 #[derive(Default)]
@@ -52,21 +54,21 @@ impl Waiting {
     }
 
     pub fn wake(&mut self, blocker: Blocker) {
-        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId(u64::MAX)), usize::MAX);
+        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), usize::MAX);
     }
 
     pub fn wake_first(&mut self, blocker: Blocker) {
-        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId(u64::MAX)), 1);
+        self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), 1);
     }
 
     pub fn wake_clock(&mut self, tick: Tick) {
-        self.wake_range(..=(Blocker::Clock(tick), TransactionId(u64::MAX)), usize::MAX);
+        self.wake_range(..=(Blocker::Clock(tick), TransactionId::MAX), usize::MAX);
     }
 
     pub fn wake_lifts(&mut self, writer: SiteId) {
         let fence = |serial| FenceId { term: crate::Term(serial), serial };
         let (first, last) = (Blocker::Lift(writer, fence(0)), Blocker::Lift(writer, fence(u64::MAX)));
-        self.wake_range((first, TransactionId(0))..=(last, TransactionId(u64::MAX)), usize::MAX);
+        self.wake_range((first, TransactionId(0))..=(last, TransactionId::MAX), usize::MAX);
     }
 
     /// The sites below `site` whose fences any transaction is waiting on.

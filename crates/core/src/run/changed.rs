@@ -9,9 +9,8 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Fragment, Position};
+use tidemark_base::{Fragment, Keys, Position};
 
-use super::Keys;
 use crate::site::{Event, Frontier};
 
 /// More writes than this in a period or two are a bulk load, which nobody is waiting to read.

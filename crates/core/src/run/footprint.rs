@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, Mode, Operation, Position, Reservation, Row, SiteId, Span};
+use tidemark_base::{Direction, Fragment, Keys, Mode, Operation, Position, Reservation, Row, SiteId, Span};
 
 use super::rows::merge_by_key;
 use crate::context::Context;
@@ -18,28 +18,6 @@ const COMMITTED_ROW_BYTES: usize = 850;
 const COMMITTED_COPIES: usize = 8;
 /// What it takes in a [`WriteSet`] alone.
 const PENDING_ROW_BYTES: usize = 240;
-
-/// What one read covered, whether or not rows exist there.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Keys<'a> {
-    One(&'a [u8]),
-    /// From the first up to but not including the second.
-    Span(&'a [u8], &'a [u8]),
-}
-
-impl Keys<'_> {
-    pub fn fragment(self) -> Fragment {
-        let (Self::One(start) | Self::Span(start, _)) = self;
-        Fragment::of(start)
-    }
-
-    pub fn overlaps(self, span: &Span) -> bool {
-        match self {
-            Self::One(key) => span.contains(key),
-            Self::Span(start, end) => start < &span.end[..] && &span.start[..] < end,
-        }
-    }
-}
 
 /// A list of reads, packed so that noting one does not allocate.
 #[derive(Default)]

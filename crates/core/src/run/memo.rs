@@ -4,10 +4,10 @@
 //! the tide, while every other site on the cycle waits. The memo moves what work it can from the one to the other.
 
 use smallvec::SmallVec;
-use tidemark_base::{Direction, Position, Span};
+use tidemark_base::{Direction, Keys, Position, Span};
 
+use super::Changed;
 use super::rows::Page;
-use super::{Changed, Keys};
 use crate::Version;
 
 /// A memo is searched from end to end, and every waiting transaction has one.

@@ -13,12 +13,12 @@ mod rows;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Holding, Mode, Moment, OwnerId, Page, Placement, Position, Row,
-    SiteId, Span, Stop, TableId, Verdict, Workload,
+    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, Mode, Moment, OwnerId, Page, Placement, Position,
+    Row, SiteId, Span, Stop, TableId, Verdict, Workload,
 };
 
 pub(crate) use self::changed::Changed;
-pub(crate) use self::footprint::{Keys, ReadIndex, Reads, WriteSet};
+pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;

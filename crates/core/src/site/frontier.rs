@@ -1,6 +1,6 @@
 //! How far a site has got: its own position, and for each other writer the mark and the open fences.
 //!
-//! This is all that **the read rule** needs, and [`Frontier::limit`] is that rule. Every member has one for the
+//! This is all that the read rule needs, and [`Frontier::limit`] applies it. Every member has one for the
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
 
 use std::collections::BTreeMap;
@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, Operation, Placement, Position, SiteId, Span, Tick};
+use tidemark_base::{Fragment, Holding, Keys, Operation, Placement, Position, SiteId, Tick};
 
 use super::Event;
 use super::inboxes::Inboxes;
-use crate::run::Keys;
+use crate::rules::{Fence, Obstacle, read_rule};
 use crate::stream::{FenceId, Item, Lineage, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
 use crate::{Refusal, Version};
 
@@ -49,16 +49,6 @@ pub(crate) struct Inbox {
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[serde(skip)]
     pub reseed_chunks: u64,
-}
-
-/// This site's promise to a writer: from `start` on, it will not read `spans` until the writer lifts this.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Fence {
-    pub id: FenceId,
-    pub start: Position,
-    pub spans: Arc<[Span]>,
-    /// Whether the writer means to postpone it again and again.
-    pub is_standing: bool,
 }
 
 /// Why a copy is not complete at some position.
@@ -111,33 +101,23 @@ impl Frontier {
         self.deleted.get(&fragment).unwrap_or(&0) + 1
     }
 
-    /// The read rule: `None` if this site's copy of `keys` is complete through `at`, or else the lowest obstacle.
+    /// Applies the read rule: `None` if this site's copy of `keys` is complete through `at`, or else the lowest obstacle.
     /// `at` must be no later than the site's next position.
     pub fn limit(&self, placement: &Placement, holding: &Holding, keys: Keys, at: Position) -> Option<Limit> {
         let fragment = keys.fragment();
         let mut lowest: Option<Limit> = None;
         let mut check = |writer: SiteId| {
             let inbox = self.inbox(writer);
-            let mut meet = |through: Position, fence| {
+            let mark = holding.marked_writers.contains(&writer).then_some(inbox.mark);
+            let fences = &inbox.fences[..];
+            #[cfg(debug_assertions)]
+            let fences = if crate::Mistake::IgnoreFence.is_planted() { &[] } else { fences };
+            // The schema's history is never collected, so a reseed brings all of it.
+            let gap = inbox.exact_before(at).filter(|_| !fragment.is_schema());
+            let gap = gap.map(|through| Obstacle { through, fence: None });
+            for Obstacle { through, fence } in gap.into_iter().chain(read_rule(mark, fences, keys, at)) {
                 if through < lowest.map_or(at, |limit| limit.through) {
                     lowest = Some(Limit { through, writer, fence, fragment });
-                }
-            };
-            if holding.marked_writers.contains(&writer) {
-                meet(Position::end_of(inbox.mark), None);
-            }
-            // The schema's history is never collected, so a reseed brings all of it.
-            if let Some(exact) = inbox.exact_before(at).filter(|_| !fragment.is_schema()) {
-                meet(exact, None);
-            }
-            #[cfg(debug_assertions)]
-            if crate::Mistake::IgnoreFence.is_planted() {
-                return;
-            }
-            // A fence starts just before its writer's first commit in a tick, so a read at the start itself is safe.
-            for fence in inbox.fences.iter().filter(|fence| fence.start < at) {
-                if fence.spans.iter().any(|span| keys.overlaps(span)) {
-                    meet(fence.start, Some(fence.id));
                 }
             }
         };
@@ -209,6 +189,7 @@ impl Frontier {
                 // The start is above every position that this site has used, or can still use in this tick.
                 let soonest = if writer > self.position.site { self.clock() } else { self.clock().next() };
                 let start = Position::start_of(soonest.max(*wanted), writer);
+                assert!(start > self.position, "a fence starts above all that its holder may have read");
                 let fence = Fence { id: *fence, start, spans: spans.clone(), is_standing: *is_standing };
                 self.schema_fences += usize::from(fence.covers_schema());
                 grants.push(Item::Notice {

@@ -5,25 +5,25 @@
 //! this would only be more work, so it is not done.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::scheduler::Turn;
 use super::waiting::TransactionId;
 use crate::aside::{Job, WarmingJob};
-use crate::{AsideJob, Output, Term};
+use crate::{AsideJob, Term, View};
 
 const JOBS_MAX: usize = 32;
 /// Those in one job wait for each other's reads.
 const PROGRAMS_PER_JOB: usize = 4;
 
-pub(super) struct Warming {
+pub(super) struct Prefetch {
     term: Term,
     queue: BTreeMap<u64, Bytes>,
     jobs: usize,
 }
 
-impl Warming {
+impl Prefetch {
     pub fn new(term: Term) -> Self {
         Self { term, queue: BTreeMap::new(), jobs: 0 }
     }
@@ -32,7 +32,7 @@ impl Warming {
         self.queue.insert(id.0, program);
     }
 
-    /// Otherwise a disk that fell behind would go on warming for those that have ended, and never catch up.
+    /// Otherwise a disk that fell behind would go on prefetching for those that have ended, and never catch up.
     pub fn forget(&mut self, id: TransactionId) {
         self.queue.remove(&id.0);
     }
@@ -41,12 +41,13 @@ impl Warming {
         self.jobs -= 1;
     }
 
-    pub fn start_jobs(&mut self, turn: &mut Turn) {
-        while self.jobs < JOBS_MAX && !self.queue.is_empty() {
-            self.jobs += 1;
-            let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
-            let job = Job::Warming(WarmingJob { programs, view: turn.view.clone() });
-            turn.outputs.push(Output::RunAside(AsideJob { term: self.term, job }));
-        }
+    pub fn start_jobs(&mut self, view: &Arc<View>) -> impl Iterator<Item = AsideJob> {
+        std::iter::from_fn(|| {
+            (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
+                self.jobs += 1;
+                let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
+                AsideJob { term: self.term, job: Job::Warming(WarmingJob { programs, view: view.clone() }) }
+            })
+        })
     }
 }

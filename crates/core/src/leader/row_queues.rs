@@ -8,54 +8,59 @@
 //!
 //! A place cannot keep other sites from writing a group's row, and a party that read the row a round trip before its
 //! COMMIT would nearly always lose to them. So it gets its place only when it could write: the fences are there, and the
-//! copy is complete. For a moment it then has a *shelter*. It keeps those fences, which hold off the sites above; and
+//! copy is complete. For a moment it then has a *lease*. It keeps those fences, which hold off the sites above; and
 //! the clock does not pass the start of a fence from below. The site's other transactions go on meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position, Tick};
+use tidemark_base::{Fragment, Keys, Moment, Position, Tick};
 
 use super::fences::Claim;
+use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
-use crate::run::{Keys, Reads};
+use crate::run::Reads;
 use crate::site::Frontier;
-use crate::{Party, Queueing};
+use crate::{Party, Queueing, Tuning};
 
 /// A party that selects more rows queues for the first of them.
 const ROWS_MAX: usize = 64;
 
-pub(super) struct Places {
+pub(super) struct RowQueues {
     context: Arc<Context>,
     /// None is empty.
     queues: BTreeMap<Bytes, VecDeque<Party>>,
     places: BTreeMap<Party, Place>,
-    shelters: BTreeMap<Party, Shelter>,
-    /// The last tick at which the clock was held for a shelter, and since when.
+    leases: BTreeMap<Party, Lease>,
+    /// The last tick at which the clock was held for a lease, and since when.
     held: Option<(Tick, Moment)>,
 }
 
 struct Place {
     keys: Vec<Bytes>,
-    /// Never, until it has been first for its rows. So long, it has a request here, which has a deadline.
+    /// A place does not expire before it has been first for its rows. Until then its party has a request waiting here,
+    /// and that has a deadline of its own.
     expires: Moment,
 }
 
-struct Shelter {
+struct Lease {
     claim: Claim,
     rows: Reads,
     until: Moment,
 }
 
-impl Places {
+impl RowQueues {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, queues: BTreeMap::new(), places: BTreeMap::new(), shelters: BTreeMap::new(), held: None }
+        Self { context, queues: BTreeMap::new(), places: BTreeMap::new(), leases: BTreeMap::new(), held: None }
     }
 
-    /// Takes note of a request as it arrives, and returns the fences that its party had.
-    pub fn receive(&mut self, now: Moment, queueing: &mut Queueing) -> Claim {
+    /// Takes note of a request as it arrives. A COMMIT takes over its party's fences. A party that goes back to a queue
+    /// must hold none while it waits there, so they are returned to be lifted.
+    pub fn receive(&mut self, now: Moment, transaction: &mut Transaction) -> Option<Claim> {
+        let queueing = transaction.queueing.as_mut()?;
         let (Queueing::Join(party, _) | Queueing::Leave(party)) = *queueing;
         if let Queueing::Join(_, keys) = queueing {
             let is_writable = |key: &Bytes| self.context.holding(Fragment::of(key)).is_some_and(|it| it.is_writable());
@@ -66,11 +71,33 @@ impl Places {
         } else if let Some(place) = self.places.get_mut(&party) {
             place.expires = now + self.context.tuning.place_max;
         }
-        self.shelters.remove(&party).map(|shelter| shelter.claim).unwrap_or_default()
+        let claim = self.leases.remove(&party).map(|lease| lease.claim).unwrap_or_default();
+        if transaction.joining().is_none() {
+            transaction.claim = claim;
+            return None;
+        }
+        let Tuning { queue_max, wait_max, .. } = self.context.tuning;
+        // Its deadline so far counts from when it began, so the time that it spent with an earlier leader counts.
+        let extra = if transaction.has_timeout { Duration::ZERO } else { queue_max.saturating_sub(wait_max) };
+        transaction.deadline = (transaction.deadline + extra).min(now + queue_max);
+        Some(claim)
+    }
+
+    /// If the transaction is a request to queue for rows: what keeps it from having its place now, other sites aside.
+    pub fn join(&mut self, now: Moment, clock: Tick, it: &mut Transaction, waiting: &mut Waiting) -> Option<Blocker> {
+        let (party, keys) = it.joining()?;
+        if !self.enqueue(party, keys, waiting) {
+            // The time in the queue is no sign that fences are starving it.
+            it.arrived = Moment::MAX;
+            return Some(Blocker::RowQueue(party));
+        }
+        it.arrived = it.arrived.min(now);
+        it.deadline = it.deadline.min(now + self.context.tuning.wait_max);
+        self.is_too_late(now, clock).then(|| Blocker::Clock(clock.next()))
     }
 
     /// Puts `party` in the queues for `keys` and no others, and says whether it is first in them all.
-    pub fn join(&mut self, party: Party, keys: &[Bytes], waiting: &mut Waiting) -> bool {
+    fn enqueue(&mut self, party: Party, keys: &[Bytes], waiting: &mut Waiting) -> bool {
         let place = self.places.entry(party).or_insert(Place { keys: Vec::new(), expires: Moment::MAX });
         if place.keys != keys {
             let before = std::mem::replace(&mut place.keys, keys.to_vec());
@@ -82,19 +109,25 @@ impl Places {
         keys.iter().all(|key| self.queues[key][0] == party)
     }
 
-    /// Whether a shelter that began now would be cut short, because the clock has been held for long already.
-    pub fn is_too_late(&self, now: Moment, clock: Tick) -> bool {
+    /// Whether a lease that began now would be cut short, because the clock has been held for long already.
+    fn is_too_late(&self, now: Moment, clock: Tick) -> bool {
         self.held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.shelter_max / 2)
     }
 
-    /// The party that is first for its rows could write them now, under `claim`. Returns a claim that it no longer needs.
-    pub fn grant(&mut self, now: Moment, party: Party, claim: Claim) -> Claim {
-        let Some(place) = self.places.get_mut(&party) else { return claim };
+    /// If the transaction, which has just run, is a request to queue for rows: its party keeps its place, and takes over
+    /// its fences. Returns whether it is one.
+    pub fn grant(&mut self, now: Moment, transaction: &mut Transaction) -> bool {
+        let Some((party, _)) = transaction.joining() else { return false };
+        transaction.queueing = None;
+        let Some(place) = self.places.get_mut(&party) else { return true };
+        let claim = std::mem::take(&mut transaction.claim);
         place.expires = now + self.context.tuning.place_max;
         let mut rows = Reads::default();
         place.keys.iter().for_each(|key| rows.push(Keys::One(key)));
-        let shelter = Shelter { claim, rows, until: now + self.context.tuning.shelter_max };
-        self.shelters.insert(party, shelter).map(|earlier| earlier.claim).unwrap_or_default()
+        let lease = Lease { claim, rows, until: now + self.context.tuning.shelter_max };
+        // The claim of an earlier lease is lifted when the transaction ends.
+        transaction.claim = self.leases.insert(party, lease).map(|earlier| earlier.claim).unwrap_or_default();
+        true
     }
 
     pub fn leave(&mut self, party: Party, waiting: &mut Waiting) {
@@ -108,35 +141,35 @@ impl Places {
         for party in expired.collect::<Vec<_>>() {
             self.leave(party, waiting);
             // If it is waiting for more rows, it must join again.
-            waiting.wake(Blocker::Place(party));
+            waiting.wake(Blocker::RowQueue(party));
         }
     }
 
-    /// Ends the shelters that last no longer than `now`, and returns their fences.
-    pub fn end_shelters(&mut self, now: Moment) -> Vec<Claim> {
-        self.shelters.extract_if(.., |_, shelter| now >= shelter.until).map(|(_, shelter)| shelter.claim).collect()
+    /// Ends the leases that last no longer than `now`, and returns their fences.
+    pub fn end_leases(&mut self, now: Moment) -> Vec<Claim> {
+        self.leases.extract_if(.., |_, lease| now >= lease.until).map(|(_, lease)| lease.claim).collect()
     }
 
-    /// Whether moving the clock to `step` would cost a sheltered party its chance. Standing fences are postponed when
+    /// Whether moving the clock to `step` would cost a party with a lease its chance. Standing fences are postponed when
     /// the clock leaves a tide.
     pub fn holds_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick, is_at_tide: bool) -> bool {
         let at = Position::start_of(step, self.context.site);
-        let would_lose = |shelter: &Shelter| {
-            is_at_tide && shelter.claim.is_sharing()
-                || shelter.rows.limit(&self.context, frontier, at).is_some_and(|limit| limit.fence.is_some())
+        let would_lose = |lease: &Lease| {
+            is_at_tide && lease.claim.is_sharing()
+                || lease.rows.limit(&self.context, frontier, at).is_some_and(|limit| limit.fence.is_some())
         };
-        if !self.shelters.values().any(would_lose) {
+        if !self.leases.values().any(would_lose) {
             return false;
         }
         self.held.take_if(|(tick, _)| *tick != frontier.clock());
         now.since(self.held.get_or_insert((frontier.clock(), now)).1) < self.context.tuning.shelter_max
     }
 
-    /// When a shelter, or a hold on the clock, next ends.
+    /// When a lease, or a hold on the clock, next ends.
     pub fn wake_at(&self, now: Moment) -> Moment {
         let held_until =
             self.held.map(|(_, since)| since + self.context.tuning.shelter_max).filter(|&until| until > now);
-        self.shelters.values().map(|shelter| shelter.until).chain(held_until).min().unwrap_or(Moment::MAX)
+        self.leases.values().map(|lease| lease.until).chain(held_until).min().unwrap_or(Moment::MAX)
     }
 
     fn step_out(&mut self, party: Party, key: &Bytes, waiting: &mut Waiting) {
@@ -145,7 +178,7 @@ impl Places {
         queue.remove(index);
         match queue.front() {
             None => drop(self.queues.remove(key)),
-            Some(&next) if index == 0 => waiting.wake(Blocker::Place(next)),
+            Some(&next) if index == 0 => waiting.wake(Blocker::RowQueue(next)),
             Some(_) => {}
         }
     }

@@ -14,10 +14,13 @@ const BURST: Duration = Duration::from_millis(1500);
 /// A backlog that has been short for this long is over.
 const CALM: Duration = Duration::from_millis(600);
 
-pub(super) struct Overload {
+pub(super) struct Admission {
     pub shed: u64,
     work_max: Duration,
     shed_from: usize,
+    open_max: usize,
+    /// How many of the open transactions were no work for the near future, when they were last counted.
+    dormant: usize,
     /// The time that a run takes, with its share of all else that the thread does.
     pace: Duration,
     /// When the last poll began, and how many it ran, if it had to leave others for the next.
@@ -26,10 +29,10 @@ pub(super) struct Overload {
     spell: Option<(Moment, Moment)>,
 }
 
-impl Overload {
+impl Admission {
     pub fn new(tuning: &Tuning) -> Self {
-        let Tuning { waiting_work_max: work_max, shed_from, .. } = *tuning;
-        Self { shed: 0, work_max, shed_from, pace: Duration::ZERO, cut_short: None, spell: None }
+        let Tuning { waiting_work_max: work_max, shed_from, requests_max: open_max, .. } = *tuning;
+        Self { shed: 0, work_max, shed_from, open_max, dormant: 0, pace: Duration::ZERO, cut_short: None, spell: None }
     }
 
     /// The core has no clock of its own, but a poll that was cut short is followed at once by another.
@@ -50,8 +53,18 @@ impl Overload {
         waiting >= self.shed_from && self.pace * waiting as u32 > self.work_max / 6
     }
 
-    /// Whether to take on one more beside those `waiting`. If not, it is counted as shed.
-    pub fn has_time_for(&mut self, now: Moment, waiting: usize) -> bool {
+    /// `count` says how many of the `open` transactions are no work for the near future. It is called only if that matters.
+    pub fn count_dormant(&mut self, open: usize, count: impl FnOnce() -> usize) {
+        self.dormant = if open >= self.shed_from / 2 { count() } else { 0 };
+    }
+
+    /// Whether to take on one more transaction beside those that are `open`.
+    pub fn admits(&mut self, now: Moment, open: usize) -> bool {
+        open < self.open_max && self.has_time_for(now, open.saturating_sub(self.dormant))
+    }
+
+    /// Whether there is time for one more beside those `waiting`. If not, it is counted as shed.
+    fn has_time_for(&mut self, now: Moment, waiting: usize) -> bool {
         if waiting < self.shed_from || self.pace * waiting as u32 <= self.work_max {
             return true;
         }
@@ -69,14 +82,14 @@ mod tests {
 
     #[test]
     fn a_burst_is_taken_on_but_a_lasting_excess_is_not() {
-        let (mut overload, at) = (Overload::new(&Tuning::default()), |millis: u64| Moment(millis * 1000));
+        let (mut admission, at) = (Admission::new(&Tuning::default()), |millis: u64| Moment(millis * 1000));
         for poll in 0..50 {
-            overload.note_poll(at(poll * 5));
-            overload.note_cut_short(at(poll * 5), 100);
+            admission.note_poll(at(poll * 5));
+            admission.note_cut_short(at(poll * 5), 100);
         }
-        assert!([300, 800, 1300].into_iter().all(|millis| overload.has_time_for(at(millis), 8000)));
-        assert!(!overload.has_time_for(at(1800), 8000));
-        assert!(overload.has_time_for(at(1801), 1000), "what it can do in time is still taken");
-        assert!(overload.has_time_for(at(3000), 8000), "the spell is over");
+        assert!([300, 800, 1300].into_iter().all(|millis| admission.has_time_for(at(millis), 8000)));
+        assert!(!admission.has_time_for(at(1800), 8000));
+        assert!(admission.has_time_for(at(1801), 1000), "what it can do in time is still taken");
+        assert!(admission.has_time_for(at(3000), 8000), "the spell is over");
     }
 }

@@ -1,6 +1,6 @@
-//! Tells which fragments are crowded: those whose rows are often written again within a round trip or two.
+//! Tells which fragments are contended: those whose rows are often written again within a round trip or two.
 //!
-//! Row fences queue on such rows, so a crowded fragment gets a standing fence that all its writers share. That makes
+//! Row fences queue on such rows, so a contended fragment gets a standing fence that all its writers share. That makes
 //! readers at its eager peers wait for rows that nobody is writing, so a quiet fragment must not have one.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ const FADE: Duration = Duration::from_millis(500);
 /// What one transaction adds to a count, so that fading need not round it away.
 const ONE: u64 = 256;
 
-pub(super) struct Crowding {
+pub(super) struct Contention {
     round_trip: Duration,
     /// The hash of a key lately written, and when.
     recent: Vec<(u64, Moment)>,
@@ -32,7 +32,7 @@ struct Counts {
     collisions: u64,
 }
 
-impl Crowding {
+impl Contention {
     pub fn new(round_trip: Duration) -> Self {
         Self { round_trip, recent: vec![(0, Moment(0)); SLOTS], counts: BTreeMap::new(), faded_at: Moment(0) }
     }
@@ -60,11 +60,11 @@ impl Crowding {
         }
     }
 
-    pub fn is_crowded(&self, fragment: Fragment) -> bool {
+    pub fn is_contended(&self, fragment: Fragment) -> bool {
         self.counts.get(&fragment).is_some_and(|it| it.collisions >= 2 * ONE && it.collisions * 25 >= it.transactions)
     }
 
-    /// Well short of crowded, so that a fragment does not go back and forth.
+    /// Well short of contended, so that a fragment does not go back and forth.
     pub fn is_quiet(&self, fragment: Fragment) -> bool {
         self.counts.get(&fragment).is_none_or(|it| it.collisions < ONE / 4 || it.collisions * 60 < it.transactions)
     }

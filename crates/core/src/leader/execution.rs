@@ -1,0 +1,90 @@
+//! Gets a transaction run at the site's next position: from what is kept of its last run if that still holds, else on
+//! the node's own thread, and on another thread if it proves too long for that.
+//!
+//! The node's thread must also serve the log and the network, so it does only a bounded amount of this work in a poll.
+
+use std::sync::Arc;
+
+use tidemark_base::{Keys, Moment, Stop};
+
+use super::ahead::Ahead;
+use super::last_run::Resumed;
+use super::long::{LongRuns, Next};
+use super::transaction::Transaction;
+use super::waiting::TransactionId;
+use crate::context::Context;
+use crate::run::{Discipline, Ran, Run};
+use crate::site::Limit;
+use crate::{Budget, DiskError, Term, View};
+
+pub(super) struct Execution {
+    context: Arc<Context>,
+    pub long: LongRuns,
+    /// The work done in this poll, in the units of [`tidemark_base::Access::spend`], and the number of runs.
+    spent: u64,
+    runs: u32,
+}
+
+impl Execution {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0 }
+    }
+
+    pub fn begin_poll(&mut self, ahead: &mut Ahead) {
+        (self.spent, self.runs) = (0, 0);
+        self.long.follow_writes(ahead);
+    }
+
+    /// Looking at a transaction costs a little, even if it is not run.
+    pub fn note_look(&mut self) {
+        self.spent += 1;
+    }
+
+    /// If this poll has done all the work that it may, the number of runs that it made.
+    pub fn exhausted_after(&self) -> Option<u32> {
+        (self.spent >= self.context.tuning.serial_units_max).then_some(self.runs)
+    }
+
+    /// `limit` is what the read rule now says of the transaction's last run.
+    pub fn run(
+        &mut self,
+        now: Moment,
+        view: &Arc<View>,
+        ahead: &mut Ahead,
+        (id, transaction): (TransactionId, &mut Transaction),
+        limit: Option<Limit>,
+    ) -> Result<Next, DiskError> {
+        if self.long.contains(id) {
+            return Ok(self.long.next(now, view, ahead, id, transaction));
+        }
+        let ran = self.run_here(now, view, ahead, transaction, limit)?;
+        self.spent += ran.spent;
+        self.runs += 1;
+        if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) {
+            self.long.adopt(id);
+            return Ok(Next::Again);
+        }
+        Ok(Next::Judge(Box::new(ran)))
+    }
+
+    fn run_here(
+        &self,
+        now: Moment,
+        view: &View,
+        ahead: &Ahead,
+        transaction: &mut Transaction,
+        limit: Option<Limit>,
+    ) -> Result<Ran, DiskError> {
+        let Ahead { frontier, overlay, changed, .. } = ahead;
+        let memo = match std::mem::take(&mut transaction.last_run).resume(frontier.next_position(), changed) {
+            Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
+            Resumed::Again(memo) => memo,
+        };
+        let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
+        let mut run = Run::new(view, frontier, Some(overlay), Discipline::Serial, now, budget).with_memo(memo);
+        if let Some((_, keys)) = transaction.joining() {
+            keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
+        }
+        run.execute(&transaction.program)
+    }
+}

@@ -1,0 +1,110 @@
+//! Tells which waits cannot succeed, and which site is to blame for that.
+
+use tidemark_base::{Moment, SiteId, Tick};
+
+use super::clock::Clock;
+use super::contacts::Contacts;
+use super::fences::Fences;
+use super::sender::Sender;
+use super::strain::Strain;
+use super::transaction::{State, Transaction};
+use super::waiting::Blocker;
+use crate::{Refusal, Tuning};
+
+/// What the leader knows of the other sites' health at one moment.
+pub(super) struct Outlook<'a> {
+    pub site: SiteId,
+    pub now: Moment,
+    pub time: Tick,
+    /// Where the site's own clock stands.
+    pub tick: Tick,
+    pub clock: &'a Clock,
+    pub contacts: &'a Contacts,
+    pub sender: &'a Sender,
+    pub strain: &'a Strain,
+}
+
+impl Outlook<'_> {
+    /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
+    pub fn hopeless(&self, transaction: &Transaction) -> Option<Refusal> {
+        // Only a run shows which peers are needed, and the run may have had to wait until the peer was back.
+        if let Some(refusal) = self.lost_among(&transaction.peers, transaction.arrived, transaction.is_bulk) {
+            return Some(refusal);
+        }
+        if let Some(site) = self.clock.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
+            return Some(self.behind(site));
+        }
+        let limit = transaction.limit?;
+        let has_stalled = match limit.fence {
+            Some(_) => self.contacts.is_silent(self.now, limit.writer),
+            None => self.clock.has_given_up_on(self.now, self.time, limit.writer),
+        };
+        let is_excused = transaction.is_bulk && self.is_excused(limit.writer, self.now);
+        (has_stalled && !is_excused).then(|| limit.refusal(self.time))
+    }
+
+    /// The refusal for a transaction whose time is up. One that is running in the background stops by itself.
+    pub fn overdue(&self, transaction: &Transaction, fences: &Fences) -> Option<Refusal> {
+        if self.now < transaction.deadline {
+            return None;
+        }
+        let blamed = match transaction.state() {
+            State::InBackground => return None,
+            _ if transaction.has_timeout => None,
+            // A peer that answers is only slow, or was asked too late because the transaction had queued.
+            State::Waiting(Blocker::Grants(fence)) => {
+                let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
+                fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
+            }
+            State::Waiting(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|it| it.refusal(self.time)),
+            State::Waiting(Blocker::Clock(_)) => Some(self.behind(self.clock.slowest().unwrap_or(self.site))),
+            _ => None,
+        };
+        Some(blamed.unwrap_or(Refusal::TimedOut))
+    }
+
+    /// The refusal, if any of `peers` has been out of reach at some time after `since`.
+    pub fn lost_among(&self, peers: &[SiteId], since: Moment, is_bulk: bool) -> Option<Refusal> {
+        let is_awaited = |peer| is_bulk && self.is_excused(peer, since);
+        let is_missing = |peer| self.contacts.has_been_silent(self.now, since, peer) && !is_awaited(peer);
+        let is_lost = |&peer: &SiteId| is_missing(peer) || self.sender.is_reseeding(peer);
+        peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
+    }
+
+    /// Whether each of the transaction's eager peers has answered since shortly before it arrived. A fence that stands,
+    /// that a COMMIT has taken over, or whose grant came through relays, proves nothing about the link to a peer now.
+    /// Yet a write that begins well after a cut must be refused.
+    pub fn has_heard_from_peers(&self, transaction: &Transaction) -> bool {
+        transaction.peers.iter().all(|&peer| self.contacts.was_reachable_at(transaction.arrived, peer))
+    }
+
+    /// Whether the transaction is no work for the near future: it is in a queue whose members run one by one, or it
+    /// waits for a site that is too slow to keep to the tides.
+    pub fn is_dormant(&self, transaction: &Transaction) -> bool {
+        match *transaction.state() {
+            State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_) | Blocker::Room) => true,
+            State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
+            State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),
+            _ => false,
+        }
+    }
+
+    /// A bulk load's time does not run out while large transactions are holding up the sites around it.
+    pub fn bear_with_strain(&self, transaction: &mut Transaction, tuning: &Tuning) {
+        if transaction.is_bulk && !transaction.has_timeout && self.strain.is_anywhere(self.now) {
+            let waited = self.time.since(transaction.began);
+            let patience = tuning.wait_max.min(tuning.aside_time_max.saturating_sub(waited));
+            transaction.deadline = transaction.deadline.max(self.now + patience);
+        }
+    }
+
+    /// Whether `site` warned of its silence, be that going on now or over `since`.
+    fn is_excused(&self, site: SiteId, since: Moment) -> bool {
+        self.strain.lasts_past(if self.contacts.is_silent(self.now, site) { self.now } else { since }, site)
+    }
+
+    /// The site's own clock is behind, because of `site`.
+    fn behind(&self, site: SiteId) -> Refusal {
+        Refusal::Behind { owner: None, site, lag: self.time.since(self.tick) }
+    }
+}
