@@ -15,6 +15,9 @@ pub enum DiskError {
     /// What is on the disk is not what was written. The node must start again from an empty disk.
     #[error("the data is corrupt: {0}")]
     Corrupt(String),
+    /// The data is sound, but comes from another cluster. It must be set aside whole, and kept.
+    #[error("the data is not this cluster's: {0}")]
+    Foreign(String),
     #[error("the disk is full: {0}")]
     Full(String),
     /// The disk was full and has room again, but the store takes no more writes until it is opened again.
@@ -109,10 +112,61 @@ pub struct HardState {
     pub vote: u64,
 }
 
+/// Tells one Raft group's log from any other's, such as that of the same site in an earlier cluster. A group that was
+/// founded later has a greater id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId(pub u64);
+
+/// What the restart rule keeps beside the log. An empty disk gives the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryState {
+    pub log_id: Option<LogId>,
+    /// The latest entry that the node knew to be committed. It may be past the end of the log.
+    pub committed: EntryId,
+    /// Whether the node has been a voter with this log. Until then, the log may lack entries that the node acknowledged
+    /// with an earlier disk.
+    pub is_complete: bool,
+}
+
+/// What can still be told of a log that has been set aside. The default is for one of which nothing can be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostLog {
+    pub log_id: Option<LogId>,
+    pub term: Term,
+    pub last: Option<EntryId>,
+    pub committed: EntryId,
+    /// Whether its node is known to have acknowledged nothing after `last`.
+    pub is_complete: bool,
+}
+
+impl LostLog {
+    /// One record for two logs that the same node has set aside. Of two groups' logs, the later group's counts.
+    pub fn merge(self, other: Self) -> Self {
+        if self.log_id.is_some() && other.log_id.is_some() && self.log_id != other.log_id {
+            return Self { is_complete: false, ..if self.log_id > other.log_id { self } else { other } };
+        }
+        Self {
+            log_id: self.log_id.or(other.log_id),
+            term: self.term.max(other.term),
+            last: self.last.max(other.last),
+            committed: self.committed.max(other.committed),
+            is_complete: self.is_complete && other.is_complete,
+        }
+    }
+}
+
+impl From<LogState> for LostLog {
+    fn from(state: LogState) -> Self {
+        let RecoveryState { log_id, committed, is_complete } = state.recovery;
+        Self { log_id, term: state.hard_state.term, last: Some(state.last), committed, is_complete }
+    }
+}
+
 /// The outline of a log. An empty disk gives the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogState {
     pub hard_state: HardState,
+    pub recovery: RecoveryState,
     /// The entry just before the first that is kept.
     pub trimmed: EntryId,
     /// The last entry, or `trimmed` if none is kept.
@@ -139,4 +193,5 @@ pub struct LogWrite {
     /// Consecutive entries. They replace every entry from the first one's index on.
     pub entries: Vec<LogEntry>,
     pub hard_state: Option<HardState>,
+    pub recovery: Option<RecoveryState>,
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
 
 use crate::{
-    AsideJob, AsideResult, Batch, Log, LogIndex, LogWrite, Message, Outcome, Request, Store, Ticket, Tuning, View,
+    AsideJob, AsideResult, Batch, Log, LogIndex, LogWrite, LostLog, Message, Outcome, Request, Store, Term, Ticket,
+    Tuning, View,
 };
 
 /// All that a node starts from.
@@ -20,6 +21,8 @@ pub struct Setup {
     pub seed: u64,
     /// Members of this site that an operator has declared gone for good. A restart does not wait to hear from them.
     pub lost_members: Vec<u8>,
+    /// An operator's consent that the site goes on without committed entries, unless it has since passed this term.
+    pub accepted_loss: Option<Term>,
     pub executor: Arc<dyn Executor>,
     /// All that both disks hold at the start must be durable.
     pub store: Arc<dyn Store>,
@@ -59,11 +62,13 @@ pub enum Input {
     /// Whether the disk is too nearly full to take more writes from clients.
     DiskFull(bool),
     /// This node started empty because its data was damaged, and still keeps that data. Must come before any poll.
-    DataSetAside,
+    DataSetAside(LostLog),
     /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
     WallClock(Tick),
     /// The node is about to stop: it should let another lead.
     HandOver,
+    /// The node leaves its site's Raft group for good. End the process once [`crate::Status::has_stopped`].
+    Stop,
 }
 
 pub enum Output {

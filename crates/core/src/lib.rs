@@ -32,8 +32,8 @@ mod tuning;
 pub use aside::{AsideJob, AsideResult};
 pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
 pub use disk::{
-    Batch, DiskError, EntryId, HardState, Log, LogEntry, LogIndex, LogState, LogWrite, RecordWrite, Store, Term,
-    Version, Visit,
+    Batch, DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecordWrite,
+    RecoveryState, Store, Term, Version, Visit,
 };
 pub use driver::{Apply, Input, Output, Setup};
 pub use memory::{MemoryLog, MemoryStore};

@@ -118,6 +118,7 @@ impl MemoryLog {
             entries.extend(change.entries.iter().cloned());
         }
         state.hard_state = change.hard_state.unwrap_or(state.hard_state);
+        state.recovery = change.recovery.unwrap_or(state.recovery);
         state.last = entries.last().map_or(state.trimmed, |entry| entry.id);
     }
 }

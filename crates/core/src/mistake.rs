@@ -24,6 +24,16 @@ pub enum Mistake {
     AcknowledgeBeforeSync,
     /// A node votes before anyone has vouched for its disk.
     VoteWithEmptyDisk,
+    /// A restarted majority goes on from its best log, although a disk shows that later entries were committed.
+    ForgetWhatWasCommitted,
+    /// A member that is declared lost is taken to have had nothing that the others lack.
+    TrustLostMember,
+    /// A node joins its site with the log of another cluster.
+    JoinWithForeignDisk,
+    /// A node that was stopped gracefully votes at once, whatever disk it comes back with.
+    TrustAnyDiskAfterStop,
+    /// A member vouches for a graceful stop to every later incarnation, and not only to the next.
+    VouchTwice,
     /// A holder acts on a lift at once, and takes the updates that it covered later.
     LiftBeforeUpdate,
     /// A writer goes on using a fence for a little of the time by which it has postponed it.

@@ -15,6 +15,12 @@ pub struct Status {
     pub voter: bool,
     /// Whether it has caught up since it started, and so answers clients.
     pub serving: bool,
+    /// What the site is waiting for, and what an operator can do, if it will not get well by itself.
+    pub advice: Option<String>,
+    /// Whether the site is known to have every committed entry of the data that this node has set aside.
+    pub covers_set_aside: bool,
+    /// Whether a graceful stop has done all that it can, so that the process may end.
+    pub has_stopped: bool,
     pub leader: Option<String>,
     pub term: u64,
     pub log_first: u64,

@@ -23,9 +23,16 @@ pub(crate) type Sites = SmallVec<[SiteId; 8]>;
 pub(crate) struct StreamNumber(pub u64);
 
 /// Drawn at random when a site first starts. A site that has lost every disk draws another, and so cannot pass off
-/// its new stream as the old one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// its new stream as the old one. A site that was founded later has a greater one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage(pub u64);
+
+impl Lineage {
+    /// The wall clock in milliseconds, and then 20 random bits.
+    pub fn new(wall: Tick, random: u64) -> Self {
+        Self((wall.0 / 1000) << 20 | random >> 44)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {

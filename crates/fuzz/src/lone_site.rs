@@ -33,6 +33,7 @@ impl LoneSite {
             tuning: Tuning { aside_time_max: STEP, ..Tuning::default() },
             seed: 0,
             lost_members: Vec::new(),
+            accepted_loss: None,
             executor,
             store: store.clone(),
             log: log.clone(),

@@ -61,6 +61,11 @@ pub struct NodeArguments {
     #[arg(long = "lost-member", value_name = "NODE")]
     pub lost_members: Vec<String>,
 
+    /// Lets a site that waits for an operator go on without the acknowledged writes that its sound disks lack. Give
+    /// the number from the node's log. It has no effect once the site has held another election
+    #[arg(long, value_name = "TERM")]
+    pub accept_loss: Option<u64>,
+
     /// Listen or call beyond loopback without --tls, although anyone on the network can then read and alter all traffic
     #[arg(long)]
     pub allow_unencrypted_network: bool,

@@ -1,7 +1,7 @@
 //! The main thread's wait for a signal, and the orderly stop that follows.
 //!
-//! Nothing here bears on safety: a node may be killed at any moment. It only spares clients an election, and the
-//! next start a long replay.
+//! Nothing here bears on safety: a node may be killed at any moment. It only spares clients an election and the
+//! next start a long replay, and lets the node rejoin while another of its site is dead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +70,13 @@ impl Lifetime {
             }
         };
         let _ = timeout(HAND_OVER_TIME_MAX, handed_over).await;
+        self.mailbox.post(Event::Input(Input::Stop));
+        let stopped = async {
+            while !self.mailbox.status().await.0.has_stopped {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let _ = timeout(HAND_OVER_TIME_MAX, stopped).await;
         if let Err(error) = tokio::task::spawn_blocking(move || self.disk.folder().store().flush()).await? {
             warn!(%error, "cannot flush the store; the next start will replay the log");
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use tidemark_core::{Input, Node, Setup, Tuning};
+use tidemark_core::{Input, Node, Setup, Term, Tuning};
 use tidemark_front::{FrontConfig, SqlExecutor};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -76,8 +76,8 @@ impl Parts {
     fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
         let mut node = self.start_node(executor.clone());
-        if self.disk.folder().has_set_aside() {
-            self.disk.expect(node.handle(clock::now(), Input::DataSetAside));
+        for lost in self.disk.folder().lost_logs() {
+            self.disk.expect(node.handle(clock::now(), Input::DataSetAside(lost)));
         }
         let Self { arguments, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
@@ -86,7 +86,7 @@ impl Parts {
             Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
-        tokio::spawn(disk.clone().delete_set_aside_once_caught_up(views.clone()));
+        tokio::spawn(disk.clone().delete_set_aside_once_caught_up(views.clone(), mailbox.clone()));
 
         let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
         let around = Surroundings {
@@ -135,6 +135,7 @@ impl Parts {
             tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
             lost_members: self.config.lost_members.clone(),
+            accepted_loss: self.arguments.accept_loss.map(Term),
             executor,
             store: self.disk.watch(folder.store()),
             log: folder.log(),

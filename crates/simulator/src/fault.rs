@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId, Tick};
-use tidemark_core::{Input, Node, Outcome, Setup};
+use tidemark_core::{Input, Node, Outcome, Setup, Term};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
@@ -31,6 +31,8 @@ pub enum Fault {
     SlowDisk(NodeId, Duration),
     DiskFull(NodeId, bool),
     HandOver(NodeId),
+    /// The last step of a graceful stop: the node leaves Raft. A kill follows.
+    Stop(NodeId),
     /// Sets the wall clock seconds or an hour off, either way, until the next start.
     ClockJump(NodeId),
     /// Sets the wall clock to this, for good.
@@ -39,6 +41,8 @@ pub enum Fault {
     BackUp(NodeId),
     /// An operator tells the node's site, from each member's next start on, that the node is gone for good.
     DeclareLost(NodeId),
+    /// An operator agrees, from the node's next start on, that its site goes on from this term without lost entries.
+    AcceptLoss(NodeId, Term),
 }
 
 /// The disk that a node comes back with.
@@ -94,6 +98,11 @@ impl Simulation {
                 self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
                 self.perform(node, Task::Input(Input::HandOver))?;
             }
+            Fault::Stop(node) => {
+                self.machine_mut(node).process.iter_mut().for_each(|process| process.is_leaving = true);
+                self.perform(node, Task::Input(Input::Stop))?;
+            }
+            Fault::AcceptLoss(node, term) => self.machine_mut(node).accepted_loss = Some(term),
             Fault::BackUp(node) => {
                 self.machines[node.site.index()][usize::from(node.member)].disk.back_up(&mut self.dice)
             }
@@ -137,6 +146,7 @@ impl Simulation {
             tuning: self.mix.tuning.clone(),
             seed: self.dice.seed(),
             lost_members: self.machine(node).lost_members.clone(),
+            accepted_loss: self.machine(node).accepted_loss,
             executor: Arc::new(Interpreter),
             store,
             log: self.machine(node).disk.log.clone(),
@@ -203,6 +213,8 @@ impl Simulation {
             Fault::SetWallClock(node, wall) => format!("the wall clock of {} is set to {wall:?}", self.name(*node)),
             Fault::ClockJump(node) => format!("the wall clock of {} jumps", self.name(*node)),
             Fault::HandOver(node) => format!("{} hands over", self.name(*node)),
+            Fault::Stop(node) => format!("{} leaves Raft", self.name(*node)),
+            Fault::AcceptLoss(node, term) => format!("{} accepts the loss in {term:?}", self.name(*node)),
             Fault::BackUp(node) => format!("{} is backed up", self.name(*node)),
         }
     }

@@ -25,6 +25,7 @@ pub struct Machine {
     pub process: Option<Process>,
     pub starts: u32,
     pub lost_members: Vec<u8>,
+    pub accepted_loss: Option<tidemark_core::Term>,
     /// What its wall clock would have shown when the run began.
     pub wall_zero: Tick,
     /// Whether a script has set it, so that a start leaves it alone.

@@ -51,6 +51,8 @@ pub enum Kind {
     /// Only in the seeds that have wrong wall clocks anyway, as it blunts the check of reported lags.
     ClockJump,
     HandOver,
+    /// A node stops gracefully and comes back, perhaps with a bad disk and more than once, while another is away.
+    GracefulStop,
 }
 
 impl Kind {
@@ -72,6 +74,7 @@ impl Kind {
         Self::FalseAlarm,
         Self::ClockJump,
         Self::HandOver,
+        Self::GracefulStop,
     ];
 }
 
@@ -132,6 +135,7 @@ impl Simulation {
                 let notice = self.dice.millis(0..=200);
                 self.restart(node, notice, length, Return::Intact);
             }
+            Kind::GracefulStop => self.stop_gracefully(node, length),
         }
         Ok(())
     }
@@ -179,6 +183,32 @@ impl Simulation {
             let disk = if is_lost { self.dice.pick(&[Return::Old, Return::Empty]) } else { Return::Intact };
             let length = length / 2 + self.dice.up_to(length / 2);
             self.during(length, Fault::Crash(node), Fault::Start(node, disk));
+        }
+    }
+
+    fn stop_gracefully(&mut self, node: NodeId, length: Duration) {
+        let (notice, linger, absence) =
+            (self.dice.millis(0..=100), self.dice.millis(0..=150), self.dice.millis(0..=400));
+        let (stopped, back) = (notice + linger, notice + linger + absence);
+        self.schedule(Duration::ZERO, Event::Fault(Fault::BackUp(node)));
+        self.schedule(Duration::ZERO, Event::Fault(Fault::HandOver(node)));
+        self.schedule(notice, Event::Fault(Fault::Stop(node)));
+        let disk = self.dice.pick(&[Return::Intact, Return::Intact, Return::Old, Return::Empty]);
+        self.restart(node, stopped, absence, disk);
+        self.schedule(stopped, Event::Fault(Fault::BackUp(node)));
+        if self.dice.chance(0.5) {
+            let again = back + self.dice.millis(0..=800);
+            self.restart(node, again, Duration::ZERO, Return::Old);
+        }
+        let other = self.dice.pick(&self.members_of(&[node.site]));
+        let from = self.dice.up_to(back);
+        match self.dice.below(3) {
+            _ if other == node => {}
+            0 => self.restart(other, from, back + length, Return::Intact),
+            1 => {
+                self.directions(vec![node], vec![other]).into_iter().for_each(|cut| self.cut(cut, from, back + length))
+            }
+            _ => self.cut_node(other).into_iter().for_each(|cut| self.cut(cut, from, back + length)),
         }
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidemark_core::{DiskError, Log};
+use tidemark_core::{DiskError, Log, LostLog};
 
 use crate::budget::Budget;
 use crate::error::{At, corrupt};
@@ -94,6 +94,12 @@ impl DataFolder {
 
     pub fn has_set_aside(&self) -> bool {
         DAMAGED.iter().any(|name| self.path.join(name).exists())
+    }
+
+    /// What can still be told of each log that has been set aside.
+    pub fn lost_logs(&self) -> Vec<LostLog> {
+        let folders = DAMAGED.iter().map(|name| self.path.join(name)).filter(|folder| folder.exists());
+        folders.map(|folder| DiskLog::salvage(&folder.join(LOG))).collect()
     }
 
     /// Call this only once the node has caught up from its site.

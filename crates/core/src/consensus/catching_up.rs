@@ -2,22 +2,13 @@
 //! snapshot if the leader's log no longer reaches it.
 
 use raft::{INVALID_ID, StateRole};
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::NodeId;
 
 use super::wire::{Letter, RaftMessage};
-use super::{Consensus, Incarnation, raft_id};
+use super::{Consensus, raft_id};
 use crate::{EntryId, LogIndex, Output, Term};
 
 impl Consensus {
-    /// Tells `member`, which may be this node, that `entry` was proposed after it started and is committed.
-    pub fn admit(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
-        if incarnation == self.incarnation() {
-            self.handle_admitted(entry);
-        } else if self.members.incarnation_of(member) == Some(incarnation) {
-            self.send(member, Letter::Admitted(entry));
-        }
-    }
-
     pub fn wants_snapshot(&self, applied: LogIndex) -> bool {
         self.is_fetching_snapshot && !self.is_leader() && applied.0 > self.raft.raft.raft_log.committed
     }
@@ -35,27 +26,6 @@ impl Consensus {
         }
         let snapshot = raft.store().snapshot_at(applied);
         raft.restore(snapshot);
-    }
-
-    pub(super) fn recover(&mut self, now: Moment) {
-        if self.is_voter() {
-            return;
-        }
-        if let Some(term) = self.recovery.consult(self.condition(), &self.members) {
-            tracing::info!("a majority has restarted, and every member has been heard: the most advanced may lead");
-            self.join(term);
-            self.campaign_soon(now, self.node.member);
-        }
-        let log = &self.raft.raft.raft_log;
-        let synced = EntryId { term: Term(log.term(log.persisted).unwrap_or(0)), index: LogIndex(log.persisted) };
-        self.recovery.note_synced(synced);
-    }
-
-    pub(super) fn handle_admitted(&mut self, entry: EntryId) {
-        if !self.recovery.has_joined() {
-            self.join(entry.term);
-        }
-        self.recovery.admit(entry);
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.
@@ -83,15 +53,6 @@ impl Consensus {
         let is_behind = self.raft.raft.raft_log.committed < base.index.0;
         if is_behind && self.leader() == Some(member) && !std::mem::replace(&mut self.is_fetching_snapshot, true) {
             self.outbox.push(Output::FetchSnapshot { from: NodeId { member, ..self.node } });
-        }
-    }
-
-    /// Starts to take part, in no term before `term`. It may have voted in that one and forgotten, so it does not again.
-    fn join(&mut self, term: Term) {
-        let raft = &mut self.raft.raft;
-        raft.become_follower(raft.term.max(term.0), INVALID_ID);
-        if raft.vote == INVALID_ID && raft.term > 0 {
-            raft.vote = raft.id;
         }
     }
 }

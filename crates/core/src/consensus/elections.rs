@@ -9,19 +9,20 @@ use tidemark_base::Moment;
 use super::members::Condition;
 use super::wire::Letter;
 use super::{Consensus, raft_id};
+use crate::DiskError;
 use crate::leader::longest_strain;
 use crate::network_time::NetworkTime;
 
 impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
-    pub fn tick(&mut self, now: Moment, time: NetworkTime) {
-        self.recover(now);
+    pub fn tick(&mut self, now: Moment, time: NetworkTime) -> Result<(), DiskError> {
+        self.recover(now)?;
         let may_campaign = self.is_voter() && !self.is_leaving;
         if self.campaign_at.take_if(|at| *at <= now).is_some() && may_campaign && self.leader().is_none() {
             self.raft.campaign().expect("a local message is never refused");
         }
         if now < self.tick_at {
-            return;
+            return Ok(());
         }
         self.tick_at = now + self.tuning.heartbeat;
         // A leader that is handing over needs the count, to give up on a successor.
@@ -49,6 +50,8 @@ impl Consensus {
         for member in self.members.others() {
             self.greet(now, member, None, time);
         }
+        self.log_advice(now);
+        Ok(())
     }
 
     /// A closed connection to the leader nearly always means that it has died. A wrong guess costs only a pre-vote.
@@ -96,7 +99,7 @@ impl Consensus {
         }
         let matched = |&member: &u8| self.raft.raft.prs().get(raft_id(member)).map(|progress| progress.matched);
         let fit = |&member: &u8| {
-            let is_better = |it: Condition| it.is_voter && (self.is_leaving || !it.is_disk_full);
+            let is_better = |it: Condition| it.report.is_voter && (self.is_leaving || !it.is_disk_full);
             self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(is_better)
         };
         if let Some(successor) = self.members.others().filter(fit).max_by_key(matched) {

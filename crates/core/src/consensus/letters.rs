@@ -28,7 +28,7 @@ impl Consensus {
         match self.members.open(member, addressed)? {
             Letter::Hello(_) => {}
             Letter::Errand(errand) => return Some(News::Errand(from, errand)),
-            Letter::Admitted(entry) => self.handle_admitted(entry),
+            Letter::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Letter::Raft(message) => self.handle_raft(member, message),
             Letter::Committed(entry) if self.recovery.has_joined() && !self.is_leader() => {
@@ -51,21 +51,23 @@ impl Consensus {
         stranger: Option<(Incarnation, Moment)>,
         time: NetworkTime,
     ) {
+        let keeper = self.stop.as_ref().and_then(|stop| stop.keeper);
         let hello = Hello {
             sent: now,
             echo: Moment(0),
             time: time.shared(now),
             condition: self.condition(),
             wants_admission: self.wants_admission(),
+            has_joined: self.recovery.has_joined(),
+            incarnations: Vec::new(),
+            final_state: keeper.filter(|&(keeper, _)| keeper == member).map(|(_, state)| state),
+            voucher: None,
         };
         self.outbox.push(self.members.greeting(member, stranger, hello));
     }
 
     pub(super) fn condition(&self) -> Condition {
-        let log = &self.raft.raft.raft_log;
-        let last = EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) };
-        let (is_voter, is_disk_full) = (self.is_voter(), self.is_disk_full);
-        Condition { is_voter, is_disk_full, has_set_aside: self.has_set_aside && !is_voter, term: self.term(), last }
+        Condition { report: self.report(), is_disk_full: self.is_disk_full }
     }
 
     fn handle_hello(
@@ -84,12 +86,18 @@ impl Consensus {
         if let Some(heard) = hello.time {
             time.hear(now, heard, Duration::ZERO);
         }
+        // Should the others lose their disks before the entry gets here, this one will still show that it is missing.
+        let state = hello.condition.report.state;
+        if state.log_id.is_some() && state.log_id == self.recovery.state().log_id {
+            self.recovery.note_committed(state.committed);
+        }
         if !was_known {
             self.forget_progress(member);
             self.recovery.member_restarted();
             self.greet(now, member, None, *time);
         }
-        hello.wants_admission.then_some(News::WantsAdmission(addressed.from))
+        let may_admit = hello.has_joined || self.members.has_announced(member);
+        (hello.wants_admission && may_admit).then_some(News::WantsAdmission(addressed.from))
     }
 
     pub(super) fn handle_raft(&mut self, member: u8, message: RaftMessage) {

@@ -3,15 +3,26 @@
 //! Every message names the run of its sender and of its receiver, and is dropped unless both are current. So nothing
 //! that a member promised before a restart is counted after the restart is known, and nothing said to the earlier
 //! run is believed by the later.
+//!
+//! This is also where the final state of a member that stopped gracefully is kept. It becomes a *voucher* for that
+//! member's next incarnation only if no other incarnation can have taken part in Raft in between. To be sure of that,
+//! the keeper must hear of every incarnation that does. A census includes the keeper; and in a group of three, a leader
+//! admits an incarnation only after the third member has had a hello that names it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Moment, NodeId, Tick};
 
+use super::census::Report;
+use super::recovery::FinalState;
 use super::wire::Letter;
+use crate::Output;
 use crate::message::Body;
-use crate::{EntryId, Output, Term};
+
+/// Two other incarnations are as bad for a voucher as any greater number.
+const RIVALS_MAX: usize = 3;
 
 /// One run of a node, from a start to the next crash. Random, since an old disk would repeat a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,17 +43,20 @@ pub(super) struct Hello {
     pub time: Option<Tick>,
     pub condition: Condition,
     pub wants_admission: bool,
+    pub has_joined: bool,
+    /// By member, the incarnation that the sender is talking to.
+    pub incarnations: Vec<Option<Incarnation>>,
+    /// The sender has stopped gracefully, and asks the receiver to keep this.
+    pub final_state: Option<FinalState>,
+    /// Where the receiver's previous incarnation stopped.
+    pub voucher: Option<FinalState>,
 }
 
 /// What a member says of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Condition {
-    pub is_voter: bool,
+    pub report: Report,
     pub is_disk_full: bool,
-    /// Whether its real data lies set aside as damaged, so that its log says nothing of what it once held.
-    pub has_set_aside: bool,
-    pub term: Term,
-    pub last: EntryId,
 }
 
 pub(super) struct Members {
@@ -51,6 +65,8 @@ pub(super) struct Members {
     silence: Duration,
     /// By member. This node's own place stays empty.
     known: Vec<Option<Member>>,
+    /// By member: the incarnations besides the known one that may be later than it, and when each was last heard of.
+    rivals: Vec<BTreeMap<Incarnation, Moment>>,
 }
 
 struct Member {
@@ -58,11 +74,18 @@ struct Member {
     known_since: Moment,
     /// Its latest hello, which it sent after it had heard from this run.
     hello: Hello,
+    /// The final state of the incarnation just before this one.
+    voucher: Option<FinalState>,
 }
 
 impl Members {
     pub fn new(node: NodeId, size: u8, incarnation: Incarnation, silence: Duration) -> Self {
-        Self { node, incarnation, silence, known: (0..size).map(|_| None).collect() }
+        let (known, rivals) = (0..size).map(|_| (None, BTreeMap::new())).unzip();
+        Self { node, incarnation, silence, known, rivals }
+    }
+
+    pub fn size(&self) -> usize {
+        self.known.len()
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -86,8 +109,29 @@ impl Members {
         Some(self.get(member)?.hello.condition)
     }
 
+    pub fn is_voter(&self, member: u8) -> bool {
+        self.condition(member).is_some_and(|it| it.report.is_voter)
+    }
+
+    /// Whether `member` has had a hello that was sent at `moment` or later.
+    pub fn has_heard_since(&self, member: u8, moment: Moment) -> bool {
+        self.get(member).is_some_and(|known| known.hello.echo >= moment)
+    }
+
+    /// Whether every member that could be keeping a final state for `member` has been told of its current incarnation.
+    pub fn has_announced(&self, member: u8) -> bool {
+        let Some(known) = self.get(member) else { return false };
+        let is_told = |other| other == member || self.has_heard_since(other, Moment(known.known_since.0 + 1));
+        self.size() != 3 || self.others().all(is_told)
+    }
+
+    /// Where other members say that this node's previous incarnation stopped.
+    pub fn vouchers(&self) -> impl Iterator<Item = FinalState> {
+        self.known.iter().flatten().filter_map(|known| known.hello.voucher)
+    }
+
     pub fn is_admitted(&self, member: u8) -> bool {
-        self.get(member).is_some_and(|known| !known.hello.wants_admission)
+        self.get(member).is_some_and(|known| known.hello.has_joined && !known.hello.wants_admission)
     }
 
     pub fn is_reachable(&self, now: Moment, member: u8) -> bool {
@@ -110,9 +154,16 @@ impl Members {
     /// A run replaces the known one only by echoing a hello sent since the known one was adopted. An earlier run had
     /// died by then, so a stray message of its own cannot bring it back.
     pub fn hear(&mut self, now: Moment, member: u8, addressed: &Addressed, hello: &Hello) -> bool {
+        self.hear_of(now, member, addressed.from);
+        for other in self.others().filter(|&other| other != member) {
+            if let Some(&Some(incarnation)) = hello.incarnations.get(usize::from(other)) {
+                self.hear_of(now, other, incarnation);
+            }
+        }
         if addressed.to != Some(self.incarnation) {
             return false;
         }
+        let rivals = &mut self.rivals[usize::from(member)];
         match &mut self.known[usize::from(member)] {
             Some(known) if known.incarnation == addressed.from => {
                 if hello.sent >= known.hello.sent {
@@ -120,15 +171,31 @@ impl Members {
                 }
             }
             Some(known) if hello.echo <= known.known_since => return false,
-            place => *place = Some(Member { incarnation: addressed.from, known_since: now, hello: hello.clone() }),
+            place => {
+                let is_next = rivals.keys().all(|&rival| rival == addressed.from);
+                let voucher = place.as_ref().and_then(|known| known.hello.final_state).filter(|_| is_next);
+                #[cfg(debug_assertions)]
+                let voucher = match crate::Mistake::VouchTwice.is_planted() {
+                    true => place.as_ref().and_then(|known| known.hello.final_state.or(known.voucher)),
+                    false => voucher,
+                };
+                *place = Some(Member { incarnation: addressed.from, known_since: now, hello: hello.clone(), voucher });
+            }
         }
+        // The sender was alive after the moment that it echoes, so any other incarnation heard of by then is earlier.
+        rivals.retain(|&rival, heard_at| rival != addressed.from && *heard_at >= hello.echo);
         true
     }
 
     /// Addresses `hello` to the member's known run, or else to a `stranger` that sent one at the given moment.
     pub fn greeting(&self, member: u8, stranger: Option<(Incarnation, Moment)>, hello: Hello) -> Output {
         let to = stranger.or(self.get(member).map(|known| (known.incarnation, known.hello.sent)));
-        let letter = Letter::Hello(Hello { echo: to.map_or(Moment(0), |(_, sent)| sent), ..hello });
+        let letter = Letter::Hello(Box::new(Hello {
+            echo: to.map_or(Moment(0), |(_, sent)| sent),
+            incarnations: self.known.iter().map(|known| known.as_ref().map(|known| known.incarnation)).collect(),
+            voucher: self.get(member).filter(|_| stranger.is_none()).and_then(|known| known.voucher),
+            ..hello
+        }));
         self.address(member, to.map(|(incarnation, _)| incarnation), letter)
     }
 
@@ -140,6 +207,18 @@ impl Members {
     pub fn open(&self, member: u8, addressed: Addressed) -> Option<Letter> {
         let is_current = addressed.to == Some(self.incarnation) && self.incarnation_of(member) == Some(addressed.from);
         is_current.then_some(addressed.letter)
+    }
+
+    fn hear_of(&mut self, now: Moment, member: u8, incarnation: Incarnation) {
+        if self.incarnation_of(member) == Some(incarnation) {
+            return;
+        }
+        let rivals = &mut self.rivals[usize::from(member)];
+        rivals.insert(incarnation, now);
+        if rivals.len() > RIVALS_MAX {
+            let (&oldest, _) = rivals.iter().min_by_key(|(_, heard_at)| **heard_at).expect("there are several");
+            rivals.remove(&oldest);
+        }
     }
 
     fn address(&self, member: u8, to: Option<Incarnation>, letter: Letter) -> Output {

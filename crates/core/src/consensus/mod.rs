@@ -3,6 +3,7 @@
 //! The rest of the core sees only a log: it proposes entries while it leads, and is handed the committed ones.
 
 mod catching_up;
+mod census;
 mod elections;
 mod letters;
 mod log_window;
@@ -10,6 +11,7 @@ mod members;
 mod reach;
 mod ready;
 mod recovery;
+mod restart;
 mod wire;
 
 use bytes::Bytes;
@@ -24,6 +26,7 @@ use self::members::Members;
 pub(crate) use self::members::{Addressed, Incarnation};
 use self::ready::Syncs;
 use self::recovery::Recovery;
+use self::restart::Stop;
 use self::wire::Letter;
 use crate::message::Errand;
 use crate::{DiskError, EntryId, LogIndex, Output, Role, Setup, Term, Tuning};
@@ -34,7 +37,15 @@ pub(crate) struct Consensus {
     tuning: Tuning,
     random: ChaCha8Rng,
     members: Members,
+    /// By member, for what the operator is told.
+    names: Vec<String>,
     recovery: Recovery,
+    /// Members that an operator has declared gone for good.
+    lost_members: Vec<u8>,
+    accepted_loss: Option<Term>,
+    /// The latest advice for the operator, and when to log it if it still stands.
+    advised: (Option<String>, Option<Moment>),
+    stop: Option<Stop>,
     syncs: Syncs,
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
@@ -44,7 +55,6 @@ pub(crate) struct Consensus {
     is_fetching_snapshot: bool,
     is_leaving: bool,
     pub is_disk_full: bool,
-    pub has_set_aside: bool,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -58,7 +68,8 @@ pub(crate) enum News {
 
 impl Consensus {
     pub fn start(setup: &Setup, applied: EntryId, mut random: ChaCha8Rng) -> Result<Self, DiskError> {
-        let size = setup.plan.placement.nodes(setup.node.site).len() as u8;
+        let placement = &setup.plan.placement;
+        let size = placement.nodes(setup.node.site).len() as u8;
         let (window, repair) = LogWindow::open(setup.log.clone(), applied, size, setup.tuning.recent_bytes as u64)?;
         let election_tick = (setup.tuning.election.as_micros() / setup.tuning.heartbeat.as_micros()).max(2) as usize;
         let config = Config {
@@ -82,7 +93,12 @@ impl Consensus {
             node: setup.node,
             tuning: setup.tuning.clone(),
             members: Members::new(setup.node, size, Incarnation(random.random()), setup.tuning.silence),
-            recovery: Recovery::new(setup.lost_members.clone()),
+            names: placement.nodes(setup.node.site).map(|node| placement.node_name(node)).collect(),
+            recovery: Recovery::new(setup.log.state()?.recovery),
+            lost_members: setup.lost_members.clone(),
+            accepted_loss: setup.accepted_loss,
+            advised: (None, None),
+            stop: None,
             random,
             syncs,
             tick_at: setup.now,
@@ -91,7 +107,6 @@ impl Consensus {
             is_fetching_snapshot: false,
             is_leaving: false,
             is_disk_full: false,
-            has_set_aside: false,
             outbox: Vec::new(),
         })
     }

@@ -27,11 +27,11 @@ impl Consensus {
         let members = &self.members;
         let has_leader = self.reachable_leader(now).is_some();
         let counts = |&member: &u8| {
-            let is_voter = members.condition(member).is_some_and(|it| it.is_voter);
+            let is_voter = members.is_voter(member);
             members.is_reachable(now, member) && (is_voter || has_leader && members.is_admitted(member))
         };
         let own = usize::from(self.is_voter() || has_leader && !self.wants_admission());
-        let is_accounted_for = |member| members.is_reachable(now, member) || self.recovery.is_lost(member);
+        let is_accounted_for = |member| members.is_reachable(now, member) || self.lost_members.contains(&member);
         own + members.others().filter(counts).count() >= members.majority()
             || self.reaches_majority(now) && members.others().all(is_accounted_for)
     }
@@ -43,9 +43,7 @@ impl Consensus {
     }
 
     pub fn has_stand_ins(&self, now: Moment) -> bool {
-        let votes = |&member: &u8| {
-            self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(|it| it.is_voter)
-        };
+        let votes = |&member: &u8| self.members.is_reachable(now, member) && self.members.is_voter(member);
         self.members.others().filter(votes).count() >= self.members.majority().min(self.members.others().count())
     }
 }

@@ -51,6 +51,10 @@ impl Syncs {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn note_beat(&mut self) {
         self.stuck_beats = if self.waiting.is_empty() { 0 } else { self.stuck_beats.saturating_add(1) };
     }
@@ -83,6 +87,7 @@ impl Consensus {
             write.hard_state = Some(hard_state);
         }
 
+        self.note_committed();
         let messages = self.seal_all(ready.take_persisted_messages());
         let synced: Vec<_> = ready.take_committed_entries().into_iter().map(wire::from_raft_entry).collect();
         let number = ready.number();
@@ -126,7 +131,7 @@ impl Consensus {
             let can_catch_up = self.members.is_reachable(now, member) && condition.is_some_and(|it| !it.is_disk_full);
             let factor = if can_catch_up && !self.is_disk_full { CATCH_UP_FACTOR } else { 1 };
             let at_limit = self.raft.store().index_leaving(self.tuning.log_bytes_max.saturating_mul(factor));
-            condition.map_or(at_limit, |it| it.last.index.max(at_limit))
+            condition.map_or(at_limit, |it| it.report.last.index.max(at_limit))
         };
         let through = self.members.others().map(spared_by).min().unwrap_or(flushed);
         let through = through.min(flushed).min(LogIndex(self.raft.raft.raft_log.applied));
@@ -158,6 +163,7 @@ impl Consensus {
     ) {
         let syncs = &mut self.syncs;
         if write.reset.is_some() || write.trim.is_some() || write.hard_state.is_some() || !write.entries.is_empty() {
+            write.recovery = self.recovery.take_change();
             syncs.last_number += 1;
             write.number = syncs.last_number;
             outputs.push(Output::WriteLog(write));

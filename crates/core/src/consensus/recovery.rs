@@ -1,55 +1,91 @@
-//! The restart rule. A node cannot tell a current disk from an old or empty one, so after every start it takes no part
-//! in Raft until the others have vouched for it, in one of two ways.
+//! The restart rule. Raft assumes that a node remembers its votes and the entries that it acknowledged. But a node
+//! cannot tell a current disk from an old, an empty or a foreign one. So after every start it takes no part in Raft
+//! until other members have vouched for it, in one of three ways.
 //!
-//! **Admission.** A leader commits an entry that it proposed after hearing from this run. This node is silent
+//! **Admission.** A leader commits an entry that it proposed after hearing from this incarnation. The node is silent
 //! meanwhile, so a majority without it holds that entry. No candidate that the node voted for and forgot can win any
 //! more, since that majority will refuse it; and a deposed leader could not have committed the entry. The node then
-//! follows, in that term or later, and votes once it holds the entry and so all that it ever acknowledged.
+//! follows, in that term or later, and votes once it holds the entry, and with it all that it ever acknowledged.
 //!
-//! **Everyone.** If too few voters are left to commit anything, the node waits to hear from every member. Whatever was
-//! committed survives on at least one disk, and so is in the most advanced log among them; and no term that the node
-//! took part in is later than the latest among them. It takes that term, votes only for a log at least as advanced as
-//! the best, and is an ordinary voter once its own is.
+//! **A census.** If too few voters are left to commit anything, the node waits to hear from every member, and
+//! [`census`](super::census) decides whether the most advanced of their logs can be trusted to hold every committed
+//! entry. If so, the node takes the latest term that anyone has, votes only for a log at least as advanced as that
+//! best one, and is an ordinary voter once its own is.
 //!
-//! The second way stays shut if so many have set their data aside as damaged that a commit may be on no other disk.
-//! The site would start afresh without it, and they would then delete what an operator could have saved.
+//! **A graceful stop**, in a group of three. A voter that is stopping leaves Raft, and tells one other member its
+//! [`FinalState`]. That member keeps it in memory, and gives it to the next incarnation and to no later one (see
+//! [`members`](super::members)). A node whose disk matches it has forgotten nothing, and votes at once. So a node can
+//! be restarted while another is dead. A group of five does not need this, because three others can admit the node.
+//! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
+//! a disk that had been rolled back.
 
-use super::members::{Condition, Members};
-use crate::{EntryId, LogIndex, Term};
+use serde::{Deserialize, Serialize};
 
+use super::census::Resumption;
+use crate::{EntryId, HardState, LogId, LogIndex, LostLog, RecoveryState};
+
+/// All that a voter had promised when it stopped gracefully.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FinalState {
+    pub log_id: Option<LogId>,
+    pub hard_state: HardState,
+    pub last: EntryId,
+}
+
+/// How far this incarnation has got with the restart rule.
 pub(super) struct Recovery {
-    /// Members that an operator has declared gone for good.
-    lost_members: Vec<u8>,
+    /// As it will be after the next write to the log.
+    state: RecoveryState,
+    /// As the last write left it.
+    written: RecoveryState,
+    lost_log: Option<LostLog>,
     has_joined: bool,
     is_voter: bool,
     admitted: Option<EntryId>,
-    most_advanced: Option<EntryId>,
-    has_complained: bool,
+    /// The end of the most advanced log, according to a census.
+    best: Option<EntryId>,
+    has_stopped: bool,
 }
 
 impl Recovery {
-    pub fn new(lost_members: Vec<u8>) -> Self {
+    pub fn new(state: RecoveryState) -> Self {
         Self {
-            lost_members,
+            state,
+            written: state,
+            lost_log: None,
             has_joined: false,
             is_voter: false,
             admitted: None,
-            most_advanced: None,
-            has_complained: false,
+            best: None,
+            has_stopped: false,
         }
+    }
+
+    pub fn state(&self) -> RecoveryState {
+        self.state
+    }
+
+    /// What this node's disk held before it was set aside, until the new log has made up for it.
+    pub fn lost_log(&self) -> Option<LostLog> {
+        self.lost_log.filter(|_| !self.state.is_complete)
+    }
+
+    /// Whether the site's log is the one that was set aside here, or nothing was set aside.
+    pub fn continues_lost_log(&self) -> bool {
+        self.lost_log.and_then(|lost| lost.log_id).is_none_or(|log_id| Some(log_id) == self.state.log_id)
     }
 
     /// Whether it may follow a leader.
     pub fn has_joined(&self) -> bool {
-        self.has_joined
+        self.has_joined && !self.has_stopped
     }
 
     pub fn is_voter(&self) -> bool {
-        self.is_voter
+        self.is_voter && !self.has_stopped
     }
 
-    pub fn is_lost(&self, member: u8) -> bool {
-        self.lost_members.contains(&member)
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped
     }
 
     pub fn may_vote_for(&self, candidate_last: EntryId) -> bool {
@@ -57,53 +93,71 @@ impl Recovery {
         if crate::Mistake::VoteWithEmptyDisk.is_planted() {
             return true;
         }
-        self.is_voter || self.most_advanced.is_some_and(|best| candidate_last >= best)
+        !self.has_stopped && (self.is_voter || self.best.is_some_and(|best| candidate_last >= best))
+    }
+
+    pub fn wants_census(&self) -> bool {
+        !self.is_voter && !self.has_stopped && self.best.is_none()
     }
 
     /// Even a voter needs admitting: only that shows when it has caught up enough to answer.
     pub fn wants_admission(&self) -> bool {
-        self.admitted.is_none()
+        self.admitted.is_none() && !self.has_stopped
     }
 
     pub fn is_caught_up(&self, applied: LogIndex) -> bool {
         self.is_voter && self.admitted.is_some_and(|entry| entry.index <= applied)
     }
 
+    pub fn note_lost_log(&mut self, lost: LostLog) {
+        self.lost_log = Some(self.lost_log.map_or(lost, |earlier| earlier.merge(lost)));
+    }
+
+    /// Takes `log_id` for this log's own, and says whether it could: a log never changes its id.
+    #[must_use]
+    pub fn identify(&mut self, log_id: LogId) -> bool {
+        *self.state.log_id.get_or_insert(log_id) == log_id
+    }
+
+    /// `entry` is committed, whether or not this node holds it.
+    pub fn note_committed(&mut self, entry: EntryId) {
+        self.state.committed = self.state.committed.max(entry);
+    }
+
     pub fn admit(&mut self, entry: EntryId) {
         self.has_joined = true;
         self.admitted.get_or_insert(entry);
+        self.note_committed(entry);
+    }
+
+    pub fn resume(&mut self, resumption: Resumption) {
+        self.has_joined = true;
+        self.best = Some(resumption.best);
+        self.state.log_id = self.state.log_id.or(resumption.log_id);
+    }
+
+    /// Another member has confirmed that this disk is exactly as the previous incarnation left it.
+    pub fn resume_after_graceful_stop(&mut self) {
+        (self.has_joined, self.is_voter, self.state.is_complete) = (true, true, true);
     }
 
     /// The best log may have been partly in that member's memory, and then nobody would ever match it.
     pub fn member_restarted(&mut self) {
-        self.most_advanced = None;
-    }
-
-    /// If the second way has just opened, returns the term to join in.
-    pub fn consult(&mut self, own: Condition, members: &Members) -> Option<Term> {
-        if self.most_advanced.is_some() {
-            return None;
-        }
-        let mut all = vec![own];
-        for member in members.others().filter(|&member| !self.is_lost(member)) {
-            all.push(members.condition(member)?);
-        }
-        if all.iter().filter(|condition| condition.is_voter).count() >= members.majority() {
-            return None;
-        }
-        let emptied = all.iter().filter(|it| it.has_set_aside || !it.is_voter && it.last.index == LogIndex(0));
-        if emptied.count() >= members.majority().min(all.len()) && all.iter().any(|it| it.has_set_aside) {
-            if !std::mem::replace(&mut self.has_complained, true) {
-                tracing::error!("most of this site's nodes have damaged or empty disks, so it waits for an operator");
-            }
-            return None;
-        }
-        self.has_joined = true;
-        self.most_advanced = all.iter().map(|condition| condition.last).max();
-        all.iter().map(|condition| condition.term).max()
+        self.best = None;
     }
 
     pub fn note_synced(&mut self, last: EntryId) {
-        self.is_voter |= [self.admitted, self.most_advanced].into_iter().flatten().any(|needed| last >= needed);
+        self.is_voter |= [self.admitted, self.best].into_iter().flatten().any(|needed| last >= needed);
+        self.state.is_complete |= self.is_voter;
+    }
+
+    pub fn stop(&mut self) {
+        self.has_stopped = true;
+    }
+
+    /// The state to add to a write that is being made anyway, if it has changed. It never needs a write of its own:
+    /// the entries that it speaks of are in the same write or in a later one.
+    pub fn take_change(&mut self) -> Option<RecoveryState> {
+        (std::mem::replace(&mut self.written, self.state) != self.state).then_some(self.state)
     }
 }

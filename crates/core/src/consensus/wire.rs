@@ -9,15 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use super::members::Hello;
 use crate::message::Errand;
-use crate::{EntryId, LogEntry, LogIndex, Term};
+use crate::{EntryId, LogEntry, LogId, LogIndex, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Letter {
-    Hello(Hello),
+    Hello(Box<Hello>),
     Raft(RaftMessage),
     Committed(EntryId),
     /// This entry was proposed after the receiver started, and is committed.
-    Admitted(EntryId),
+    Admitted {
+        log_id: Option<LogId>,
+        entry: EntryId,
+    },
     /// The leader has nothing before `base`, and believes that the receiver needs it.
     Trimmed {
         term: Term,

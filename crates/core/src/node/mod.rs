@@ -20,8 +20,8 @@ use crate::replica::Replica;
 use crate::site::{Event, SiteState};
 use crate::stream::Lineage;
 use crate::{
-    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogIndex, Outcome, Output, Refusal, Setup, Status,
-    Store, Ticket, TideStatus,
+    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Outcome, Output, Refusal, Setup,
+    Status, Store, Ticket, TideStatus,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -60,10 +60,13 @@ impl Node {
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let replica = Replica::load(context.clone(), setup.store.clone(), time)?;
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
+        let lineage = Lineage::new(setup.wall, random.random());
+        let mut consensus = Consensus::start(&setup, replica.state.applied, random)?;
+        replica.state.frontier.lineage.map_or(Ok(()), |lineage| consensus.identify(LogId(lineage.0)))?;
         Ok(Self {
             id: setup.node,
-            lineage: Lineage(random.random()),
-            consensus: Consensus::start(&setup, replica.state.applied, random)?,
+            lineage,
+            consensus,
             gateway: Gateway::new(context.clone()),
             context,
             time,
@@ -120,9 +123,10 @@ impl Node {
                 self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
             }
             Input::DiskFull(is_full) => self.consensus.is_disk_full = is_full,
-            Input::DataSetAside => self.consensus.has_set_aside = true,
+            Input::DataSetAside(lost) => self.consensus.note_lost_log(lost),
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
             Input::HandOver => self.consensus.hand_over(),
+            Input::Stop => self.consensus.stop(now),
         }
         self.resign_if_deposed(now);
         // Any number of inputs may come before the next poll, and no entry may hold them all.
@@ -135,7 +139,7 @@ impl Node {
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         self.note_running(now);
-        self.consensus.tick(now, self.time);
+        self.consensus.tick(now, self.time)?;
         self.resign_if_deposed(now);
         self.take_office(now);
         for (_, result) in self.announced.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
@@ -190,6 +194,9 @@ impl Node {
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving(),
+            advice: self.consensus.advice(now),
+            covers_set_aside: self.consensus.covers_lost_log(self.replica.state.applied.index),
+            has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
             term: self.consensus.term().0,
             log_first,
@@ -263,6 +270,9 @@ impl Node {
             };
             self.gateway.note_term(id.term);
             for event in &events {
+                if let Event::Found(lineage) = event {
+                    self.consensus.identify(LogId(lineage.0))?;
+                }
                 self.observe(now, id, event, &mut outcomes);
             }
             let record = self.replica.apply(id, events, &mut batch);

@@ -102,17 +102,18 @@ async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next
     Ok(next.run(request).await)
 }
 
-async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     if *admin.stopping.borrow() {
-        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n");
+        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
     }
     if admin.disk.borrow().full {
-        return (StatusCode::SERVICE_UNAVAILABLE, "disk full\n");
+        return (StatusCode::SERVICE_UNAVAILABLE, "disk full\n".into());
     }
-    match admin.views.borrow().is_some() {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
+    if admin.views.borrow().is_some() {
+        return (StatusCode::OK, "ready\n".into());
     }
+    let advice = admin.mailbox.status().await.0.advice;
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", advice.as_deref().unwrap_or("catching up")))
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {

@@ -24,6 +24,7 @@ use watched::WatchedStore;
 pub use writers::{ApplyJob, Writers};
 
 use crate::config::Config;
+use crate::mailbox::Mailbox;
 use crate::process;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
@@ -78,8 +79,15 @@ impl Disk {
     }
 
     /// A node has a view only once it holds all that its site had committed.
-    pub async fn delete_set_aside_once_caught_up(self: Arc<Self>, mut views: watch::Receiver<Option<Arc<View>>>) {
+    pub async fn delete_set_aside_once_caught_up(
+        self: Arc<Self>,
+        mut views: watch::Receiver<Option<Arc<View>>>,
+        mailbox: Arc<Mailbox>,
+    ) {
         if self.folder.has_set_aside() && views.wait_for(Option::is_some).await.is_ok() {
+            if !mailbox.status().await.0.covers_set_aside {
+                return warn!("another cluster's data is kept in damaged-*; delete it when it is no longer needed");
+            }
             tokio::task::spawn_blocking(move || match self.folder.delete_set_aside() {
                 Ok(()) => info!("caught up, so the damaged data has been deleted"),
                 Err(error) => warn!(%error, "cannot delete the damaged data"),
@@ -115,14 +123,14 @@ impl Disk {
         let _first = self.failing.lock();
         let path = self.path.display();
         match error {
-            DiskError::Corrupt(reason) if self.is_replicated => {
+            DiskError::Corrupt(reason) | DiskError::Foreign(reason) if self.is_replicated => {
                 error!(%path, %error, "starting again from an empty disk");
                 match self.folder.condemn(reason) {
                     Ok(()) => process::restart(),
                     Err(error) => error!(%path, %error, "cannot mark the data as corrupt; empty the folder by hand"),
                 }
             }
-            DiskError::Corrupt(_) => error!(%path, %error, "stopping. {ONLY_COPY}"),
+            DiskError::Corrupt(_) | DiskError::Foreign(_) => error!(%path, %error, "stopping. {ONLY_COPY}"),
             DiskError::NeedsReopen(_) => {
                 warn!(%path, %error, "there is room on the disk again; restarting");
                 process::restart()

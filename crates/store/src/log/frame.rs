@@ -10,7 +10,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tidemark_core::{EntryId, HardState, LogEntry, LogIndex, LogState, LogWrite, Term};
+use tidemark_core::{EntryId, HardState, LogEntry, LogIndex, LogState, LogWrite, RecoveryState, Term};
 
 pub const ALIGNMENT: usize = 8;
 pub const ENTRY_HEADER_BYTES: usize = 12;
@@ -32,6 +32,7 @@ pub struct Change {
     pub reset: Option<EntryId>,
     pub trim: Option<EntryId>,
     pub hard_state: Option<HardState>,
+    pub recovery: Option<RecoveryState>,
     pub last: Option<EntryId>,
     /// Of the data of each entry up to `last`.
     pub lengths: Vec<u32>,
@@ -53,6 +54,7 @@ impl Outline {
             reset: write.reset,
             trim: write.trim,
             hard_state: write.hard_state,
+            recovery: write.recovery,
             last: write.entries.last().map(|entry| entry.id),
             lengths: write.entries.iter().map(length).collect(),
         };

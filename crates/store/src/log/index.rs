@@ -111,5 +111,6 @@ pub fn state_after(mut state: LogState, change: &Change) -> LogState {
         state.last = last;
     }
     state.hard_state = change.hard_state.unwrap_or(state.hard_state);
+    state.recovery = change.recovery.unwrap_or(state.recovery);
     state
 }

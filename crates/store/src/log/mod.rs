@@ -6,6 +6,7 @@
 mod frame;
 mod index;
 mod recovery;
+mod salvage;
 mod segment;
 mod supply;
 
@@ -13,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite};
+use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite, LostLog};
 
 use self::frame::{Frame, Outline};
 use self::index::Index;
@@ -58,6 +59,11 @@ impl DiskLog {
         let result = self.append(&mut tail, writes);
         tail.error = result.clone().err();
         result
+    }
+
+    /// What can still be told of the log in `folder`, however damaged it is. Changes nothing.
+    pub fn salvage(folder: &Path) -> LostLog {
+        salvage::salvage(folder)
     }
 
     /// A new log has one empty frame, which tells it from one that has lost everything.

@@ -1,6 +1,6 @@
 //! `tidemark status`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use serde::Serialize;
@@ -98,6 +98,8 @@ impl Site {
 fn show_site(name: &str, site: &Site) {
     say!("{name}: {}", site.leader.as_ref().map_or("NO LEADER".into(), |leader| format!("led by {leader}")));
     show_list("nodes", site.nodes.iter().map(describe_node));
+    let advice: BTreeSet<_> = site.statuses().filter_map(|status| status.core.advice.clone()).collect();
+    show_list("WAITING", advice.into_iter());
     let best = leader(site.statuses()).or_else(|| site.statuses().max_by_key(|status| status.core.applied));
     if let Some(NodeStatus { core, .. }) = best {
         let left_behind = core.left_behind.iter().map(|site| format!("has left {site} behind"));
@@ -182,7 +184,7 @@ fn show_summary(sites: &BTreeMap<String, Site>, faults: &Faults) {
     let serving = sites.values().flat_map(Site::statuses).filter(|status| status.core.serving).count();
     let nodes: usize = sites.values().map(|site| site.nodes.len()).sum();
     say!("{led} of {} sites have a leader, and {serving} of {nodes} nodes serve.", sites.len());
-    let list = |names: &std::collections::BTreeSet<String>| names.iter().cloned().collect::<Vec<_>>().join(",");
+    let list = |names: &BTreeSet<String>| names.iter().cloned().collect::<Vec<_>>().join(",");
     faults.cuts.iter().for_each(|cut| say!("Fault: nothing gets from {} to {}.", list(&cut.from), list(&cut.to)));
     faults.slow_ms.iter().for_each(|(site, ms)| say!("Fault: {site} sends with {ms} ms of extra delay."));
     if faults.jitter_ms > 0.0 {

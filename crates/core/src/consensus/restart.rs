@@ -1,0 +1,262 @@
+//! Applies the restart rule (see [`super::recovery`]) to Raft, and tells the operator when a group cannot go on.
+
+use std::time::Duration;
+
+use raft::INVALID_ID;
+use tidemark_base::Moment;
+
+use super::census::{self, Obstacle, Report};
+use super::recovery::FinalState;
+use super::wire::Letter;
+use super::{Consensus, Incarnation};
+use crate::{DiskError, EntryId, HardState, LogId, LogIndex, LostLog, Term};
+
+/// Reports are a heartbeat apart, so an obstacle is logged only once it has lasted for this long.
+const OBSTACLE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A graceful stop that is under way.
+pub(super) struct Stop {
+    pub at: Moment,
+    /// The one member that is asked to keep the final state. There is never a second.
+    pub keeper: Option<(u8, FinalState)>,
+}
+
+impl Consensus {
+    /// Tells `member`, which may be this node, that `entry` was proposed after it started and is committed.
+    pub fn admit(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
+        let log_id = self.recovery.state().log_id;
+        if incarnation == self.incarnation() {
+            self.handle_admitted(log_id, entry);
+        } else if self.members.incarnation_of(member) == Some(incarnation) {
+            self.send(member, Letter::Admitted { log_id, entry });
+        }
+    }
+
+    /// Names the group. The id must come from a committed entry, so that every member gives the same one.
+    pub fn identify(&mut self, log_id: LogId) -> Result<(), DiskError> {
+        match self.recovery.identify(log_id) {
+            true => Ok(()),
+            false => Err(DiskError::Foreign("its rows and its log come from different clusters".into())),
+        }
+    }
+
+    /// This node's log was set aside as damaged or foreign, and is still kept.
+    pub fn note_lost_log(&mut self, lost: LostLog) {
+        self.recovery.note_lost_log(lost);
+    }
+
+    /// Whether the log up to `applied` holds every committed entry that was set aside here.
+    pub fn covers_lost_log(&self, applied: LogIndex) -> bool {
+        self.is_caught_up(applied) && self.recovery.continues_lost_log()
+    }
+
+    /// Leaves Raft for good, so that the next incarnation can prove that it has forgotten nothing.
+    pub fn stop(&mut self, now: Moment) {
+        if self.stop.is_some() {
+            return;
+        }
+        let is_fit = |&member: &u8| self.members.is_reachable(now, member) && self.members.is_voter(member);
+        let keeper = self.members.others().filter(is_fit).max_by_key(|&member| self.leader() == Some(member));
+        let keeper = keeper.filter(|_| self.is_voter() && self.members.size() == 3);
+        self.stop = Some(Stop { at: now, keeper: keeper.map(|member| (member, self.final_state())) });
+        self.recovery.stop();
+        if self.is_leader() {
+            self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
+        }
+        self.tick_at = now;
+    }
+
+    /// Whether a stop has done all that it can: the log is synced, and the keeper has the final state.
+    pub fn has_stopped(&self) -> bool {
+        let is_kept = |stop: &Stop| stop.keeper.is_none_or(|(member, _)| self.members.has_heard_since(member, stop.at));
+        self.stop.as_ref().is_some_and(is_kept) && !self.raft.has_ready() && self.syncs.is_idle()
+    }
+
+    /// Why the group has no leader and what an operator can do about it, unless it will elect one by itself.
+    pub fn advice(&self, now: Moment) -> Option<String> {
+        let is_present = |&member: &u8| self.members.is_reachable(now, member);
+        let voters = self.members.others().filter(is_present).filter(|&member| self.members.is_voter(member)).count();
+        if self.reachable_leader(now).is_some()
+            || self.recovery.has_stopped()
+            || voters + usize::from(self.is_voter()) >= self.members.majority()
+        {
+            return None;
+        }
+        let awaited = self.members.others().filter(|member| !self.lost_members.contains(member));
+        let absent: Vec<_> = awaited.filter(|member| !is_present(member)).collect();
+        if absent.is_empty() {
+            return census::decide(&self.reports(), self.members.size()).err().map(|it| self.describe(&it));
+        }
+        Some(format!(
+            "too few of the site's nodes can vote, so it waits to hear from {}. Start them or mend the network. A node \
+             whose disk is gone can start empty; for one that cannot start at all, see --lost-member",
+            self.names(&absent)
+        ))
+    }
+
+    /// Takes the next step towards voting, if there is one.
+    pub(super) fn recover(&mut self, now: Moment) -> Result<(), DiskError> {
+        if self.is_voter() {
+            return Ok(());
+        }
+        self.check_group()?;
+        if !self.recovery.has_joined() && !self.recovery.has_stopped() && self.has_voucher() {
+            tracing::info!("another node confirms that this disk is as a graceful stop left it, so it votes at once");
+            self.recovery.resume_after_graceful_stop();
+            self.campaign_soon(now, self.node.member);
+        }
+        if self.recovery.wants_census() {
+            self.take_census(now);
+        }
+        let log = &self.raft.raft.raft_log;
+        let synced = EntryId { term: Term(log.term(log.persisted).unwrap_or(0)), index: LogIndex(log.persisted) };
+        self.recovery.note_synced(synced);
+        Ok(())
+    }
+
+    /// Logs the advice once, when it has stood for a while.
+    pub(super) fn log_advice(&mut self, now: Moment) {
+        let advice = self.advice(now);
+        if advice != self.advised.0 {
+            self.advised = (advice, Some(now + OBSTACLE_PATIENCE));
+        }
+        if let (Some(advice), Some(_)) = (&self.advised.0, self.advised.1.take_if(|due| *due <= now)) {
+            tracing::error!("{advice}");
+        }
+    }
+
+    pub(super) fn handle_admitted(&mut self, log_id: Option<LogId>, entry: EntryId) {
+        let is_ours = log_id.is_none_or(|log_id| self.recovery.identify(log_id));
+        #[cfg(debug_assertions)]
+        let is_ours = is_ours || crate::Mistake::JoinWithForeignDisk.is_planted();
+        if !is_ours || self.recovery.has_stopped() {
+            return;
+        }
+        if !self.recovery.has_joined() {
+            self.join(entry.term);
+        }
+        self.recovery.admit(entry);
+    }
+
+    /// Records the commit index for the next write. Only an entry of the current term will do: any log that ends at or
+    /// after such an entry holds it, which is not so for an older entry that has been committed late.
+    pub(super) fn note_committed(&mut self) {
+        let log = &self.raft.raft.raft_log;
+        if log.term(log.committed).is_ok_and(|term| Term(term) == self.term()) {
+            self.recovery.note_committed(EntryId { term: self.term(), index: LogIndex(log.committed) });
+        }
+    }
+
+    pub(super) fn report(&self) -> Report {
+        let log = &self.raft.raft.raft_log;
+        Report {
+            is_voter: self.is_voter(),
+            term: self.term(),
+            last: EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) },
+            state: self.recovery.state(),
+            lost_log: self.recovery.lost_log(),
+            accepted_loss: self.accepted_loss,
+        }
+    }
+
+    fn final_state(&self) -> FinalState {
+        let Report { term, last, state, .. } = self.report();
+        FinalState { log_id: state.log_id, hard_state: HardState { term, vote: self.raft.raft.vote }, last }
+    }
+
+    fn has_voucher(&self) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::TrustAnyDiskAfterStop.is_planted() {
+            return self.members.vouchers().next().is_some();
+        }
+        self.members.vouchers().any(|state| state == self.final_state())
+    }
+
+    /// The reports of this node, and of each other that it has heard from and that is not declared lost.
+    fn reports(&self) -> Vec<(u8, Report)> {
+        let others = self.members.others().filter(|member| !self.lost_members.contains(member));
+        let others = others.filter_map(|member| Some((member, self.members.condition(member)?.report)));
+        others.chain([(self.node.member, self.report())]).collect()
+    }
+
+    fn check_group(&self) -> Result<(), DiskError> {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::JoinWithForeignDisk.is_planted() {
+            return Ok(());
+        }
+        match (self.recovery.state().log_id, census::group_of(&self.reports(), self.members.size())) {
+            (Some(own), Some(group)) if own != group => {
+                Err(DiskError::Foreign("the site's other nodes have the data of another cluster than this".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn take_census(&mut self, now: Moment) {
+        let reports = self.reports();
+        let expected = 1 + self.members.others().filter(|member| !self.lost_members.contains(member)).count();
+        let voters = reports.iter().filter(|(_, report)| report.is_voter).count();
+        if reports.len() < expected || voters >= self.members.majority() {
+            return;
+        }
+        let Ok(resumption) = census::decide(&reports, self.members.size()) else { return };
+        if resumption.may_have_lost_entries {
+            tracing::warn!(
+                last_entry = resumption.best.index.0,
+                "most of this site's disks have lost their data. It goes on from the best log that is left, and any \
+                 write that only the lost disks had saved is gone"
+            );
+        } else {
+            tracing::info!("a majority has restarted, and every member has been heard: the most advanced may lead");
+        }
+        self.recovery.resume(resumption);
+        self.join(resumption.term);
+        self.campaign_soon(now, self.node.member);
+    }
+
+    /// Starts to take part, in no term before `term`. It may have voted in that one and forgotten, so it does not again.
+    fn join(&mut self, term: Term) {
+        let raft = &mut self.raft.raft;
+        raft.become_follower(raft.term.max(term.0), INVALID_ID);
+        if raft.vote == INVALID_ID && raft.term > 0 {
+            raft.vote = raft.id;
+        }
+    }
+
+    fn describe(&self, obstacle: &Obstacle) -> String {
+        let choices = |term: &Term| {
+            format!(
+                "Put back a disk that has them, or mend a damaged-* folder. To go on and lose those writes, copy the \
+                 data folders somewhere safe and restart one node with --accept-loss {}",
+                term.0
+            )
+        };
+        let cause = match obstacle {
+            Obstacle::MissingEntry { witnesses, entry, best, term } => format!(
+                "the disks of {} show that log entries up to {} were committed, but the best sound log ends at {}. {}",
+                self.names(witnesses),
+                entry.index.0,
+                best.index.0,
+                choices(term)
+            ),
+            Obstacle::DamagedLogs { members, term } => format!(
+                "most of its disks are damaged or empty, and what was set aside at {} may hold acknowledged writes that \
+                 no sound disk has. {}",
+                self.names(members),
+                choices(term)
+            ),
+            Obstacle::MixedGroups { latest } => format!(
+                "its nodes have data from different clusters, of which the one at {} was made last. Stop the nodes that \
+                 have the wrong data, and give them their own data folders or empty ones",
+                self.names(latest)
+            ),
+        };
+        format!("the site waits for an operator: {cause}")
+    }
+
+    fn names(&self, members: &[u8]) -> String {
+        let mut names: Vec<_> = members.iter().map(|&member| self.names[usize::from(member)].as_str()).collect();
+        names.sort_unstable();
+        names.join(", ")
+    }
+}
