@@ -18,7 +18,7 @@ use crate::error::{Result, fail, sqlstate};
 use crate::trial::give_verdict;
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
-const PAGE_ROWS: usize = 256;
+pub const PAGE_ROWS: usize = 256;
 /// A step goes on to no further page once its entries come to this.
 const STEP_BYTES: usize = 1 << 20;
 

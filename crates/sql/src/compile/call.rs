@@ -75,7 +75,8 @@ impl Compiler<'_> {
             self.unit.callees.len() - 1
         });
         self.volatile_calls += usize::from(function.volatile);
-        self.writing_calls += usize::from(function.volatile);
+        self.uses.calls += 1;
+        self.uses.reads += usize::from(!function.volatile);
         Ok(Resolved::User(Invocation { function, callee: index, arguments }))
     }
 

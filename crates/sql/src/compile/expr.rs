@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
-use super::{Compiler, Restriction, Typed, types_of};
+use super::{Compiler, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
@@ -65,7 +65,7 @@ impl Compiler<'_> {
 
     /// A subquery, with its first column unless it is for `EXISTS`.
     pub fn subquery(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Option<Column>)> {
-        if self.restriction == Restriction::NoSubqueries {
+        if self.refuses_subqueries {
             return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
         }
         let (first_slot, first_reference, volatile_calls) =

@@ -4,10 +4,10 @@ use tidemark_value::{Cast, CastContext, Type, common_type, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
-use super::{Compiler, Restriction, Typed, types_of};
+use super::{Compiler, Typed, types_of};
 use crate::Column;
 use crate::catalog::signature;
-use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::plan::{Expr, Generator, Scan, Source};
 use crate::syntax::tree::{self, Name};
 
@@ -65,10 +65,7 @@ impl Compiler<'_> {
             }
             tree::Source::Table(name) => {
                 let table = self.catalog.existing_table(name)?;
-                if self.restriction == Restriction::NoReadsOf(table.id) {
-                    let what = "reading the table being written, in RETURNING or ON CONFLICT,";
-                    return Err(unsupported(what, "Read it in a statement of its own.").into());
-                }
+                self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
                 (Source::Table(Scan::whole(table, relation.first)), relation)
             }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::join::Joined;
 use super::seek::{Precision, plan_input, precision};
-use super::terms::{conjunction, split_terms};
+use super::terms::{conjunction, push_down, split_terms};
 use crate::plan::{Comparison, Expr, Hashing, Input, Slot, Source};
 
 /// A set of sources, by the order in which they were written.
@@ -114,6 +114,7 @@ impl Waiting {
         if let Source::Table(scan) = &mut source {
             plan_input(scan, &mut filter, references);
         }
+        let filter = push_down(filter, &mut source, &row);
         Input { source, row, filter, hashing, optional, for_update, after: all_of(after) }
     }
 }

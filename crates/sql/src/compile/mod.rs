@@ -35,7 +35,7 @@ mod variable;
 mod with;
 mod write;
 
-use tidemark_base::{Access, TableId};
+use tidemark_base::Access;
 use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, VALUE_BYTES_MAX, Value};
 
 pub use routine::{compile_function, failing_routine};
@@ -79,12 +79,13 @@ struct Compiler<'run> {
     columns_win: bool,
     /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
     references: Vec<Slot>,
-    /// Counted in the same way: all volatile calls, and those to users' functions, which may write.
+    /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
     volatile_calls: usize,
-    writing_calls: usize,
+    uses: Uses,
     /// Of the statement being compiled, if one is.
     memos: Option<Vec<Slot>>,
-    restriction: Restriction,
+    /// In a `CHECK` or a `DEFAULT`.
+    refuses_subqueries: bool,
     in_argument_default: bool,
     nodes: usize,
     /// As the syntax counts it, but through the queries that `WITH` puts in.
@@ -93,13 +94,20 @@ struct Compiler<'run> {
     folding_cost: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Restriction {
-    None,
-    /// In a `CHECK` or a `DEFAULT`.
-    NoSubqueries,
-    /// In a clause that runs between a statement's writes, where a subquery would see some of them.
-    NoReadsOf(TableId),
+/// How often the things that can read or write rows have come up so far.
+#[derive(Clone, Copy, Default)]
+struct Uses {
+    /// Calls of users' functions. Even a `STABLE` one may write, by calling another.
+    calls: usize,
+    /// Tables in `FROM`, and calls of `STABLE` functions, which read as their caller does.
+    reads: usize,
+}
+
+impl Uses {
+    /// Whether what was compiled since `earlier` may read rows after one of its functions has written some.
+    fn may_read_after_call(self, earlier: Self) -> bool {
+        self.calls > earlier.calls && self.reads > earlier.reads
+    }
 }
 
 /// An expression with its type. If that is `Unknown`, the expression is a literal or a parameter.
@@ -167,9 +175,9 @@ impl<'run> Compiler<'run> {
             columns_win: false,
             references: vec![],
             volatile_calls: 0,
-            writing_calls: 0,
+            uses: Uses::default(),
             memos: None,
-            restriction: Restriction::None,
+            refuses_subqueries: false,
             in_argument_default: false,
             nodes: 0,
             depth: 0,
@@ -185,8 +193,10 @@ impl<'run> Compiler<'run> {
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.
     fn data(&mut self, data: &tree::Data, hints: &[Type]) -> Result<(Data, Option<Vec<Column>>)> {
+        let earlier = self.uses;
         if let tree::Data::Select(select) = data {
-            let (select, columns) = self.select(select, hints)?;
+            let (mut select, columns) = self.select(select, hints)?;
+            select.keeps_snapshot = self.uses.may_read_after_call(earlier);
             return Ok((Data::Select(select), Some(columns)));
         }
         if let tree::Data::With(queries, write) = data {
@@ -201,6 +211,9 @@ impl<'run> Compiler<'run> {
             tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
         write.memos = self.memos.take().unwrap_or_default();
+        write.row_by_row = self.uses.calls > earlier.calls;
+        // One that changes existing rows also learns from its snapshot whether a function has got to them first.
+        write.keeps_snapshot |= self.uses.may_read_after_call(earlier) || write.row_by_row && !write.kind.only_adds();
         Ok((Data::Write(write), (!columns.is_empty()).then_some(columns)))
     }
 

@@ -33,6 +33,7 @@ pub fn compile_function(
     Ok(Routine {
         title: title(function),
         strict: function.strict,
+        volatile: function.volatile,
         returns_set: function.returns_set,
         results,
         body,
@@ -46,6 +47,7 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
     Routine {
         title: title(function),
         strict: false,
+        volatile: true,
         returns_set: true,
         results: vec![],
         body: vec![Step::Fail(error)],
@@ -84,7 +86,8 @@ impl Compiler<'_> {
             returns = if outputs[0].column.of == Type::Void { Returns::Nothing } else { Returns::Value };
         }
         let mut steps = Vec::new();
-        if returns == Returns::Nothing {
+        // In PostgreSQL, a void function gives an empty string if it is in PL/pgSQL, and NULL if it is in SQL.
+        if returns == Returns::Nothing && !sql {
             steps.push(Step::Assign(plain_target(outputs[0].slot), Expr::Constant(Value::VOID)));
         }
         steps.extend(match function.language {

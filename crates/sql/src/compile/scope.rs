@@ -97,10 +97,11 @@ impl Compiler<'_> {
     ) -> Result<T> {
         use std::mem::{replace, take};
         let scopes = replace(&mut self.scopes, vec![Scope::new(relations, clause)]);
-        let restriction = replace(&mut self.restriction, super::Restriction::NoSubqueries);
+        let refused = replace(&mut self.refuses_subqueries, true);
         let (variables, parameters) = (take(&mut self.variables), take(&mut self.parameters));
         let compiled = compile(self);
-        (self.scopes, self.restriction, self.variables, self.parameters) = (scopes, restriction, variables, parameters);
+        (self.scopes, self.refuses_subqueries, self.variables, self.parameters) =
+            (scopes, refused, variables, parameters);
         compiled
     }
 

@@ -113,7 +113,7 @@ impl Scan {
         Self {
             index: None,
             guard: None,
-            probes: vec![Probe { owner: None, columns: vec![], bounds: vec![] }],
+            probes: vec![Probe { guard: None, owner: None, columns: vec![], bounds: vec![] }],
             owner_filter: None,
             limits_each_range: false,
             decodes_key: true,
@@ -127,7 +127,7 @@ impl Scan {
     fn precision(&self, terms: Vec<&Expr>) -> Precision {
         let unique_width = self.index().filter(|index| index.is_unique()).map_or(self.key().len(), |index| index.width);
         let of = |terms: &Vec<&Expr>| {
-            let (Probe { owner, columns, bounds }, _) = probe(self, terms);
+            let (Probe { owner, columns, bounds, .. }, _) = probe(self, terms);
             let unique = columns.len() + 1 >= unique_width;
             // Nothing is better than one row, so the way to it with the least work wins the tie.
             let (columns, bounded) = if unique { (0, false) } else { (columns.len(), !bounds.is_empty()) };
@@ -286,5 +286,6 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
             Constraint::AnyOf(_) => {}
         }
     }
-    (Probe { owner, columns, bounds }, exact)
+    let guards = terms.iter().filter(|term| term.is_steady(&|slot| scan.holds(slot)) && term.reads_no_table());
+    (Probe { guard: conjunction(guards.map(|&term| term.clone()).collect()), owner, columns, bounds }, exact)
 }

@@ -11,6 +11,7 @@ use super::aggregate::require_order;
 use super::join::Joined;
 use super::output::{Output, default_name};
 use super::scope::Scope;
+use super::terms::{cheapest_first, push_down};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
@@ -38,7 +39,7 @@ impl Compiler<'_> {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
         };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
-        let (first_reference, first_node, writing_calls) = (self.references.len(), self.nodes, self.writing_calls);
+        let (first_reference, first_node) = (self.references.len(), self.nodes);
         let sources = self.sources(written)?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
@@ -46,7 +47,7 @@ impl Compiler<'_> {
         let keys = self.group_keys(&written.group_by, &listed)?;
         self.scope().clause = None;
         let (mut outputs, columns) = self.outputs(&listed, hints)?;
-        let having = self.condition(written.having.as_ref(), "HAVING")?;
+        let having = self.condition(written.having.as_ref(), "HAVING")?.map(cheapest_first);
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
         let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
 
@@ -62,8 +63,7 @@ impl Compiler<'_> {
         }
         let (source, row, filter) = self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
-            buffered: self.writing_calls > writing_calls
-                && matches!(source, Source::Table(_) | Source::Select(_) | Source::Join(_) | Source::Combination(_)),
+            keeps_snapshot: false,
             grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
             for_update: written.locks_rows,
             width: columns.len(),
@@ -97,7 +97,8 @@ impl Compiler<'_> {
         if sources.len() > 1 {
             return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
         }
-        let (source, row) = sources.pop().map_or((Source::Nothing, 0..0), |only| (only.source, only.row));
+        let (mut source, row) = sources.pop().map_or((Source::Nothing, 0..0), |only| (only.source, only.row));
+        let filter = push_down(filter, &mut source, &row);
         Ok((source, row, filter))
     }
 

@@ -8,7 +8,7 @@ use tidemark_value::{CastContext, Type};
 use super::arbiter::arbiters;
 use super::scope::{Relation, Scope};
 use super::seek::plan_write;
-use super::{Compiler, Restriction, Typed};
+use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Check, Table, TableColumn, VERSION};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
@@ -97,12 +97,19 @@ impl Compiler<'_> {
             insert.defaults.push((index, self.default(column)?));
         }
         insert.columns = columns;
+        in_column_order(&mut insert);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
+        let reads = self.uses.reads;
         if let Some(on_conflict) = &written.on_conflict {
             insert.arbiters = arbiters(&table, on_conflict.arbiter.as_ref())?;
             insert.conflict = self.conflict(&table, &relation, on_conflict)?;
         }
-        self.finish_write(table, returning(relation), WriteKind::Insert(insert), &written.target)
+        // ON CONFLICT runs between the writes.
+        let reads_on_conflict = self.uses.reads > reads;
+        let (mut write, columns) =
+            self.finish_write(table, returning(relation), WriteKind::Insert(insert), &written.target)?;
+        write.keeps_snapshot |= reads_on_conflict;
+        Ok((write, columns))
     }
 
     pub fn update(&mut self, written: &tree::Update) -> Result<(Write, Vec<Column>)> {
@@ -180,7 +187,6 @@ impl Compiler<'_> {
         excluded.columns.pop();
         excluded.table = None;
         let first = excluded.first;
-        self.restriction = Restriction::NoReadsOf(table.id);
         Ok(Conflict::Update(first, self.change(table, vec![relation.clone(), excluded], change)?))
     }
 
@@ -203,6 +209,8 @@ impl Compiler<'_> {
             }
             assignments.push((column, self.column_value(value, &table.columns[column])?));
         }
+        // PostgreSQL evaluates them in the order of the columns.
+        assignments.sort_by_key(|(column, _)| *column);
         let assigns = |key: &[usize]| assignments.iter().any(|(column, _)| key.contains(column));
         let indexes = (0..table.indexes.len()).filter(|&index| assigns(&table.indexes[index].key)).collect();
         Ok(Change { filter: None, moves: assigns(&table.key), indexes, assignments })
@@ -220,12 +228,13 @@ impl Compiler<'_> {
         let (row, checks) = (own_name.first, table.checks.iter().filter(|_| !kind.deletes()));
         let checks = checks.map(|check| self.check(&own_name, check)).collect::<Result<_>>()?;
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
-        self.restriction = Restriction::NoReadsOf(table.id);
+        let reads = self.uses.reads;
         let listed = self.expand(&target.returning)?;
         let (returning, columns) = self.outputs(&listed, &[])?;
-        self.restriction = Restriction::None;
+        // RETURNING runs between the writes.
+        let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
-        Ok((Write { table, row, kind, checks, returning, memos: vec![] }, columns))
+        Ok((Write { table, row, kind, checks, returning, memos: vec![], row_by_row: false, keeps_snapshot }, columns))
     }
 
     fn column_value(&mut self, written: &Written, column: &TableColumn) -> Result<Expr> {
@@ -277,4 +286,13 @@ pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
 
 fn returning(row: Relation) -> Scope {
     Scope::new(vec![row], "RETURNING")
+}
+
+/// PostgreSQL evaluates a single row of `VALUES`, with its defaults, in the order of the table's columns.
+fn in_column_order(insert: &mut Insert) {
+    if let (None, [row]) = (&insert.query, &mut insert.rows[..]) {
+        let mut all: Vec<_> = insert.columns.drain(..).zip(row.drain(..)).chain(insert.defaults.drain(..)).collect();
+        all.sort_by_key(|(column, _)| *column);
+        (insert.columns, *row) = all.into_iter().unzip();
+    }
 }

@@ -49,6 +49,8 @@ pub enum Expr {
     /// The array and its two bounds.
     Slice(Box<[Expr; 3]>),
     Subquery(Arc<Subquery>),
+    /// An expression of PL/pgSQL, which is a statement of its own, if that [keeps a snapshot](super::Data::keeps_snapshot).
+    Statement(Box<Expr>),
     /// A part of a function that did not compile. As in PostgreSQL, that matters only once it is reached.
     Fail(SqlError),
 }
@@ -97,7 +99,9 @@ impl Expr {
     pub fn children(&self) -> &[Expr] {
         match self {
             Self::Constant(_) | Self::Slot(_) | Self::Subquery(_) | Self::Fail(_) => &[],
-            Self::Not(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => std::slice::from_ref(one),
+            Self::Not(one) | Self::Statement(one) | Self::Cast(_, one) | Self::Fit(_, _, one) => {
+                std::slice::from_ref(one)
+            }
             Self::Compare(_, two) | Self::Same(two) | Self::Let(_, two) | Self::Element(two) => &two[..],
             Self::Member { operands, .. } | Self::Quantified { operands, .. } => &operands[..],
             Self::Slice(three) => &three[..],
@@ -133,6 +137,17 @@ impl Expr {
             Self::Subquery(subquery) => slots.extend(&subquery.outer),
             _ => self.children().iter().for_each(|child| child.add_slots_read(slots)),
         }
+    }
+
+    /// How costly PostgreSQL takes it to be, in calls of users' functions. Beside one of those, built-in ones are free.
+    pub fn cost(&self) -> usize {
+        let own = match self {
+            Self::Call { .. } => 1,
+            Self::Subquery(subquery) if subquery.memo.is_none() && subquery.kind == SubqueryKind::Scalar => 4,
+            Self::Subquery(subquery) => usize::from(subquery.memo.is_none() && subquery.volatile),
+            _ => 0,
+        };
+        own + self.children().iter().map(Self::cost).sum::<usize>()
     }
 
     pub fn reads_no_table(&self) -> bool {

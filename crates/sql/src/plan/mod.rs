@@ -57,6 +57,17 @@ pub enum Data {
     Write(Write),
 }
 
+impl Data {
+    /// Whether it may read after something has been written, and so needs the rows as they were when it began.
+    #[inline]
+    pub fn keeps_snapshot(&self) -> bool {
+        match self {
+            Self::Select(select) => select.keeps_snapshot,
+            Self::Write(write) => write.keeps_snapshot,
+        }
+    }
+}
+
 /// What a statement or a function needs from outside itself, and may do.
 #[derive(Default)]
 pub struct Unit {

@@ -19,8 +19,8 @@ pub struct Select {
     pub row: Range<Slot>,
     /// What is left of `WHERE` once the source has done its part.
     pub filter: Option<Expr>,
-    /// Whether to finish reading first, because a function that it calls might write what it reads.
-    pub buffered: bool,
+    /// Only if it is a whole statement: see [`super::Data::keeps_snapshot`].
+    pub keeps_snapshot: bool,
     pub for_update: bool,
     pub grouping: Option<Grouping>,
     /// The first `width` are the result. The rest are only for sorting.
@@ -176,6 +176,8 @@ impl Scan {
 /// A set of keys.
 #[derive(Clone)]
 pub struct Probe {
+    /// The terms of its arm of an `OR` that depend on no row. Unless they hold, it has no keys.
+    pub guard: Option<Expr>,
     /// None means every owner held here.
     pub owner: Option<Choice>,
     /// For the key columns after the owner, as far as they are known.

@@ -10,6 +10,8 @@ pub struct Routine {
     /// How an error's context names it.
     pub title: String,
     pub strict: bool,
+    /// Whether its statements see what was written since the calling statement began.
+    pub volatile: bool,
     pub returns_set: bool,
     /// Where the result is when it returns, unless that is a set.
     pub results: Vec<Slot>,

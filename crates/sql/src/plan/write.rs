@@ -14,6 +14,10 @@ pub struct Write {
     pub checks: Vec<Expr>,
     pub returning: Vec<Expr>,
     pub memos: Vec<Slot>,
+    /// Whether it calls a user's function, which must see each row written before the next is worked out.
+    pub row_by_row: bool,
+    /// See [`super::Data::keeps_snapshot`].
+    pub keeps_snapshot: bool,
 }
 
 pub enum WriteKind {
@@ -69,6 +73,10 @@ pub struct Change {
 }
 
 impl WriteKind {
+    pub fn only_adds(&self) -> bool {
+        matches!(self, Self::Insert(Insert { conflict: Conflict::Fail | Conflict::Skip, .. }))
+    }
+
     pub fn deletes(&self) -> bool {
         matches!(self, Self::Delete(..)) || matches!(self, Self::Joined(joined) if joined.change.is_none())
     }

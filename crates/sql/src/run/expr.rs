@@ -29,9 +29,29 @@ impl Machine<'_> {
         Ok(())
     }
 
+    /// Whether a row passes a condition such as `WHERE`. The first term that is false or NULL ends the test.
     #[inline]
     pub fn passes(&mut self, filter: Option<&Expr>) -> Result<bool> {
-        filter.map_or(Ok(true), |filter| Ok(self.truth(filter)? == Some(true)))
+        match filter {
+            None => Ok(true),
+            Some(Expr::And(terms)) => self.passes_all(terms),
+            Some(term) => self.is_true(term),
+        }
+    }
+
+    fn passes_all(&mut self, terms: &[Expr]) -> Result<bool> {
+        self.spend(terms.len())?;
+        for term in terms {
+            if !self.passes(Some(term))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    pub fn is_true(&mut self, condition: &Expr) -> Result<bool> {
+        Ok(self.truth(condition)? == Some(true))
     }
 
     pub fn truth(&mut self, expr: &Expr) -> Result<Option<bool>> {
@@ -98,7 +118,7 @@ impl Machine<'_> {
             }
             Expr::Case(parts) => {
                 let mut rest = &parts[..];
-                while rest.len() > 1 && !self.passes(rest.first())? {
+                while rest.len() > 1 && !self.is_true(&rest[0])? {
                     rest = &rest[2..];
                 }
                 self.value(rest.get(1).unwrap_or(&rest[0]))
@@ -119,6 +139,7 @@ impl Machine<'_> {
                 self.made(slice)
             }
             Expr::Subquery(subquery) => self.memoized(subquery),
+            Expr::Statement(expr) => self.with_snapshot(|machine| machine.value(expr)),
             Expr::Fail(error) => Err(error.clone().into()),
         }
     }

@@ -62,7 +62,9 @@ impl<'run> Machine<'run> {
     fn accumulate(&mut self, grouping: &Grouping, states: &mut [State], held: &mut Held) -> Result {
         let mut arguments = Values::new();
         for (call, state) in grouping.aggregates.iter().zip(states) {
-            if !self.passes(call.filter.as_ref())? {
+            if let Some(filter) = &call.filter
+                && !self.is_true(filter)?
+            {
                 continue;
             }
             arguments.clear();

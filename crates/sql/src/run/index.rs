@@ -11,7 +11,7 @@ use super::scan::{Reading, VisitKey, refused};
 use super::seek::Piece;
 use super::{Held, Machine};
 use crate::catalog::{Catalog, Index};
-use crate::error::Result;
+use crate::error::{Result, unsupported};
 use crate::indexing::{self, Stage};
 
 impl<'run> Machine<'run> {
@@ -88,7 +88,12 @@ impl<'run> Machine<'run> {
         let table = Catalog::new(self.access).indexed_table(name)?;
         let index = table.iter().flat_map(|table| &table.indexes).find(|index| index.name == name);
         let (Some(table), Some(index), Some(owner)) = (&table, index, self.owner_named(owner)) else { return Ok(()) };
-        self.require_unchanging(table)?;
+        if self.snapshots.is_any_kept() {
+            // The new entries would not match the rows that the snapshot shows.
+            return Err(
+                unsupported("building an index inside another statement", "Make it a statement of its own.").into()
+            );
+        }
         let mut progress = indexing::progress(index, owner, self.access)?;
         let advanced = progress.rows.cast_signed() == rows_built;
         if advanced {
@@ -111,15 +116,23 @@ impl<'run> Machine<'run> {
     ) -> Result<Vec<Vec<(Bytes, Bytes)>>> {
         let backward = reading.direction == Direction::Backward;
         let mut found = vec![Vec::new(); spans.len()];
-        indexing::entries_by_scan(&reading.scan.table, index, owner, self.access, |entry, key, _| {
-            let at =
-                spans.partition_point(|span| if backward { span.start > entry.key } else { span.end <= entry.key });
-            if spans.get(at).is_some_and(|span| span.contains(&entry.key)) {
-                held.add(2 * size_of::<Bytes>() + entry.key.len() + key.len())?;
-                found[at].push((entry.key, Bytes::copy_from_slice(key)));
+        let table = &reading.scan.table;
+        let mut row = vec![Value::Null; table.columns.len()];
+        let mut rest = Some(Fragment { table: table.id, owner }.span());
+        while let Some(span) = rest {
+            let page = self.visible_page(&span, Direction::Forward, indexing::PAGE_ROWS)?;
+            for (key, stored) in page.rows {
+                self.spend(16 + 4 * row.len())?;
+                table.decode(&key, &stored.value, self.access.placement(), &mut row)?;
+                let entry = index.entry(owner, &row).key;
+                let at = spans.partition_point(|span| if backward { span.start > entry } else { span.end <= entry });
+                if spans.get(at).is_some_and(|span| span.contains(&entry)) {
+                    held.add(2 * size_of::<Bytes>() + entry.len() + key.len())?;
+                    found[at].push((entry, Bytes::copy_from_slice(&key)));
+                }
             }
-            Ok(true)
-        })?;
+            rest = page.rest;
+        }
         for entries in &mut found {
             self.spend(entries.len() * 16)?;
             entries.sort_unstable_by(|one, other| if backward { other.cmp(one) } else { one.cmp(other) });

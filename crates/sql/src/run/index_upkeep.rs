@@ -26,7 +26,7 @@ impl Machine<'_> {
 
     pub fn remove_entries(&mut self, entries: Entries) -> Result {
         for (_, entry) in entries.into_iter().filter(|(_, entry)| entry.fits()) {
-            self.access.delete(entry.key)?;
+            self.delete_key(entry.key)?;
         }
         Ok(())
     }
@@ -36,7 +36,7 @@ impl Machine<'_> {
             if !entry.fits() {
                 return Err(write.table.indexes[*at].too_long().into());
             }
-            self.access.put(entry.key.clone(), IndexEntry::value(key))?;
+            self.put_key(entry.key.clone(), IndexEntry::value(key))?;
         }
         Ok(())
     }

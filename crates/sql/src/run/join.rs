@@ -8,7 +8,7 @@ use tidemark_value::Value;
 
 use super::expr::Values;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Visit};
+use super::{ALL, Follow, Held, Machine, Visit};
 use crate::error::Result;
 use crate::plan::{Expr, Hashing, Input, Source};
 use crate::stack;
@@ -29,19 +29,6 @@ impl<'run> Machine<'run> {
         let empty = |_| Hashed { owners: HashMap::new(), held: Held::new(self.memory) };
         let mut hashed: Vec<_> = inputs.iter().map(empty).collect();
         self.combine(inputs, &mut hashed, wanted, visit).map(drop)
-    }
-
-    /// The same, but it finishes reading first.
-    pub fn buffered_join(&mut self, inputs: &[Input], wanted: u64, visit: Visit<'_, 'run>) -> Result {
-        let slots = || inputs.iter().flat_map(|input| input.row.clone());
-        let mut buffer = Buffer::new(self.memory);
-        self.join(inputs, wanted, &mut |machine| {
-            buffer.push(&mut slots().map(|slot| machine.slot(slot).clone()).collect::<Values>())
-        })?;
-        std::mem::take(&mut buffer.rows).into_iter().try_for_each(|row| {
-            slots().zip(row).for_each(|(slot, value)| self.set(slot, value));
-            visit(self)
-        })
     }
 
     /// Extends the rows that are in their slots by each of `inputs`, and returns how many combinations it visited.

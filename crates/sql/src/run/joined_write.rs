@@ -1,5 +1,5 @@
-//! Runs `UPDATE ... FROM` and `DELETE ... USING`. The join is read to its end before anything is written, and a row that
-//! matches more than once is written once, from its first match.
+//! Runs `UPDATE ... FROM` and `DELETE ... USING`. A row that matches more than once is written once, from its first
+//! match. Unless the statement goes row by row, the join is read to its end before anything is written.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +27,13 @@ impl<'run> Machine<'run> {
                 return Ok(());
             }
             held.add(2 * size_of::<Bytes>() + key.len())?;
+            if write.row_by_row {
+                // The join may still be matching the old row against others.
+                let mut old: Values = machine.slots[machine.frame + write.row..][..=write.table.columns.len()].into();
+                machine.write_at_once(write, joined.change.as_ref(), &key, sink)?;
+                machine.set_row(write.row, &mut old);
+                return Ok(());
+            }
             keys.push(key);
             rows.push(&mut joined.slots.iter().map(|&slot| machine.slot(slot).clone()).collect::<Values>())
         });
@@ -39,7 +46,7 @@ impl<'run> Machine<'run> {
             Some(change) => self.update_matches(write, joined, change, &matches, sink)?,
             None => self.delete_matches(write, joined, &matches, sink)?,
         }
-        Ok(keys.len() as u64)
+        Ok(seen.len() as u64)
     }
 
     /// In the same steps as a plain `UPDATE`, for the same reasons.
@@ -62,7 +69,8 @@ impl<'run> Machine<'run> {
         for (pending, (_, row)) in all.into_iter().zip(matches) {
             self.recall(joined, row)?;
             self.load(write, &pending.key, &pending.value)?;
-            unchecked.extend(self.put(write, pending, sink)?);
+            unchecked.extend(self.put(write, pending)?);
+            self.returning(write, sink)?;
         }
         unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))
     }
@@ -83,7 +91,7 @@ impl<'run> Machine<'run> {
             self.returning(write, sink)?;
         }
         for (entries, &(key, _)) in all.into_iter().zip(matches) {
-            self.access.delete(key.clone())?;
+            self.delete_key(key.clone())?;
             self.remove_entries(entries)?;
         }
         Ok(())

@@ -9,6 +9,7 @@
 //!   and `views` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, and `group` aggregates them.
 //! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
+//! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //! - `expr` evaluates expressions, and `routine` the steps of a function.
 
 mod combination;
@@ -26,18 +27,19 @@ mod routine;
 mod scan;
 mod seek;
 mod select;
+mod snapshot;
 mod views;
 mod write;
 
 use std::cell::Cell;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-use tidemark_base::{Access, Stop, TableId};
+use tidemark_base::{Access, Stop};
 use tidemark_value::{Context, Value};
 
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
+use snapshot::Snapshots;
 
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
@@ -77,8 +79,7 @@ struct Machine<'run> {
     large_values: LargeValues,
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
-    /// The tables whose existing rows the statements under way are changing.
-    changing: SmallVec<[TableId; 2]>,
+    snapshots: Snapshots<'run>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
     untried: Vec<Trial>,
@@ -98,15 +99,23 @@ pub fn run(
     let mut machine = Machine { founder, ..Machine::new(plan, context, access, &memory) };
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
-    for parameters in parameter_sets {
-        let (parameters, expected) = (parameters.as_ref(), plan.description.parameters.len());
-        if parameters.len() != expected {
-            let message =
-                format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
-            return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
+    let run_all = |machine: &mut Machine<'_>| {
+        for parameters in parameter_sets {
+            let (parameters, expected) = (parameters.as_ref(), plan.description.parameters.len());
+            if parameters.len() != expected {
+                let message =
+                    format!("{} parameters were supplied, but the statement requires {expected}", parameters.len());
+                return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
+            }
+            machine.slots[..expected].clone_from_slice(parameters);
+            tag = stack::with_room(|| machine.action(&mut count, &mut result))?;
         }
-        machine.slots[..expected].clone_from_slice(parameters);
-        tag = stack::with_room(|| machine.action(&mut count, &mut result))?;
+        Result::Ok(())
+    };
+    // All the rows of a COPY are one statement.
+    match &plan.action {
+        Action::Copy(data) if data.keeps_snapshot() => machine.with_snapshot(run_all)?,
+        _ => run_all(&mut machine)?,
     }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
@@ -153,7 +162,7 @@ impl<'run> Machine<'run> {
             memory,
             large_values: LargeValues::default(),
             scratch: Vec::with_capacity(128),
-            changing: SmallVec::new(),
+            snapshots: Snapshots::default(),
             notices: Vec::new(),
             notices_held: Held::new(memory),
             untried: Vec::new(),
@@ -197,10 +206,11 @@ impl<'run> Machine<'run> {
 
     /// Returns how many rows it selected or wrote. A query stops after `wanted`.
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
-        match data {
-            Data::Select(select) => self.select(select, wanted, sink),
-            Data::Write(write) => self.write(write, sink),
-        }
+        let mut run = |machine: &mut Self| match data {
+            Data::Select(select) => machine.select(select, wanted, sink),
+            Data::Write(write) => machine.write(write, sink),
+        };
+        if data.keeps_snapshot() { self.with_snapshot(run) } else { run(self) }
     }
 
     #[inline]

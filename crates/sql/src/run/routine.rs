@@ -77,7 +77,8 @@ impl<'run> Machine<'run> {
         }
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
-        let caller = (self.frame, self.links, self.call_depth);
+        let caller = (self.frame, self.links, self.call_depth, self.snapshots.in_use);
+        self.snapshots.in_use &= !routine.volatile;
         (self.frame, self.links, self.call_depth) = (frame, links, self.call_depth + 1);
         let outcome = if skipped {
             routine.results.iter().for_each(|&slot| self.set(slot, Value::Null));
@@ -86,7 +87,7 @@ impl<'run> Machine<'run> {
             stack::with_room(|| self.steps(&routine.body, set))
         };
         let outcome = outcome.and_then(|_| result(self, routine));
-        (self.frame, self.links, self.call_depth) = caller;
+        (self.frame, self.links, self.call_depth, self.snapshots.in_use) = caller;
         self.slots.truncate(frame);
         outcome.map_err(|error| match error {
             Error::Sql(error) if error.context.as_ref().is_none_or(|context| context.len() < CONTEXT_BYTES_MAX) => {
@@ -112,7 +113,7 @@ impl<'run> Machine<'run> {
             Step::Run(rows, allowed) => self.run_into(rows, *allowed)?,
             Step::If { arms, otherwise } => {
                 for (condition, steps) in arms {
-                    if self.passes(Some(condition))? {
+                    if self.is_true(condition)? {
                         return self.steps(steps, set);
                     }
                 }
@@ -202,7 +203,7 @@ impl<'run> Machine<'run> {
             Ok(if flow == Flow::Exit(label) || flow == Flow::Continue(label) { Flow::Next } else { flow })
         };
         match head {
-            Head::While(condition) => turns(self, None, &mut |machine| machine.passes(Some(condition))),
+            Head::While(condition) => turns(self, None, &mut |machine| machine.is_true(condition)),
             Head::Integers { variable, reverse, bounds, found } => {
                 let mut numbers = self.integers(*reverse, bounds)?;
                 turns(self, Some(*found), &mut |machine| {

@@ -87,27 +87,22 @@ impl<'run> Machine<'run> {
     }
 
     pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
-        match self.access.get(key).map_err(|stop| refusal(stop, reading.writing))? {
+        match self.visible_row(key).map_err(|error| refused(error, reading.writing))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
         }
     }
 
     /// `span` is of the table's rows, or of the entries of the scan's index.
-    pub fn read_range(
-        &mut self,
-        reading: &Reading,
-        mut span: Span,
-        wanted: u64,
-        visit: VisitKey<'_, 'run>,
-    ) -> Result<u64> {
+    pub fn read_range(&mut self, reading: &Reading, span: Span, wanted: u64, visit: VisitKey<'_, 'run>) -> Result<u64> {
         let (mut visited, mut read) = (0, 0);
-        while visited < wanted && !span.is_empty() {
+        let mut rest = Some(span).filter(|span| !span.is_empty());
+        while let Some(span) = rest.filter(|_| visited < wanted) {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
             let page =
-                self.access.scan(&span, reading.direction, limit).map_err(|stop| refusal(stop, reading.writing))?;
+                self.visible_page(&span, reading.direction, limit).map_err(|error| refused(error, reading.writing))?;
             read += page.rows.len() as u64;
             for (key, row) in &page.rows {
                 visited += match reading.scan.index {
@@ -118,9 +113,7 @@ impl<'run> Machine<'run> {
                     return Ok(visited);
                 }
             }
-            if !page.advance(&mut span, reading.direction) {
-                break;
-            }
+            rest = page.rest;
         }
         Ok(visited)
     }

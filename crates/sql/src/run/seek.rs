@@ -50,17 +50,36 @@ impl Machine<'_> {
 
     pub fn pieces(&mut self, scan: &Scan, pieces: &mut Pieces, held: &mut Held) -> Result {
         for probe in &scan.probes {
-            let prefixes = self.prefixes(scan, probe, held)?;
-            if scan.index.is_none() && probe.columns.len() + 1 == scan.table.key.len() {
-                pieces.extend(prefixes.into_iter().map(|start| Piece { start, end: None }));
-            } else {
-                self.ranges(scan, probe, prefixes, pieces, held)?;
+            match self.probe(scan, probe, pieces, held) {
+                // An arm of an OR may have terms that keep every row from reaching the expression that failed. So the
+                // rows are read, and the condition, which is then still whole, fails if one does reach it.
+                Err(Error::Sql(_)) if scan.probes.len() > 1 => {
+                    let owner = match probe.owner.as_ref().map(|owner| self.choice(owner)) {
+                        Some(Err(Error::Stop(stop))) => return Err(stop.into()),
+                        Some(Ok(_)) => probe.owner.clone(),
+                        Some(Err(Error::Sql(_))) | None => None,
+                    };
+                    self.probe(scan, &Probe { guard: None, owner, columns: vec![], bounds: vec![] }, pieces, held)?;
+                }
+                outcome => outcome?,
             }
         }
         self.spend(pieces.len() * 4)?;
         pieces.sort_unstable_by(|left, right| left.start.cmp(&right.start));
         pieces.dedup_by(|next, kept| absorb(kept, next));
         Ok(())
+    }
+
+    fn probe(&mut self, scan: &Scan, probe: &Probe, pieces: &mut Pieces, held: &mut Held) -> Result {
+        if !self.passes(probe.guard.as_ref())? {
+            return Ok(());
+        }
+        let prefixes = self.prefixes(scan, probe, held)?;
+        if scan.index.is_none() && probe.columns.len() + 1 == scan.table.key.len() {
+            pieces.extend(prefixes.into_iter().map(|start| Piece { start, end: None }));
+            return Ok(());
+        }
+        self.ranges(scan, probe, prefixes, pieces, held)
     }
 
     /// Each combination of the probe's owners and known columns.

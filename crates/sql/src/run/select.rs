@@ -44,24 +44,6 @@ impl<'run> Machine<'run> {
         Ok(seen.min(end).saturating_sub(offset))
     }
 
-    /// Visits the rows of the source that pass the filter: at least the first `wanted`.
-    pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
-        if !select.buffered {
-            return self.source(select, direction, wanted, visit);
-        }
-        if let Source::Join(inputs) = &select.source {
-            return self.buffered_join(inputs, wanted, visit);
-        }
-        let mut buffer = Buffer::new(self.memory);
-        self.source(select, direction, wanted, &mut |machine| {
-            buffer.push(&mut machine.slots[machine.frame..][select.row.clone()])
-        })?;
-        buffer.rows.iter_mut().try_for_each(|row| {
-            self.set_row(select.row.start, row);
-            visit(self)
-        })
-    }
-
     pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Result {
         self.spend(rows.len() * rows.len().max(1).ilog2() as usize * 2)?;
         rows.sort_by(|left, right| {
@@ -140,7 +122,8 @@ impl<'run> Machine<'run> {
         buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))
     }
 
-    fn source(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
+    /// Visits the rows of the source that pass the filter: at least the first `wanted`.
+    pub fn rows(&mut self, select: &Select, direction: Direction, wanted: u64, visit: Visit<'_, 'run>) -> Result {
         let filter = select.filter.as_ref();
         match &select.source {
             Source::Table(scan) => {

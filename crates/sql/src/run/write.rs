@@ -1,7 +1,8 @@
 //! Runs `INSERT`, `UPDATE` and `DELETE`.
 //!
-//! A statement must not see its own writes, and [`tidemark_base::Access`] shows them at once. So each works out all
-//! its rows first, and only then writes them.
+//! A statement that calls a user's function goes row by row, as PostgreSQL does, because the function can see which rows
+//! have been written so far. Its own reads then go through a snapshot. Any other statement works out all its rows first
+//! and only then writes them, which needs no snapshot.
 
 use std::collections::BTreeSet;
 
@@ -14,8 +15,8 @@ use super::expr::Values;
 use super::index_upkeep::{Entries, differing, footprint};
 use super::scan::{Reading, refusal};
 use super::{ALL, Buffer, Held, Machine, Sink};
-use crate::catalog::Table;
-use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+
+use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::{Change, Conflict, Expr, Insert, Scan, Write, WriteKind};
 
 /// A changed row that is not yet written.
@@ -40,29 +41,71 @@ impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
-        self.require_unchanging(&write.table)?;
+
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
-        if let WriteKind::Insert(insert @ Insert { conflict: Conflict::Fail | Conflict::Skip, .. }) = &write.kind {
-            return self.insert(write, insert, sink);
-        }
-        self.changing.push(write.table.id);
-        let written = match &write.kind {
+        match &write.kind {
             WriteKind::Insert(insert) => self.insert(write, insert, sink),
+            WriteKind::Update(scan, change) if write.row_by_row => {
+                self.row_by_row(write, scan, change.filter.as_ref(), Some(change), sink)
+            }
+            WriteKind::Delete(scan, filter) if write.row_by_row => {
+                self.row_by_row(write, scan, filter.as_ref(), None, sink)
+            }
             WriteKind::Update(scan, change) => self.update(write, scan, change, sink),
             WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
             WriteKind::Joined(joined) => self.joined_write(write, joined, sink),
-        };
-        self.changing.pop();
-        written
+        }
     }
 
-    /// A statement works out its new rows, and the index entries to remove, before it writes. If a function that it calls
-    /// changed the same rows in between, that change would be lost, and an index would be wrong for good.
-    #[inline]
-    pub fn require_unchanging(&self, table: &Table) -> Checked<()> {
-        if self.changing.contains(&table.id) {
-            let what = format!("writing table {} from inside a statement that changes its rows", table.name);
-            return Err(unsupported(what, "Call the function in a statement of its own."));
+    /// An `UPDATE`, or without a `change` a `DELETE`, that finishes with each row before it looks at the next.
+    #[inline(never)]
+    fn row_by_row(
+        &mut self,
+        write: &Write,
+        scan: &Scan,
+        filter: Option<&Expr>,
+        change: Option<&Change>,
+        sink: Sink<'_, 'run>,
+    ) -> Result<u64> {
+        let mut count = 0;
+        self.scan(
+            &Reading { scan, filter, direction: Direction::Forward, writing: true },
+            ALL,
+            &mut |machine, key| {
+                count += 1;
+                machine.write_at_once(write, change, key, sink).map(|()| 1)
+            },
+        )?;
+        Ok(count)
+    }
+
+    /// Changes or deletes the row that is in the slots, and returns it.
+    pub fn write_at_once(
+        &mut self,
+        write: &Write,
+        change: Option<&Change>,
+        key: &[u8],
+        sink: Sink<'_, 'run>,
+    ) -> Result {
+        let Some(change) = change else {
+            self.require_unwritten(key, "deleted")?;
+            let entries = self.entries(write, key, 0..write.table.indexes.len());
+            self.delete_key(Bytes::copy_from_slice(key))?;
+            self.remove_entries(entries)?;
+            return self.returning(write, sink);
+        };
+        let mut pending = self.changed(write, change, key)?;
+        self.require_unwritten(key, "updated")?;
+        self.leave(&mut pending)?;
+        self.put_unique(write, pending, sink)
+    }
+
+    /// If a function has written the row that its caller is about to replace, one of the two changes would be lost.
+    fn require_unwritten(&self, key: &[u8], verb: &str) -> Checked<()> {
+        if self.snapshots.hides_write_of(key) {
+            let message =
+                format!("tuple to be {verb} was already modified by an operation triggered by the current command");
+            return Err(fail(sqlstate::TRIGGERED_DATA_CHANGE_VIOLATION, message));
         }
         Ok(())
     }
@@ -73,27 +116,34 @@ impl<'run> Machine<'run> {
             self.values(exprs, &mut row)?;
             return self.insert_row(write, insert, &mut row, None, sink);
         }
-        let mut buffer = Buffer::new(self.memory);
-        let mut collect = |machine: &mut Self| {
-            insert.rows.iter().try_for_each(|exprs| {
+        let (mut buffer, mut count) = (Buffer::new(self.memory), 0);
+        let mut take_rows = |machine: &mut Self| {
+            for exprs in &insert.rows {
                 row.clear();
                 machine.values(exprs, &mut row)?;
-                buffer.push(&mut row)
-            })
+                match write.row_by_row {
+                    true => count += machine.insert_row(write, insert, &mut row, None, sink)?,
+                    false => buffer.push(&mut row)?,
+                }
+            }
+            Ok(())
         };
         if let Some((select, first)) = &insert.query {
             self.select(select, ALL, &mut |machine, selected| {
                 machine.set_row(*first, selected);
-                collect(machine)
+                take_rows(machine)
             })?;
         } else {
-            collect(self)?;
+            take_rows(self)?;
         }
         let mut written = matches!(insert.conflict, Conflict::Update(..)).then(BTreeSet::new);
-        buffer.rows.iter_mut().map(|row| self.insert_row(write, insert, row, written.as_mut(), sink)).sum()
+        for row in &mut buffer.rows {
+            count += self.insert_row(write, insert, row, written.as_mut(), sink)?;
+        }
+        Ok(count)
     }
 
-    /// `written` has the keys that this statement has written, if it might come to update one of them.
+    /// `written` has the keys that this statement has written, if it might come to update one of them and keeps no snapshot.
     fn insert_row(
         &mut self,
         write: &Write,
@@ -116,7 +166,8 @@ impl<'run> Machine<'run> {
             (None, _) => Pending { value: self.encode_value(write), key, moved_from: None, stale: vec![], entries },
             (Some(_), Conflict::Fail | Conflict::Skip) => return Ok(0),
             (Some((key, _)), Conflict::Update(..))
-                if written.as_ref().is_some_and(|written| written.contains(&key)) =>
+                if self.snapshots.hides_write_of(&key)
+                    || written.as_ref().is_some_and(|written| written.contains(&key)) =>
             {
                 let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
                 return Err(fail(sqlstate::CARDINALITY_VIOLATION, message).into());
@@ -131,6 +182,7 @@ impl<'run> Machine<'run> {
                     return Ok(0);
                 }
                 let mut pending = self.changed(write, change, &key)?;
+                self.require_unwritten(&key, "updated")?;
                 self.leave(&mut pending)?;
                 pending
             }
@@ -138,10 +190,16 @@ impl<'run> Machine<'run> {
         if let Some(written) = written {
             written.insert(pending.key.clone());
         }
-        if let Some((key, entries)) = self.put(write, pending, sink)? {
+        self.put_unique(write, pending, sink).map(|()| 1)
+    }
+
+    /// Writes the row that is in the slots, checks at once that it is unique, and returns it.
+    #[inline]
+    fn put_unique(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Result {
+        if let Some((key, entries)) = self.put(write, pending)? {
             self.require_unique(write, &key, &entries)?;
         }
-        Ok(1)
+        self.returning(write, sink)
     }
 
     /// The row that `ON CONFLICT` is to deal with, if there is one, and its key.
@@ -182,9 +240,8 @@ impl<'run> Machine<'run> {
             if pending.moved_from.is_some() || !write.returning.is_empty() {
                 self.load(write, &pending.key, &pending.value)?;
             }
-            if let Some(indexed) = self.put(write, pending, sink)? {
-                unchecked.push(indexed);
-            }
+            unchecked.extend(self.put(write, pending)?);
+            self.returning(write, sink)?;
         }
         unchecked.iter().try_for_each(|(key, entries)| self.require_unique(write, key, entries))?;
         Ok(count)
@@ -201,7 +258,7 @@ impl<'run> Machine<'run> {
         })?;
         let count = rows.len() as u64;
         for (key, entries) in rows {
-            self.access.delete(key)?;
+            self.delete_key(key)?;
             self.remove_entries(entries)?;
         }
         Ok(count)
@@ -228,26 +285,26 @@ impl<'run> Machine<'run> {
     #[inline]
     pub fn leave(&mut self, pending: &mut Pending) -> Result {
         if let Some(old_key) = &pending.moved_from {
-            self.access.delete(old_key.clone())?;
+            self.delete_key(old_key.clone())?;
         }
         if pending.stale.is_empty() { Ok(()) } else { self.remove_entries(std::mem::take(&mut pending.stale)) }
     }
 
-    /// Writes a row. If it has moved or is to be returned, it must also be in the slots. If it has new entries, they
+    /// Writes a row. If it has moved, it must also be in the slots. If it has new entries, they
     /// come back with its key, for the caller to check that they are unique.
     #[inline]
-    pub fn put(&mut self, write: &Write, pending: Pending, sink: Sink<'_, 'run>) -> Result<Option<(Bytes, Entries)>> {
+    pub fn put(&mut self, write: &Write, pending: Pending) -> Result<Option<(Bytes, Entries)>> {
         let Pending { key, value, moved_from, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
             return Err(self.duplicate(write, &write.table.key_name, &write.table.key));
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
-        let version = self.access.put(key, value)?;
+        let version = self.put_key(key, value)?;
         if let Some((key, entries)) = &indexed {
             self.add_entries(write, key, entries)?;
         }
         self.set(write.row + write.table.columns.len(), version.cast_signed());
-        self.returning(write, sink).map(|()| indexed)
+        Ok(indexed)
     }
 
     pub fn returning(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result {

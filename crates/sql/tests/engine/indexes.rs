@@ -67,7 +67,7 @@ fn a_function_cannot_move_a_row_under_the_statement_that_called_it() {
         $$ UPDATE copied SET n = 5 WHERE port = 'SGSIN' AND id = 1 RETURNING 6 $$",
         )
         .unwrap();
-    assert_eq!(database.answer("UPDATE copied SET n = meddle() WHERE port = 'SGSIN' AND id = 1"), "0A000");
+    assert_eq!(database.answer("UPDATE copied SET n = meddle() WHERE port = 'SGSIN' AND id = 1"), "27000");
     assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, meddle()) RETURNING n"), "6");
 }
 

@@ -6,7 +6,7 @@ use super::{Body, Enclosing, plain_target, target};
 use crate::catalog::resolve_type;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Expr, Head, Step};
+use crate::plan::{Expr, Head, Rows, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
 use crate::syntax::tree::{Expr as Written, Name};
 
@@ -55,7 +55,11 @@ impl Body<'_, '_> {
     fn head(&mut self, label: Option<&str>, written: &LoopHead) -> Result<Head> {
         Ok(match written {
             LoopHead::While(condition) => Head::While(self.value(condition, Type::Bool)?),
-            LoopHead::Rows { targets, statement } => Head::Rows(Box::new(self.rows(statement, targets)?.0)),
+            LoopHead::Rows { targets, statement } => {
+                // A FOR loop leaves ROW_COUNT as it was.
+                let row_count = self.compiler.allocate(1);
+                Head::Rows(Box::new(Rows { row_count, ..self.rows(statement, targets)?.0 }))
+            }
             LoopHead::Integers { variable, reverse, from, to, by } => {
                 let by = by.as_ref().map_or(Ok(Expr::Constant(1.into())), |by| self.value(by, Type::Int4))?;
                 let bounds = [self.value(from, Type::Int4)?, self.value(to, Type::Int4)?, by];
@@ -65,7 +69,7 @@ impl Body<'_, '_> {
                 head
             }
             LoopHead::Elements { target: name, array } => {
-                let (array, place) = (self.compiler.settled(array)?, self.compiler.assignable(name)?);
+                let (array, place) = (self.settled(array)?, self.compiler.assignable(name)?);
                 let message = || format!("FOREACH expression must yield an array, not type {}", array.of);
                 let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
                 if place.column.of.element().is_some() {

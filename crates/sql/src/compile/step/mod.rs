@@ -11,7 +11,7 @@ mod result;
 use tidemark_value::{Cast, CastContext, Modifier, Type};
 
 use super::variable::{Kind, Place, RowPlaces};
-use super::{Compiler, Restriction, Typed};
+use super::{Compiler, Typed, Uses};
 use crate::Column;
 use crate::error::{Checked, Error, Result, fail, sqlstate, syntax_error};
 use crate::plan::{Expr, Rows, RowsAllowed, Slot, Step, Target};
@@ -129,7 +129,7 @@ impl<'body, 'run> Body<'body, 'run> {
             .of
             .element()
             .ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, format!("\"{name}\" is not an array")))?;
-        let (index, element) = (self.compiler.subscript(index)?, self.value(value, element)?);
+        let (index, element) = (self.lazy_expr(|body| body.compiler.subscript(index))?, self.value(value, element)?);
         Ok(Step::AssignElement(
             place.slot,
             [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)],
@@ -206,7 +206,7 @@ impl<'body, 'run> Body<'body, 'run> {
         otherwise: Option<&[tree::Step]>,
         steps: &mut Vec<Step>,
     ) -> Result {
-        let operand = match operand.map(|operand| self.lazily(|body| body.compiler.settled(operand))).transpose()? {
+        let operand = match operand.map(|operand| self.lazily(|body| body.settled(operand))).transpose()? {
             None => None,
             Some(typed) => {
                 let typed = typed.unwrap_or_else(|error| Typed::new(Expr::Fail(error), Type::Text));
@@ -254,7 +254,21 @@ impl<'body, 'run> Body<'body, 'run> {
     }
 
     fn lazy_expr(&mut self, compile: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
-        Ok(self.lazily(compile)?.unwrap_or_else(Expr::Fail))
+        let earlier = self.compiler.uses;
+        let expr = self.lazily(compile)?.unwrap_or_else(Expr::Fail);
+        Ok(self.as_statement(expr, earlier))
+    }
+
+    /// An expression whose context gives it no type.
+    fn settled(&mut self, written: &Written) -> Result<Typed> {
+        let earlier = self.compiler.uses;
+        let typed = self.compiler.settled(written)?;
+        Ok(Typed { expr: self.as_statement(typed.expr, earlier), ..typed })
+    }
+
+    /// Each expression is a statement of its own. `earlier` are the uses from before it was compiled.
+    fn as_statement(&self, expr: Expr, earlier: Uses) -> Expr {
+        if self.compiler.uses.may_read_after_call(earlier) { Expr::Statement(Box::new(expr)) } else { expr }
     }
 
     fn lazy_step(&mut self, compile: impl FnOnce(&mut Self) -> Result<Step>) -> Result<Step> {
@@ -266,7 +280,7 @@ impl<'body, 'run> Body<'body, 'run> {
         match compile(self) {
             Err(Error::Sql(error)) => {
                 self.compiler.scopes.clear();
-                (self.compiler.memos, self.compiler.restriction) = (None, Restriction::None);
+                self.compiler.memos = None;
                 Ok(Err(error))
             }
             compiled => compiled.map(Ok),

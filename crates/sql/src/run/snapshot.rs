@@ -1,0 +1,145 @@
+//! Which of its own transaction's writes a statement sees.
+//!
+//! As in PostgreSQL, a statement reads the rows as they were when it began, whatever it or its functions write meanwhile.
+//! A `STABLE` function reads as the statement that calls it does. Each statement in a `VOLATILE` function begins anew,
+//! and so sees all that has been written so far, including the rows that its caller has already done.
+//!
+//! [`tidemark_base::Access`] always shows the latest writes. So a statement that may read after a write *keeps a
+//! snapshot*: the earlier contents of each key that is written while it runs. The compiler marks those statements, and
+//! all others pay nothing. Statements nest, and only the innermost can be reading, so the snapshots form a stack.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Row, Span};
+
+use super::scan::refusal;
+use super::{Held, Machine};
+use crate::error::Result;
+
+/// The snapshots of the statements under way.
+#[derive(Default)]
+pub struct Snapshots<'run> {
+    /// Innermost last. A write is recorded in the last, which passes it down when its statement ends.
+    stack: Vec<Snapshot<'run>>,
+    /// Whether reads go through the last. If not, they see every write.
+    pub in_use: bool,
+}
+
+struct Snapshot<'run> {
+    /// Each key that has been written since the statement began, with the row that it had then.
+    earlier: BTreeMap<Bytes, Option<Row>>,
+    held: Held<'run>,
+}
+
+/// Some rows of a span, in the order of the reading, and the part of the span that is still to be read.
+pub struct VisiblePage {
+    pub rows: Vec<(Bytes, Row)>,
+    pub rest: Option<Span>,
+}
+
+impl Snapshots<'_> {
+    pub fn is_any_kept(&self) -> bool {
+        !self.stack.is_empty()
+    }
+
+    /// Whether `key` has been written since the current statement began. False unless that keeps a snapshot.
+    #[inline]
+    pub fn hides_write_of(&self, key: &[u8]) -> bool {
+        self.current().is_some_and(|snapshot| snapshot.earlier.contains_key(key))
+    }
+
+    #[inline]
+    fn current(&self) -> Option<&Snapshot<'_>> {
+        self.stack.last().filter(|_| self.in_use)
+    }
+}
+
+impl Snapshot<'_> {
+    fn record(&mut self, key: Bytes, row: Option<Row>) -> Result {
+        if !self.earlier.contains_key(&key) {
+            let value_bytes = row.as_ref().map_or(0, |row| row.value.len());
+            self.held.add(size_of::<(Bytes, Option<Row>)>() + key.len() + value_bytes)?;
+            self.earlier.insert(key, row);
+        }
+        Ok(())
+    }
+}
+
+impl Machine<'_> {
+    /// Runs a statement that keeps a snapshot. Inside a `STABLE` function it shares that of the calling statement.
+    #[inline(never)]
+    pub fn with_snapshot<T>(&mut self, statement: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.snapshots.in_use {
+            return statement(self);
+        }
+        self.snapshots.stack.push(Snapshot { earlier: BTreeMap::new(), held: Held::new(self.memory) });
+        self.snapshots.in_use = true;
+        let outcome = statement(self);
+        self.snapshots.in_use = false;
+        let Snapshot { earlier, .. } = self.snapshots.stack.pop().expect("pushed above");
+        if let Some(outer) = self.snapshots.stack.last_mut() {
+            self.owed += 16 * earlier.len();
+            earlier.into_iter().try_for_each(|(key, row)| outer.record(key, row))?;
+        }
+        outcome
+    }
+
+    /// The row at `key`, as the current statement sees it.
+    #[inline]
+    pub fn visible_row(&mut self, key: &[u8]) -> Result<Option<Row>> {
+        match self.snapshots.current().and_then(|snapshot| snapshot.earlier.get(key)) {
+            Some(earlier) => Ok(earlier.clone()),
+            None => Ok(self.access.get(key)?),
+        }
+    }
+
+    /// About `limit` rows of `span`, as the current statement sees them. A page may be empty without being the last.
+    pub fn visible_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<VisiblePage> {
+        let (page, mut rest) = (self.access.scan(span, direction, limit)?, span.clone());
+        let rest = page.advance(&mut rest, direction).then_some(rest);
+        let mut rows = page.rows;
+        if let Some(Snapshot { earlier, .. }) = self.snapshots.current().filter(|snapshot| !snapshot.earlier.is_empty())
+        {
+            let covered = match (&rest, direction) {
+                (None, _) => span.start.clone()..span.end.clone(),
+                (Some(rest), Direction::Forward) => span.start.clone()..rest.start.clone(),
+                (Some(rest), Direction::Backward) => rest.end.clone()..span.end.clone(),
+            };
+            rows.retain(|(key, _)| !earlier.contains_key(key));
+            let mut written = 0;
+            for (key, row) in earlier.range(covered) {
+                written += 1;
+                rows.extend(row.clone().map(|row| (key.clone(), row)));
+            }
+            rows.sort_by(
+                |(one, _), (other, _)| if direction == Direction::Forward { one.cmp(other) } else { other.cmp(one) },
+            );
+            self.spend(16 * (written + rows.len()))?;
+        }
+        Ok(VisiblePage { rows, rest })
+    }
+
+    /// Writes a row or an index entry, and returns its `_version`.
+    #[inline]
+    pub fn put_key(&mut self, key: Bytes, value: Bytes) -> Result<u64> {
+        if self.snapshots.is_any_kept() {
+            self.preserve(&key)?;
+        }
+        Ok(self.access.put(key, value)?)
+    }
+
+    #[inline]
+    pub fn delete_key(&mut self, key: Bytes) -> Result {
+        if self.snapshots.is_any_kept() {
+            self.preserve(&key)?;
+        }
+        Ok(self.access.delete(key)?)
+    }
+
+    #[inline(never)]
+    fn preserve(&mut self, key: &Bytes) -> Result {
+        let row = self.access.get(key).map_err(|stop| refusal(stop, true))?;
+        self.snapshots.stack.last_mut().map_or(Ok(()), |snapshot| snapshot.record(key.clone(), row))
+    }
+}
