@@ -27,6 +27,7 @@ pub use budget::{MEMORY_BYTES_DEFAULT, open_files_max};
 pub use error::OpenError;
 pub use folder::DataFolder;
 pub use identity::Identity;
-pub use log::DiskLog;
+pub use log::{DiskLog, LogDamage};
 pub use snapshot::{Checkpoint, Chunk, IncomingSnapshot, StagedSnapshot};
 pub use state::DiskStore;
+pub use uncached::Pace;

@@ -99,9 +99,10 @@ impl Frame {
         Some(Self { outline, checksum, entries_offset: end - entries.len() as u64, end })
     }
 
-    /// Whether a frame, whole or not, was ever begun at `offset`.
-    pub fn was_begun(segment: &[u8], salt: u32, offset: u64) -> bool {
-        decode_header(segment, salt, offset).is_some()
+    /// The first place after `offset` at which a frame, whole or not, was ever begun.
+    pub fn next_begun(segment: &[u8], salt: u32, offset: u64) -> Option<u64> {
+        let mut later = (offset..segment.len() as u64).step_by(ALIGNMENT).skip(1);
+        later.find(|&later| decode_header(segment, salt, later).is_some())
     }
 }
 

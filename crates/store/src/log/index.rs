@@ -88,6 +88,12 @@ impl Index {
         Ok(runs)
     }
 
+    /// The last entry that is stored before `offset` in `segment`, or in an earlier segment.
+    pub fn last_entry_before(&self, segment: u64, offset: u64) -> Option<LogIndex> {
+        let count = self.locations.partition_point(|location| (location.segment, location.offset) < (segment, offset));
+        (count > 0).then(|| LogIndex(self.state.trimmed.index.0 + count as u64))
+    }
+
     fn entry_count(&self) -> usize {
         (self.state.last.index.0 - self.state.trimmed.index.0) as usize
     }

@@ -7,11 +7,13 @@ mod frame;
 mod index;
 mod recovery;
 mod salvage;
+mod scrub;
 mod segment;
 mod supply;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite, LostLog};
@@ -19,6 +21,7 @@ use tidemark_core::{DiskError, Log, LogEntry, LogIndex, LogState, LogWrite, Lost
 use self::frame::{Frame, Outline};
 use self::index::Index;
 use self::recovery::Recovered;
+pub use self::scrub::LogDamage;
 use self::segment::Segment;
 use self::supply::Supply;
 use crate::error::{At, corrupt};
@@ -44,6 +47,8 @@ struct Tail {
     blocks: Blocks,
     /// Of the last write.
     error: Option<DiskError>,
+    /// Whether a scrub has found that a restart could read nothing in this segment, so that it is best left.
+    is_unreadable: bool,
 }
 
 impl DiskLog {
@@ -88,12 +93,13 @@ impl DiskLog {
         // A write that makes no sense must stop the node before it reaches the disk.
         outline.changes.iter().fold(outline.before, index::state_after);
         // With no spare, the segment just grows. And a frame that was refused for lack of room must be written over.
-        if tail.offset + outline.frame_bytes() as u64 > tail.segment.capacity
+        if (tail.offset + outline.frame_bytes() as u64 > tail.segment.capacity || tail.is_unreadable)
             && tail.error.is_none()
             && let Some(next) = self.supply.take()?
         {
             (tail.segment, tail.offset) = (Arc::new(next), BLOCK_BYTES as u64);
             tail.partial_block.clear();
+            tail.is_unreadable = false;
             self.index.write().segments.push_back(tail.segment.clone());
         }
         let is_first_in_segment = tail.offset == BLOCK_BYTES as u64;
@@ -135,7 +141,15 @@ impl Log for DiskLog {
 impl Tail {
     fn new(segment: Arc<Segment>, offset: u64, checksum: u32) -> Result<Self, DiskError> {
         let partial_block = segment.read(offset - offset % BLOCK_BYTES as u64..offset)?.to_vec();
-        Ok(Self { segment, offset, partial_block, checksum, blocks: Blocks::default(), error: None })
+        Ok(Self {
+            segment,
+            offset,
+            partial_block,
+            checksum,
+            blocks: Blocks::default(),
+            error: None,
+            is_unreadable: false,
+        })
     }
 
     fn append(&mut self, outline: Outline, writes: &[LogWrite]) -> Result<Frame, DiskError> {
@@ -148,6 +162,7 @@ impl Tail {
         self.segment.write_durably(self.offset - start as u64, blocks)?;
         blocks[end - end % BLOCK_BYTES..end].clone_into(&mut self.partial_block);
         (self.offset, self.checksum) = (frame.end, frame.checksum);
+        self.segment.frames_end.store(frame.end, Ordering::Release);
         Ok(frame)
     }
 }

@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
@@ -28,6 +29,8 @@ pub struct Segment {
     pub salt: u32,
     /// The file's length when it was opened. Writing below this changes none of the file system's own records.
     pub capacity: u64,
+    /// Where its last durable frame ends.
+    pub frames_end: AtomicU64,
     pub path: PathBuf,
     file: File,
 }
@@ -63,13 +66,17 @@ impl Segment {
         let path = Self::path(folder, number);
         let file = open_direct(&path).at(&path)?;
         let capacity = file.metadata().at(&path)?.len();
-        let mut segment = Self { number, salt: 0, capacity, path, file };
+        let mut segment = Self { number, salt: 0, capacity, frames_end: AtomicU64::new(0), path, file };
         let block = segment.read(0..BLOCK_BYTES as u64)?;
         segment.salt = u32::from_le_bytes(*block.first_chunk().expect("a whole block was read"));
-        match block.starts_with(&header(number, segment.salt)) {
+        match Self::has_header(&block, number, segment.salt) {
             true => Ok(segment),
             false => Err(corrupt(&segment.path, "has a damaged header")),
         }
+    }
+
+    pub fn has_header(contents: &[u8], number: u64, salt: u32) -> bool {
+        contents.starts_with(&header(number, salt))
     }
 
     pub fn read(&self, range: Range<u64>) -> Result<Bytes, DiskError> {

@@ -11,6 +11,7 @@ mod options;
 mod quota;
 mod read;
 mod recent;
+mod scrub;
 mod sweep;
 mod upkeep;
 mod waits;

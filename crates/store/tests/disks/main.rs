@@ -4,6 +4,7 @@ mod crash;
 mod damage;
 mod folder;
 mod log;
+mod scrub;
 mod snapshot;
 mod store;
 mod support;
