@@ -12,7 +12,7 @@ use crate::Retention;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// What is on the disk is not what was written. The node must start again from an empty disk.
+    /// What is on the disk is not what was written.
     #[error("the data is corrupt: {0}")]
     Corrupt(String),
     /// The data is sound, but comes from another cluster. It must be set aside whole, and kept.
@@ -25,6 +25,56 @@ pub enum DiskError {
     NeedsReopen(String),
     #[error("the disk failed: {0}")]
     Failed(String),
+}
+
+/// What a failed checksum has shown to be damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// Anything in the store.
+    Store,
+    /// This entry of the log, and perhaps some before it.
+    Log { entry: LogIndex },
+}
+
+/// The three kinds of write. A driver makes each on a thread of its own, so one may wait while the others go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriteKind {
+    Log,
+    /// A batch, or the replacement of the whole store.
+    Store,
+    Flush,
+}
+
+/// How much of a node's data is set aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// The store alone. The node keeps its log, and with it all that it has promised in Raft.
+    Store,
+    /// The log and the store. The node starts again as if on a new disk.
+    Everything,
+}
+
+/// What a driver does about an error that keeps its node from starting, or from going on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// Start again with the same data, once there is room.
+    Restart,
+    /// Move this part out of the way, and start again with an empty one.
+    SetAside(Part),
+    /// Leave everything as it is, for the operator.
+    Stop,
+}
+
+impl Remedy {
+    /// `part` is the least that is known to contain the fault. A site of one node has nowhere to get its data from, so
+    /// it never sets any aside. After any other failure, a failed sync above all, what the disk holds is not known.
+    pub fn of(error: &DiskError, part: Part, site_size: usize) -> Self {
+        match error {
+            DiskError::Full(_) | DiskError::NeedsReopen(_) => Self::Restart,
+            DiskError::Corrupt(_) | DiskError::Foreign(_) if site_size > 1 => Self::SetAside(part),
+            DiskError::Corrupt(_) | DiskError::Foreign(_) | DiskError::Failed(_) => Self::Stop,
+        }
+    }
 }
 
 /// A row as one transaction left it.

@@ -2,14 +2,24 @@
 //!
 //! The driver's loop is: pass every input that is ready to `handle`, call `poll` once, carry out the outputs, and
 //! sleep until the next input or `wake_at`. The more inputs go before one `poll`, the larger the batches.
+//!
+//! A driver decides nothing about its disks. It does what the outputs say, and reports what came of it:
+//!
+//! | a read or write gives | the driver |
+//! | --- | --- |
+//! | [`DiskError::Full`] | reports [`Input::NoRoom`], and tries the same write again until it succeeds |
+//! | [`DiskError::Corrupt`], from the store | reports [`Input::Damaged`]. After a batch has failed so, it drops every later [`Apply`] until it has replaced the store |
+//! | any other error, or one from the node itself | drops the node, and does as [`crate::Remedy::of`] says |
 
 use std::sync::Arc;
 
 use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
 
+#[cfg(doc)]
+use crate::DiskError;
 use crate::{
-    AsideJob, AsideResult, Batch, Log, LogIndex, LogWrite, LostLog, Message, Outcome, Request, Store, Term, Ticket,
-    Tuning, View,
+    AsideJob, AsideResult, Batch, Damage, Log, LogIndex, LogWrite, LostLog, Message, Outcome, Part, Request,
+    SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
 };
 
 /// All that a node starts from.
@@ -49,20 +59,29 @@ pub enum Input {
     Cancel(Ticket),
     /// Every [`LogWrite`] up to this number is durable.
     LogSynced(u64),
-    /// Every [`Apply`] up to this index has been carried out. Not urgent: it may wait for the next other input.
+    /// The oldest open [`Apply`], whose batch has this index, has been carried out. Not urgent: it may wait for the next
+    /// other input.
     Applied(LogIndex),
-    /// The store would hold every batch up to this index after a power cut.
-    Flushed(LogIndex),
-    /// The snapshot that was asked for is now the node's store, durably. Before swapping it in, the driver must have
-    /// carried out every earlier [`Apply`], and checked [`crate::Node::wants_snapshot`].
-    SnapshotInstalled(Arc<dyn Store>),
-    /// The snapshot that was asked for could not be had, or was no longer wanted.
-    SnapshotFailed,
+    /// Every [`Output::Flush`] up to this number has been carried out.
+    Flushed(u64),
+    /// How the fetch of a snapshot is going.
+    Snapshot(SnapshotId, SnapshotEvent),
+    /// The answer to [`Output::ReplaceStore`]: this is now the node's store, durably.
+    StoreReplaced(Arc<dyn Store>),
     AsideFinished(AsideResult),
-    /// Whether the disk is too nearly full to take more writes from clients.
-    DiskFull(bool),
+    /// The bytes that are free on the disk. To be reported about twice a second.
+    FreeSpace(u64),
+    /// A write of this kind was refused for lack of room, and is being tried again.
+    NoRoom(WriteKind),
+    /// A checksum has failed, on any thread. Damage to a store must not be reported after its [`Input::StoreReplaced`].
+    Damaged {
+        damage: Damage,
+        reason: String,
+    },
     /// This node started empty because its data was damaged, and still keeps that data. Must come before any poll.
     DataSetAside(LostLog),
+    /// This node still keeps a damaged store from before it started. Must come before any poll.
+    StoreSetAside,
     /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
     WallClock(Tick),
     /// The node is about to stop: it should let another lead.
@@ -84,14 +103,34 @@ pub enum Output {
         ticket: Ticket,
         outcome: Outcome,
     },
-    /// Make the store durable, so that the log can be trimmed, and then report [`Input::Flushed`].
-    Flush,
-    /// This node is too far behind for the log. Copy the whole store of `from`, and then report the result.
+    /// Give out now the outcomes of every open [`Apply`]. They have committed, and the store may take hours.
+    ReleaseOutcomes,
+    /// The store cannot be trusted. Withdraw the published view, and publish none of those of the open [`Apply`]s. Then
+    /// give out their outcomes.
+    WithdrawView,
+    /// Make durable every batch that has been reported as applied, and then report this number in [`Input::Flushed`].
+    Flush(u64),
+    /// Copy the whole store of `from` to a place of its own, and report how that goes in [`Input::Snapshot`].
     FetchSnapshot {
+        id: SnapshotId,
         from: NodeId,
     },
+    /// Stop that fetch, and delete what it has brought.
+    DiscardSnapshot(SnapshotId),
+    /// To be carried out in order with the [`Apply`]s, and answered with [`Input::StoreReplaced`].
+    ReplaceStore(Replacement),
+    /// Delete all of this kind that has been set aside. To be carried out in order with [`Output::ReplaceStore`].
+    DeleteSetAside(Part),
     /// Run this on another thread, and then report [`Input::AsideFinished`].
     RunAside(AsideJob),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replacement {
+    /// This snapshot, which has been staged. The old store is deleted.
+    Snapshot(SnapshotId),
+    /// An empty store. The old one is damaged, and is set aside.
+    Empty,
 }
 
 /// The effects of committed entries. Write the batch, then publish the view, then give out the outcomes.

@@ -39,8 +39,8 @@ pub(crate) struct Reach {
     pub leader: Option<Term>,
     /// Counting only members that could help to commit.
     pub has_majority: bool,
-    /// Then the log may not get here, nor the outcomes in it.
-    pub is_disk_full: bool,
+    /// The disk is full, hung or damaged. Then the log may not get here, nor the outcomes in it.
+    pub is_disk_blocked: bool,
     /// How far the published view has got. No answer may be ahead of it.
     pub published: Position,
     /// The leader has said that a large commit may keep it silent.
@@ -216,7 +216,7 @@ impl Gateway {
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let expects_outcome = (is_with_leader || reach.is_strained) && !reach.is_disk_full;
+            let expects_outcome = (is_with_leader || reach.is_strained) && !reach.is_disk_blocked;
             let grace = if expects_outcome { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
@@ -232,7 +232,7 @@ impl Gateway {
             }
             true
         });
-        let may_answer = |change: &Spreading| change.position <= reach.published || reach.is_disk_full;
+        let may_answer = |change: &Spreading| change.position <= reach.published || reach.is_disk_blocked;
         let overdue = self.spreading.extract_if(.., |change| now >= change.deadline && may_answer(change));
         outputs.extend(overdue.map(|Spreading { ticket, outcome, .. }| Output::Answer { ticket, outcome }));
     }

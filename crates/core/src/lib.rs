@@ -26,16 +26,17 @@ mod rules;
 mod run;
 mod site;
 mod status;
+mod storage;
 mod stream;
 mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
 pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
 pub use disk::{
-    Batch, DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecordWrite,
-    RecoveryState, Store, Term, Version, Visit,
+    Batch, Damage, DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, Part,
+    RecordWrite, RecoveryState, Remedy, Store, Term, Version, Visit, WriteKind,
 };
-pub use driver::{Apply, Input, Output, Setup};
+pub use driver::{Apply, Input, Output, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
 pub use message::Message;
 #[cfg(debug_assertions)]
@@ -44,5 +45,6 @@ pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{CopyStatus, FenceStatus, Role, Status, StreamStatus, TideStatus};
+pub use status::{CopyStatus, FenceStatus, Role, Status, StorageStatus, StreamStatus, TideStatus};
+pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tuning::Tuning;

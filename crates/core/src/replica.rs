@@ -15,11 +15,21 @@ pub(crate) struct Replica {
     /// The newest view whose batch is known to be in the store, and its index.
     pub view: Arc<View>,
     pub stored: LogIndex,
-    unstored: VecDeque<(LogIndex, Arc<View>)>,
+    /// The entry as of which the state was last saved in the store. A restart from this store, or from a snapshot of it,
+    /// replays the log from there, although the rows may be further on.
+    pub saved: LogIndex,
+    /// The same, counting the batches that are still on their way to the store.
+    saving: LogIndex,
+    unstored: VecDeque<Unstored>,
     retention: Arc<Retention>,
-    /// The entries at which the state was saved, from the last that is known to be durable.
-    saved: VecDeque<LogIndex>,
     requests_ended: u64,
+}
+
+/// A batch that the driver has been given, and what will hold once it is written.
+struct Unstored {
+    applied: LogIndex,
+    saved: LogIndex,
+    view: Arc<View>,
 }
 
 impl Replica {
@@ -44,19 +54,31 @@ impl Replica {
             stored,
             unstored: VecDeque::new(),
             retention,
-            saved: [stored].into(),
+            saved: stored,
+            saving: stored,
             requests_ended: 0,
         })
     }
 
     pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
+        assert_eq!(id.index.0, self.state.applied.index.0 + 1, "entries are applied in order, and none is skipped");
         let tidies = events.iter().any(|event| matches!(event, Event::Tidy(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let record = self.state.apply(self.view.context.placement(), id, events, batch);
         if tidies {
-            self.saved.push_back(id.index);
+            self.saving = id.index;
         }
         record
+    }
+
+    /// Saves the state in `batch`, if it has reached `entry` and was last saved before it. Usually that waits for the
+    /// next tidying, but a site that cannot commit is never tidied.
+    pub fn save_if_past(&mut self, entry: LogIndex, batch: &mut Batch) {
+        let applied = self.state.applied.index;
+        if self.saving < entry && entry <= applied {
+            self.state.save(batch);
+            (self.saving, batch.applied) = (applied, applied);
+        }
     }
 
     /// Completes a batch, and returns the view that will hold once it is written.
@@ -76,26 +98,18 @@ impl Replica {
             time,
             requests_ended: self.requests_ended,
         });
-        self.unstored.push_back((batch.applied, view.clone()));
+        self.unstored.push_back(Unstored { applied: batch.applied, saved: self.saving, view: view.clone() });
         view
     }
 
     pub fn note_stored(&mut self, index: LogIndex) {
-        while let Some(newest) = self.unstored.pop_front_if(|(applied, _)| *applied <= index) {
-            (self.stored, self.view) = newest;
-        }
+        let oldest = self.unstored.pop_front().expect("each batch is reported once");
+        assert_eq!(oldest.applied, index, "batches are written in order");
+        (self.stored, self.saved, self.view) = (oldest.applied, oldest.saved, oldest.view);
     }
 
-    /// Returns the entry from which a restart would now replay the log.
-    pub fn note_flushed(&mut self, index: LogIndex) -> LogIndex {
-        while self.saved.get(1).is_some_and(|&next| next <= index) {
-            self.saved.pop_front();
-        }
-        self.saved[0]
-    }
-
-    /// If flushing the store would let more of the log go, the entry from which the log is needed until then.
-    pub fn flushable_after(&self) -> Option<LogIndex> {
-        self.saved.get(1).is_some_and(|&next| next <= self.stored).then_some(self.saved[0])
+    /// The index of the batch that the store is working on.
+    pub fn storing(&self) -> Option<LogIndex> {
+        self.unstored.front().map(|oldest| oldest.applied)
     }
 }

@@ -17,8 +17,6 @@ pub struct Status {
     pub serving: bool,
     /// What the site is waiting for, and what an operator can do, if it will not get well by itself.
     pub advice: Option<String>,
-    /// Whether the site is known to have every committed entry of the data that this node has set aside.
-    pub covers_set_aside: bool,
     /// Whether a graceful stop has done all that it can, so that the process may end.
     pub has_stopped: bool,
     pub leader: Option<String>,
@@ -37,6 +35,7 @@ pub struct Status {
     pub requests_open: usize,
     /// The size of the stream that is kept for holders.
     pub stream_bytes: u64,
+    pub storage: StorageStatus,
     /// From here on, known only to the leader.
     pub streams: Vec<StreamStatus>,
     pub left_behind: Vec<String>,
@@ -45,6 +44,21 @@ pub struct Status {
     /// Refused since it took office, because it could not have run them in time.
     pub transactions_shed: u64,
     pub tides: TideStatus,
+}
+
+/// How a node's own disk is doing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StorageStatus {
+    /// Whether its log or its store has stopped taking writes, while those of other members go on.
+    pub hung: bool,
+    /// Whether its store was damaged or has fallen behind its log, and has yet to be made whole.
+    pub rebuilding: bool,
+    /// The member from which it is fetching a snapshot.
+    pub snapshot_from: Option<String>,
+    /// Whether it keeps damaged data that its site is not yet known to have.
+    pub set_aside: bool,
+    /// How often it has found damage since it started.
+    pub damage_found: u64,
 }
 
 /// How hot rows are taking turns. The counts are since the leader took office.

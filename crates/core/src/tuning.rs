@@ -69,6 +69,10 @@ pub struct Tuning {
     pub log_bytes_max: u64,
     /// How much log may pile up before the store is flushed and the log trimmed.
     pub flush_bytes: u64,
+    /// With less than this free on its disk, a node refuses writes. The rest is for its own flushes and compactions.
+    pub reserve_bytes: u64,
+    /// How long the fetch of a snapshot may make no progress before another member is asked. It doubles at each timeout.
+    pub snapshot_timeout: Duration,
     /// How much of the stream is kept for a holder that is behind, before it must be reseeded instead.
     pub stream_bytes_max: u64,
     /// The size at which a packet is full.
@@ -125,6 +129,8 @@ impl Default for Tuning {
             shed_from: 500,
             log_bytes_max: 512 << 20,
             flush_bytes: 64 << 20,
+            reserve_bytes: 256 << 20,
+            snapshot_timeout: Duration::from_secs(5),
             stream_bytes_max: 1 << 30,
             packet_bytes: 256 << 10,
             in_flight_bytes_max: 8 << 20,

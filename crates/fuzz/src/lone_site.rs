@@ -75,7 +75,8 @@ impl LoneSite {
                 }
                 Output::Answer { outcome, .. } => answer = Some(outcome),
                 Output::RunAside(job) => self.handle(Input::AsideFinished(job.run(&|| self.now))),
-                Output::Flush | Output::Send { .. } | Output::FetchSnapshot { .. } => {}
+                // It has no peers, and its disks neither fail nor need flushing.
+                _ => {}
             }
         }
         answer

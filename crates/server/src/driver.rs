@@ -1,21 +1,21 @@
 //! The core thread: the loop that the core's `driver` module describes.
 //!
-//! It owns the peer sockets as well as the node, so a message costs one wake-up and no hand-over between threads.
+//! It decides nothing, and never waits for a disk to write. It owns the peer sockets as well as the node, so a message
+//! costs one wake-up and no hand-over between threads.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidemark_core::{DiskError, Input, Node, Outcome, Output, Ticket};
+use tidemark_core::{Input, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
-use tokio::sync::oneshot;
-use tracing::{info, warn};
+use tokio::sync::{oneshot, watch};
 
 use crate::aside::AsidePool;
-use crate::clock;
-use crate::disk::{ApplyJob, Disk, Writers};
+use crate::disk::{Disk, Writers};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::{Arrival, Network, Switchboard};
+use crate::{DiskStatus, clock};
 
 /// Whatever the node says, look around this often: it keeps every timeout small enough for the kernel.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub struct Surroundings {
     pub network: Network,
     pub switchboard: Arc<Switchboard>,
     pub disk: Arc<Disk>,
+    pub disk_status: watch::Sender<DiskStatus>,
     pub writers: Writers,
     pub aside: AsidePool,
 }
@@ -34,17 +35,22 @@ pub struct Driver {
     node: Node,
     around: Surroundings,
     replies: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
-    /// Applies that the apply thread has been given and has not reported.
-    applies_open: usize,
-    /// Waits here until no apply is open.
-    staged: Option<StagedSnapshot>,
+    fetch: Option<Fetch>,
     /// Whether the node has had an input since it was last polled.
     has_news: bool,
 }
 
+/// The snapshot that the node last asked for.
+struct Fetch {
+    id: SnapshotId,
+    /// Dropping this stops the transfer.
+    _wanted: oneshot::Sender<()>,
+    staged: Option<StagedSnapshot>,
+}
+
 impl Driver {
     pub fn new(node: Node, around: Surroundings) -> Self {
-        Self { node, around, replies: FxHashMap::default(), applies_open: 0, staged: None, has_news: true }
+        Self { node, around, replies: FxHashMap::default(), fetch: None, has_news: true }
     }
 
     pub fn run(mut self) -> ! {
@@ -59,8 +65,6 @@ impl Driver {
                     Arrival::Closed(peer) => Input::Disconnected(peer),
                 });
             }
-            self.install_staged();
-            self.leave_if_damaged();
 
             // A wake-up that only releases a delayed message is none of the node's business.
             let now = clock::now();
@@ -93,11 +97,17 @@ impl Driver {
                 self.replies.insert(ticket, reply);
                 self.handle(Input::Submit { ticket, request });
             }
-            Event::Applied(index) => {
-                self.applies_open -= 1;
-                self.handle(Input::Applied(index));
+            Event::FreeSpace(free_bytes) => {
+                self.handle(Input::FreeSpace(free_bytes));
+                self.around.disk_status.send_replace(DiskStatus { free_bytes, full: self.node.is_disk_full() });
             }
-            Event::SnapshotStaged(staged) => self.staged = Some(staged),
+            Event::SnapshotStaged(id, point, staged) => match &mut self.fetch {
+                Some(fetch) if fetch.id == id => {
+                    fetch.staged = Some(staged);
+                    self.handle(Input::Snapshot(id, SnapshotEvent::Staged(point)));
+                }
+                _ => self.around.switchboard.drop_later(staged),
+            },
             Event::Connected { peer, wire } => self.around.network.connected(peer, wire),
             Event::Accepted { peer, wire } => self.around.network.accepted(clock::now(), peer, wire),
             Event::DialFailed(peer) => self.around.network.dial_failed(clock::now(), peer),
@@ -123,51 +133,30 @@ impl Driver {
             Output::WriteLog(write) => self.around.writers.write_log(write),
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
-                let job = ApplyJob { batch: apply.batch, view: apply.view, answers: answers.collect() };
-                self.applies_open += 1;
-                self.around.writers.apply(job);
+                let answers = answers.collect();
+                self.around.writers.apply(apply.batch, apply.view, answers);
             }
             // The client may have gone.
             Output::Answer { ticket, outcome } => drop(self.reply_to(ticket).send(outcome)),
-            Output::Flush => self.around.writers.flush(),
-            Output::FetchSnapshot { from } => self.around.switchboard.fetch_snapshot(from),
+            Output::ReleaseOutcomes => self.around.writers.release_outcomes(),
+            Output::WithdrawView => self.around.writers.withdraw_view(),
+            Output::Flush(number) => self.around.writers.flush(number),
+            Output::FetchSnapshot { id, from } => {
+                self.fetch =
+                    Some(Fetch { id, _wanted: self.around.switchboard.fetch_snapshot(id, from), staged: None });
+            }
+            Output::DiscardSnapshot(id) => self.around.switchboard.drop_later(self.fetch.take_if(|it| it.id == id)),
+            Output::ReplaceStore(Replacement::Snapshot(id)) => {
+                let staged = self.fetch.take_if(|fetch| fetch.id == id).and_then(|fetch| fetch.staged);
+                self.around.writers.install(staged.expect("only a staged snapshot is installed"));
+            }
+            Output::ReplaceStore(Replacement::Empty) => self.around.writers.replace_damaged_store(),
+            Output::DeleteSetAside(part) => self.around.writers.delete_set_aside(part),
             Output::RunAside(job) => self.around.aside.run(job),
         }
     }
 
     fn reply_to(&mut self, ticket: Ticket) -> oneshot::Sender<Outcome> {
         self.replies.remove(&ticket).expect("a request gets exactly one outcome")
-    }
-
-    /// Damage found in a snapshot comes at a bad time, since whoever asked for that has no data either. So this node
-    /// lets another lead, and goes on voting until the others are a majority without it.
-    fn leave_if_damaged(&mut self) {
-        let Some(damage) = self.around.disk.latent_damage.get() else { return };
-        if self.node.has_stand_ins(clock::now()) {
-            self.around.disk.fail(damage);
-        }
-        self.handle(Input::HandOver);
-    }
-
-    /// The one time that this thread waits for a disk: the node must not move between wanting the snapshot and being
-    /// told that it has it. The files are synced already, and a node this far behind holds nobody up.
-    fn install_staged(&mut self) {
-        let Some(staged) = self.staged.take_if(|_| self.applies_open == 0) else { return };
-        let applied = staged.applied();
-        if !self.node.wants_snapshot(applied) {
-            info!(applied = applied.0, "the snapshot is no longer wanted");
-            return self.handle(Input::SnapshotFailed);
-        }
-        match self.around.disk.folder().install(staged) {
-            Ok(store) => {
-                info!(applied = applied.0, "installed a snapshot");
-                self.handle(Input::SnapshotInstalled(self.around.disk.watch(store)));
-            }
-            Err(error @ DiskError::Full(_)) => {
-                warn!(%error, "cannot install the snapshot");
-                self.handle(Input::SnapshotFailed);
-            }
-            Err(error) => self.around.disk.fail(&error),
-        }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Moment, NodeId};
-use tidemark_core::{Input, LogIndex, Outcome, Refusal, Request, Status, Ticket};
+use tidemark_core::{Input, Outcome, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::oneshot;
 
@@ -25,9 +25,8 @@ pub enum Event {
         request: Request,
         reply: oneshot::Sender<Outcome>,
     },
-    /// One more apply has been carried out.
-    Applied(LogIndex),
-    SnapshotStaged(StagedSnapshot),
+    FreeSpace(u64),
+    SnapshotStaged(SnapshotId, SnapshotPoint, StagedSnapshot),
     /// A peer has called, and has proved who it is.
     Accepted {
         peer: NodeId,

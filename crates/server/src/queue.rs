@@ -29,10 +29,6 @@ impl<T> Queue<T> {
         items.pop_front().expect("it waited for an item")
     }
 
-    pub fn for_each_waiting(&self, visit: impl FnMut(&mut T)) {
-        self.items.lock().iter_mut().for_each(visit);
-    }
-
     /// Waits for at least one item, and appends all that there are to `taken`.
     pub fn take_all(&self, taken: &mut Vec<T>) {
         let mut items = self.items.lock();

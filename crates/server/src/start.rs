@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use tidemark_core::{Input, Node, Setup, Term, Tuning};
+use tidemark_core::{Input, Node, Part, Setup, Term, Tuning};
 use tidemark_front::{FrontConfig, SqlExecutor};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -14,7 +14,7 @@ use crate::admin::{Admin, Monitor};
 use crate::aside::AsidePool;
 use crate::backend::NodeBackend;
 use crate::config::Config;
-use crate::disk::{Disk, Writers, watch_space};
+use crate::disk::{Disk, Writers};
 use crate::driver::{Driver, Surroundings};
 use crate::hot_rows::HotRows;
 use crate::lifetime::Lifetime;
@@ -23,7 +23,7 @@ use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
 use crate::secrets::random_bytes;
-use crate::{NodeArguments, NodeSecrets, clock, process};
+use crate::{DiskStatus, NodeArguments, NodeSecrets, clock, process};
 
 /// For handshakes, admin requests, the log and snapshots.
 const SPARE_FILES: usize = 384;
@@ -49,7 +49,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let clients = clients.enable_all().build()?;
     let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 
-    let disk = Disk::open(&arguments.data_dir, &config)?;
+    let disk = Disk::open(&arguments.data_dir, &config, mailbox.clone())?;
     let parts = Parts { arguments, config, mailbox, injector, disk };
     match control.block_on(async { parts.start(poller, listeners, clients.handle())?.run().await }) {
         Ok(()) => {
@@ -76,8 +76,11 @@ impl Parts {
     fn start(self, poller: Poller, listeners: Listeners, clients: &Handle) -> anyhow::Result<Lifetime> {
         let executor = Arc::new(SqlExecutor::with_founder(&self.config.secrets.client_user));
         let mut node = self.start_node(executor.clone());
-        for lost in self.disk.folder().lost_logs() {
+        for lost in self.disk.expect(self.disk.folder().lost_logs()) {
             self.disk.expect(node.handle(clock::now(), Input::DataSetAside(lost)));
+        }
+        if !self.disk.expect(self.disk.folder().set_aside_folders(Part::Store)).is_empty() {
+            self.disk.expect(node.handle(clock::now(), Input::StoreSetAside));
         }
         let Self { arguments, config, mailbox, injector, disk } = self;
         let (publisher, views) = watch::channel(None);
@@ -86,7 +89,8 @@ impl Parts {
             Switchboard::new(config.clone(), Handle::current(), mailbox.clone(), disk.clone(), injector.clone());
         tokio::spawn(switchboard.clone().listen(listeners.peer.listen()?));
 
-        tokio::spawn(disk.clone().delete_set_aside_once_caught_up(views.clone(), mailbox.clone()));
+        let (disk_status, disk_watch) = watch::channel(DiskStatus::default());
+        disk.clone().watch_space()?;
 
         let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
         let around = Surroundings {
@@ -94,6 +98,7 @@ impl Parts {
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
+            disk_status,
             writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone())?,
             aside: AsidePool::start(arguments.aside_threads.get(), &mailbox)?,
         };
@@ -107,7 +112,7 @@ impl Parts {
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),
-            disk: watch_space(disk.clone(), mailbox.clone(), arguments.disk_reserve_mib << 20)?,
+            disk: disk_watch,
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             started: Instant::now(),
@@ -152,7 +157,8 @@ fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     let log_bytes_max = arguments.log_kept_mib << 20;
     // The log is trimmed only after a flush.
     let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
-    Tuning { log_bytes_max, flush_bytes, stream_bytes_max: arguments.stream_kept_mib << 20, ..default }
+    let (reserve_bytes, stream_bytes_max) = (arguments.disk_reserve_mib << 20, arguments.stream_kept_mib << 20);
+    Tuning { log_bytes_max, flush_bytes, reserve_bytes, stream_bytes_max, ..default }
 }
 
 /// Clients may not take the file descriptors that the store and the peers need: a store that cannot open a file

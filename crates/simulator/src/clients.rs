@@ -113,8 +113,11 @@ impl Simulation {
                 let position = finished.position;
                 tracing::debug!("T{id} finished at {position}, lag {:?}", finished.lag);
                 let published = self.process(node).view.as_ref().map(|view| view.position());
+                // A store that takes no writes may not keep clients waiting. Nothing is read from a withdrawn view.
+                let is_excused =
+                    self.process(node).writers.is_store_held_up || self.process(node).writers.has_withdrawn;
                 ensure!(
-                    published >= Some(position),
+                    published >= Some(position) || is_excused,
                     Contract,
                     "T{id} finished at {position}, ahead of its node's view"
                 );

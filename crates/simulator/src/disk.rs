@@ -1,11 +1,16 @@
 //! One machine's two disks, which forget in a power cut all that they are allowed to forget.
+//! They can also fill up, hang and fail, and be damaged as `rot.rs` describes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidemark_core::{Batch, EntryId, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Retention};
+use tidemark_core::{
+    Batch, EntryId, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Part, Retention, SnapshotPoint, Store,
+    WriteKind,
+};
 
 use crate::dice::Dice;
+use crate::rot::{Rot, RottingLog, RottingStore};
 
 #[derive(Default)]
 pub struct Disk {
@@ -15,16 +20,77 @@ pub struct Disk {
     /// What the running node sees: `flushed`, and then `unflushed`.
     pub store: Arc<MemoryStore>,
     flushed: MemoryStore,
+    batches_flushed: usize,
     pub unflushed: VecDeque<Batch>,
     /// Copies of both disks from earlier times.
     backups: Vec<(MemoryLog, MemoryStore)>,
+    /// Counts the replacements of the store.
+    pub generation: u64,
+    pub rot: Rot,
+    pub set_aside: Vec<SetAside>,
+    /// The room that the log shares with the node's reserve, if that is limited. The store's size is not modelled.
+    pub capacity_bytes: Option<u64>,
+    /// Whether something else has taken all the free space. Writes to files that exist still succeed.
+    pub is_full: bool,
+    /// The writes that are refused for lack of room, although there seems to be plenty.
+    pub over_quota: BTreeSet<WriteKind>,
+    /// The writes that do not return.
+    pub hung: BTreeSet<WriteKind>,
+    /// Whether a snapshot that is begun from this disk never ends.
+    pub hangs_snapshots: bool,
+    /// The next write of this kind fails, and the node stops.
+    pub failing: Option<WriteKind>,
+}
+
+/// Damaged data that a node has moved out of the way. An operator can mend it.
+pub struct SetAside {
+    /// `None` if only the store was set aside.
+    pub log: Option<MemoryLog>,
+    pub store: MemoryStore,
 }
 
 const BACKUPS_MAX: usize = 4;
+/// About what the core reckons for an entry beyond its data.
+const ENTRY_OVERHEAD_BYTES: u64 = 512;
+
+impl SetAside {
+    pub fn part(&self) -> Part {
+        if self.log.is_some() { Part::Everything } else { Part::Store }
+    }
+}
+
+/// The entry from which a node would replay its log onto `store`.
+pub fn saved_in(store: &MemoryStore) -> LogIndex {
+    SnapshotPoint::of(store).expect("memory does not fail").index()
+}
 
 impl Disk {
     pub fn log_state(&self) -> LogState {
         self.log.state().expect("memory does not fail")
+    }
+
+    /// The log as the node reads it.
+    pub fn log_for_node(&self) -> Arc<dyn Log> {
+        Arc::new(RottingLog { log: self.log.clone(), rot: self.rot.log.clone() })
+    }
+
+    /// The store as the node reads it.
+    pub fn store_for_node(&self) -> Arc<dyn Store> {
+        Arc::new(RottingStore { store: self.store.clone(), rot: self.rot.store.clone() })
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        let Some(capacity) = self.capacity_bytes.filter(|_| !self.is_full) else {
+            return if self.is_full { 0 } else { u64::MAX };
+        };
+        let LogState { trimmed, last, .. } = self.log_state();
+        let entries = self.log.entries(LogIndex(trimmed.index.0 + 1), LogIndex(last.index.0 + 1), usize::MAX);
+        let sizes = entries.into_iter().flatten().map(|entry| ENTRY_OVERHEAD_BYTES + entry.data.len() as u64);
+        capacity.saturating_sub(sizes.sum())
+    }
+
+    pub fn is_holding_up_writes(&self) -> bool {
+        !self.hung.is_empty() || !self.over_quota.is_empty()
     }
 
     /// Which entries the node has put in its log, synced or not, from just `after` one index `through` another.
@@ -46,6 +112,7 @@ impl Disk {
     pub fn sync_through(&mut self, number: u64) {
         while let Some(write) = self.unsynced.pop_front_if(|write| write.number <= number) {
             self.log.write(&write);
+            self.rot.note_log_write(&write);
         }
     }
 
@@ -54,17 +121,30 @@ impl Disk {
         self.unflushed.push_back(batch);
     }
 
-    pub fn flush_through(&mut self, index: LogIndex) {
-        self.flush(self.unflushed.partition_point(|batch| batch.applied <= index));
+    pub fn batches_written(&self) -> usize {
+        self.batches_flushed + self.unflushed.len()
+    }
+
+    /// `count` is what [`Self::batches_written`] was when the flush began.
+    pub fn flush_through(&mut self, count: usize) {
+        self.flush(count.saturating_sub(self.batches_flushed));
     }
 
     /// Keeps some first part of what was not yet durable on each disk, and loses the rest.
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let mut survivors = |count| if dice.chance(0.5) { 0 } else { dice.below(count + 1) };
         let (writes, batches) = (survivors(self.unsynced.len()), survivors(self.unflushed.len()));
-        self.unsynced.drain(..).take(writes).for_each(|write| self.log.write(&write));
+        self.unsynced.truncate(writes);
+        self.sync_through(u64::MAX);
         self.flush(batches);
-        self.install(self.flushed.clone());
+        // A large batch is written in pieces, its versions first.
+        if let Some(torn) = self.unflushed.front().filter(|_| dice.chance(0.3)) {
+            let versions = torn.versions[..dice.below(torn.versions.len() + 1)].to_vec();
+            self.flushed.write(&Batch { versions, ..Batch::default() });
+        }
+        self.store = Arc::new(self.flushed.clone());
+        self.unflushed.clear();
+        self.rot.empty_cache();
     }
 
     /// Replaces the store, durably.
@@ -72,6 +152,30 @@ impl Disk {
         self.store = Arc::new(store.clone());
         self.flushed = store;
         self.unflushed.clear();
+        self.generation += 1;
+        self.rot.store = Arc::default();
+    }
+
+    /// What had not been flushed is not in the files that are moved.
+    pub fn set_store_aside(&mut self) {
+        self.set_aside.push(SetAside { log: None, store: self.flushed.clone() });
+        self.install(MemoryStore::default());
+    }
+
+    pub fn set_everything_aside(&mut self) {
+        self.set_aside.push(SetAside { log: Some((*self.log).clone()), store: self.flushed.clone() });
+        self.replace(MemoryLog::default(), MemoryStore::default());
+    }
+
+    /// Damages the log's last write, which nothing can tell from one that a power cut has torn: the log is just shorter.
+    pub fn tear(&mut self, dice: &mut Dice) {
+        let LogState { trimmed, last, .. } = self.log_state();
+        let new_last = last.index.0.saturating_sub(dice.within(1..=3));
+        if new_last > trimmed.index.0 {
+            let entries = self.log.entries(LogIndex(new_last), LogIndex(new_last + 1), 1).expect("it is in the log");
+            self.unsynced.push_back(LogWrite { entries, ..LogWrite::default() });
+            self.sync_through(0);
+        }
     }
 
     pub fn back_up(&mut self, dice: &mut Dice) {
@@ -92,16 +196,22 @@ impl Disk {
             2 => store = self.backups[dice.below(newest + 1)].1.clone(),
             _ => {}
         }
-        self.log = Arc::new(log);
-        self.install(store);
+        self.replace(log, store);
+        self.set_aside.clear();
     }
 
     pub fn wipe(&mut self) {
-        self.log = Arc::default();
-        self.install(MemoryStore::default());
+        self.replace(MemoryLog::default(), MemoryStore::default());
+        self.set_aside.clear();
+    }
+
+    pub fn replace(&mut self, log: MemoryLog, store: MemoryStore) {
+        (self.log, self.rot.log) = (Arc::new(log), Arc::default());
+        self.install(store);
     }
 
     fn flush(&mut self, batches: usize) {
+        self.batches_flushed += batches;
         let mut retention: Option<Retention> = None;
         for batch in self.unflushed.drain(..batches) {
             self.flushed.write(&batch);

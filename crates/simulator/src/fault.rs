@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId, Tick};
-use tidemark_core::{Input, Node, Outcome, Setup, Term};
+use tidemark_core::{Input, Log, LostLog, Node, Outcome, Setup, Term, WriteKind};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
 use crate::coverage::Path;
+use crate::disk::saved_in;
 use crate::machine::{Process, Task};
 use crate::program::Interpreter;
+use crate::rot::Harm;
 use crate::simulation::Simulation;
 
 /// A fault, or the end of one. Any that does not apply, such as starting a running node, does nothing.
@@ -29,7 +31,22 @@ pub enum Fault {
     /// Adds to all that a site sends to others; zero ends it.
     SlowSite(SiteId, Duration),
     SlowDisk(NodeId, Duration),
+    /// Leaves the node less free space than its reserve.
     DiskFull(NodeId, bool),
+    /// Refuses writes of one kind for lack of room, while there seems to be plenty.
+    Quota(NodeId, WriteKind, bool),
+    /// Writes of one kind do not return until this ends.
+    Hang(NodeId, WriteKind, bool),
+    /// A snapshot that this node begins to send meanwhile never ends, and never fails.
+    HangSnapshots(NodeId, bool),
+    /// The node's next write of this kind fails, which stops it.
+    FailWrite(NodeId, WriteKind),
+    /// Damages the node's disk. Nothing shows until that part is read.
+    Damage(NodeId, Harm),
+    /// The node's cache lets go of its sound copy of a damaged block.
+    EmptyCache(NodeId),
+    /// The node reads all that is on its disk, past any cache.
+    Scrub(NodeId),
     HandOver(NodeId),
     /// The last step of a graceful stop: the node leaves Raft. A kill follows.
     Stop(NodeId),
@@ -50,6 +67,8 @@ pub enum Fault {
 pub enum Return {
     Intact,
     Old,
+    /// Its log has lost the last few entries that it had synced.
+    Torn,
     Empty,
 }
 
@@ -79,9 +98,24 @@ impl Simulation {
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
             Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
             Fault::DiskFull(node, is_full) => {
-                self.machine_mut(node).is_disk_full = is_full;
-                self.perform(node, Task::Input(Input::DiskFull(is_full)))?;
+                self.machine_mut(node).disk.is_full = is_full;
+                self.perform(node, Task::Input(Input::FreeSpace(self.machine(node).disk.free_bytes())))?;
             }
+            Fault::Quota(node, kind, begins) => {
+                self.note_slow(node);
+                let over_quota = &mut self.machine_mut(node).disk.over_quota;
+                let _ = if begins { over_quota.insert(kind) } else { over_quota.remove(&kind) };
+            }
+            Fault::Hang(node, kind, begins) => {
+                self.note_slow(node);
+                let hung = &mut self.machine_mut(node).disk.hung;
+                let _ = if begins { hung.insert(kind) } else { hung.remove(&kind) };
+            }
+            Fault::HangSnapshots(node, begins) => self.machine_mut(node).disk.hangs_snapshots = begins,
+            Fault::FailWrite(node, kind) => self.machine_mut(node).disk.failing = Some(kind),
+            Fault::Damage(node, harm) => self.damage(node, harm),
+            Fault::EmptyCache(node) => self.machine(node).disk.rot.empty_cache(),
+            Fault::Scrub(node) => self.scrub(node)?,
             Fault::DeclareLost(node) => {
                 self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
             }
@@ -138,8 +172,8 @@ impl Simulation {
         if !self.machine(node).is_wall_set {
             self.set_wall_clock(node, jumps);
         }
-        let store = self.machine(node).disk.store.clone();
-        let applied = Node::applied_in(&*store).expect("memory does not fail");
+        self.open_store(node);
+        let applied = saved_in(&self.machine(node).disk.store);
         let setup = Setup {
             plan: self.mix.plan.clone(),
             node,
@@ -148,8 +182,8 @@ impl Simulation {
             lost_members: self.machine(node).lost_members.clone(),
             accepted_loss: self.machine(node).accepted_loss,
             executor: Arc::new(Interpreter),
-            store,
-            log: self.machine(node).disk.log.clone(),
+            store: self.machine(node).disk.store_for_node(),
+            log: self.machine(node).disk.log_for_node(),
             now: clock.read(self.now),
             wall: self.machine(node).wall_zero + self.now,
         };
@@ -158,27 +192,39 @@ impl Simulation {
             Ok(started) => self.machine_mut(node).process = Some(Process::new(started, clock, applied)),
             Err(error) => return self.disk_failed(node, &error),
         }
-        if self.machine(node).is_disk_full {
-            self.assign(node, Duration::ZERO, Task::Input(Input::DiskFull(true)));
+        let disk = &self.machine(node).disk;
+        let mut inputs = vec![Input::FreeSpace(disk.free_bytes())];
+        inputs.extend(disk.set_aside.iter().map(|kept| match &kept.log {
+            Some(log) => Input::DataSetAside(LostLog::from(log.state().expect("memory does not fail"))),
+            None => Input::StoreSetAside,
+        }));
+        for input in inputs {
+            let (now, process) = (self.now, self.process(node));
+            process.node.handle(process.clock.read(now), input).expect("these read no disk");
         }
         self.poll(node)
     }
 
-    /// Swaps a stopped node's disk, unless that would leave its site without a majority of sound ones. Nothing is
-    /// promised beyond that.
+    /// Swaps a stopped node's disk, unless nothing would be promised after that.
     fn tamper(&mut self, node: NodeId, disk: Return) {
-        let members = &mut self.machines[node.site.index()];
-        let damaged = members.iter().filter(|machine| machine.damage.is_some()).count();
-        let minority = members.len() / 2;
-        let machine = &mut members[usize::from(node.member)];
+        if disk == Return::Intact || !self.may_fault(node) {
+            return;
+        }
+        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
         match disk {
-            _ if machine.damage.is_none() && damaged >= minority => return,
-            Return::Intact => return,
+            Return::Intact => {}
             Return::Old => machine.disk.restore(&mut self.dice),
+            Return::Torn => machine.disk.tear(&mut self.dice),
             Return::Empty => machine.disk.wipe(),
         }
         tracing::info!("its disk is now {disk:?}: {:?}", machine.disk.log_state());
         machine.damage = Some(disk);
+    }
+
+    /// Whether a fault of this disk would leave its site with a majority of sound ones.
+    pub(crate) fn may_fault(&self, node: NodeId) -> bool {
+        let members = &self.machines[node.site.index()];
+        self.machine(node).is_at_fault() || members.iter().filter(|it| it.is_at_fault()).count() < members.len() / 2
     }
 
     fn draw_clock(&mut self) -> Clock {
@@ -209,6 +255,13 @@ impl Simulation {
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),
+            Fault::Quota(node, kind, is) => format!("{kind:?} writes of {} are over quota: {is}", self.name(*node)),
+            Fault::Hang(node, kind, is) => format!("{kind:?} writes of {} hang: {is}", self.name(*node)),
+            Fault::HangSnapshots(node, is) => format!("snapshots from {} hang: {is}", self.name(*node)),
+            Fault::FailWrite(node, kind) => format!("the next {kind:?} write of {} fails", self.name(*node)),
+            Fault::Damage(node, harm) => format!("the disk of {} is damaged: {harm:?}", self.name(*node)),
+            Fault::EmptyCache(node) => format!("the cache of {} is emptied", self.name(*node)),
+            Fault::Scrub(node) => format!("{} scrubs its disk", self.name(*node)),
             Fault::DeclareLost(node) => format!("{} is declared lost", self.name(*node)),
             Fault::SetWallClock(node, wall) => format!("the wall clock of {} is set to {wall:?}", self.name(*node)),
             Fault::ClockJump(node) => format!("the wall clock of {} jumps", self.name(*node)),

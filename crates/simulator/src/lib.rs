@@ -13,7 +13,7 @@
 //! | role | files |
 //! | --- | --- |
 //! | what a seed is | `mix`, `topology`, `dice` |
-//! | the world that a node meets | `simulation` (the event loop), `machine`, `disk`, `network`, `clock` |
+//! | the world that a node meets | `simulation` (the event loop), `machine` with its `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `parties` send them |
 //! | trouble, and its end | `nemesis` draws `fault`s; `recovery` heals them |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
@@ -36,11 +36,14 @@ mod parties;
 mod program;
 mod readers;
 mod recovery;
+mod rot;
 mod runner;
 mod simulation;
 mod topology;
 mod trace;
+mod transfers;
 mod workload;
+mod writers;
 
 pub use check::{Concern, Violation};
 pub use clients::Terms;
@@ -50,6 +53,7 @@ pub use fault::{Fault, Return};
 pub use history::Read;
 pub use mix::Mix;
 pub use program::{Observation, Op, Place};
+pub use rot::Harm;
 pub use runner::{Failure, Summary, run_seed, run_seeds};
 pub use simulation::{Report, Simulation};
 pub use trace::with_trace;

@@ -40,6 +40,8 @@ pub(crate) enum Theme {
     Restarts,
     /// A few rows are written all the time, and read round every cycle, so that fences stand and clocks are held.
     HotRows,
+    /// Disks misbehave in every way, while logs are kept so short that nodes need snapshots.
+    Disks,
 }
 
 impl Mix {
@@ -64,9 +66,15 @@ impl Mix {
         self.faults.wall_jumps = 1.0;
     }
 
+    /// Whether this seed is one of those that are spent on misbehaving disks.
+    pub fn is_about_disks(seed: u64) -> bool {
+        seed % 5 == 4
+    }
+
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
-        let theme = dice.pick(&[Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Outages, Theme::Restarts]);
+        let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Outages, Theme::Restarts];
+        let theme = Some(dice.pick(&others)).filter(|_| !Self::is_about_disks(seed)).unwrap_or(Theme::Disks);
         let plan = topology::draw(dice, theme);
         let sites = plan.placement.site_count();
         let mut mix = Self {
@@ -85,6 +93,7 @@ impl Mix {
             Theme::Anything => {}
             Theme::Outages => mix.arrange_outages(dice),
             Theme::Restarts => mix.arrange_restarts(dice),
+            Theme::Disks => mix.arrange_disks(dice),
             Theme::HotRows => mix.arrange_hot_rows(dice),
         }
         mix
@@ -117,6 +126,18 @@ impl Mix {
         self.length = self.length.min(Duration::from_secs(8));
         self.habits.favour_hot_rows(dice);
         self.faults.kinds.push(Kind::SlowSite);
+    }
+
+    fn arrange_disks(&mut self, dice: &mut Dice) {
+        use Kind::*;
+        let of_disks = [OldDisk, EmptyDisk, TornLog, DamagedStore, DamagedLog, DiskHang, Quota, WriteError, DiskFull];
+        let others = [Crash, SitePower, Pause, NodeCut, Ambush, SlowDisk, HandOver, GracefulStop];
+        self.faults.kinds = [vec![dice.pick(&of_disks)], dice.some(&of_disks, 0.4), dice.some(&others, 0.25)].concat();
+        self.length = dice.millis(8000..=14_000);
+        (self.faults.gap_max, self.faults.length_max) = (dice.millis(400..=3000), dice.millis(500..=4000));
+        self.faults.spite = dice.pick(&[0.0, 0.0, 0.05, 0.2]);
+        self.tuning.log_bytes_max = dice.pick(&[1000, 1000, 20_000, self.tuning.log_bytes_max]);
+        self.tuning.flush_bytes = dice.pick(&[1000, 1000, 30_000]);
     }
 
     fn arrange_restarts(&mut self, dice: &mut Dice) {
@@ -156,6 +177,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         interest_max: dice.pick(&[usual.interest_max, millis(1000), millis(100)]),
         log_bytes_max: dice.pick(&[usual.log_bytes_max, 20_000, 1000]),
         flush_bytes: dice.pick(&[usual.flush_bytes, 10_000, 1000]),
+        snapshot_timeout: dice.pick(&[usual.snapshot_timeout, millis(400)]),
         stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),
         packet_bytes: dice.pick(&[usual.packet_bytes, 2000, 200]),
         in_flight_bytes_max: dice.pick(&[usual.in_flight_bytes_max, 20_000, 4000]),
@@ -179,6 +201,7 @@ fn draw_faults(dice: &mut Dice) -> Faults {
         gap_max: Duration::from_millis(dice.pick(&[400, 1500, 1500, 4000])),
         length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),
         spite: if share > 0.0 { dice.pick(&[0.0, 0.0, 0.05, 0.3]) } else { 0.0 },
+        scrubbing: dice.pick(&[0.0, 0.01, 0.1]),
         wall_skew_max: Duration::from_millis(dice.pick(&[0, 0, 5, 200])),
         wall_jumps: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.05, 0.3]),
         drift_ppm_max: dice.pick(&[0, 0, 100, 5000]),

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::Input;
+use tidemark_core::{Input, WriteKind};
 
 use crate::check::Violation;
 use crate::fault::{Fault, Return};
 use crate::machine::Task;
+use crate::rot::Harm;
 use crate::simulation::{Event, Simulation};
+
+const WRITE_KINDS: [WriteKind; 3] = [WriteKind::Log, WriteKind::Store, WriteKind::Flush];
 
 /// The faults of one seed.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +24,8 @@ pub struct Faults {
     pub length_max: Duration,
     /// The chance that a node is struck just after it has done something delicate.
     pub spite: f64,
+    /// The chance, ten times a second, that the scrubber comes to a damaged part of a disk.
+    pub scrubbing: f64,
     pub wall_skew_max: Duration,
     /// The chance that a node starts with its wall clock far off.
     pub wall_jumps: f64,
@@ -46,6 +51,13 @@ pub enum Kind {
     SlowSite,
     SlowDisk,
     DiskFull,
+    Quota,
+    /// One kind of write, or the sending of snapshots, hangs on one disk.
+    DiskHang,
+    WriteError,
+    TornLog,
+    DamagedStore,
+    DamagedLog,
     /// A node is wrongly told that another's connection has closed.
     FalseAlarm,
     /// Only in the seeds that have wrong wall clocks anyway, as it blunts the check of reported lags.
@@ -71,6 +83,12 @@ impl Kind {
         Self::SlowSite,
         Self::SlowDisk,
         Self::DiskFull,
+        Self::Quota,
+        Self::DiskHang,
+        Self::WriteError,
+        Self::TornLog,
+        Self::DamagedStore,
+        Self::DamagedLog,
         Self::FalseAlarm,
         Self::ClockJump,
         Self::HandOver,
@@ -120,13 +138,14 @@ impl Simulation {
                 let delay = Duration::from_millis(self.dice.pick(&[30, 100, 300, 1000, 2500]));
                 self.during(length, Fault::SlowSite(node.site, delay), Fault::SlowSite(node.site, Duration::ZERO));
             }
-            Kind::SlowDisk => {
-                let delay = Duration::from_millis(self.dice.pick(&[20, 100, 700]));
-                for node in if self.dice.chance(0.5) { vec![node] } else { self.members_of(&[node.site]) } {
-                    self.during(length, Fault::SlowDisk(node, delay), Fault::SlowDisk(node, Duration::ZERO));
-                }
-            }
-            Kind::DiskFull => self.during(length, Fault::DiskFull(node, true), Fault::DiskFull(node, false)),
+            kind @ (Kind::SlowDisk
+            | Kind::DiskFull
+            | Kind::Quota
+            | Kind::DiskHang
+            | Kind::WriteError
+            | Kind::TornLog
+            | Kind::DamagedStore
+            | Kind::DamagedLog) => self.trouble_disk(kind, node, length)?,
             Kind::FalseAlarm => self.assign(anyone, Duration::ZERO, Task::Input(Input::Disconnected(node))),
             Kind::ClockJump if self.mix.faults.wall_jumps > 0.0 => self.inject(Fault::ClockJump(node))?,
             Kind::ClockJump => {}
@@ -159,6 +178,43 @@ impl Simulation {
             None => self.during(length, Fault::Pause(victim), Fault::Resume(victim)),
         }
         self.schedule(Duration::ZERO, Event::Fault(Fault::BackUp(victim)));
+    }
+
+    fn trouble_disk(&mut self, kind: Kind, node: NodeId, length: Duration) -> Result<(), Violation> {
+        match kind {
+            Kind::SlowDisk => {
+                let delay = Duration::from_millis(self.dice.pick(&[20, 100, 700]));
+                for node in if self.dice.chance(0.5) { vec![node] } else { self.members_of(&[node.site]) } {
+                    self.during(length, Fault::SlowDisk(node, delay), Fault::SlowDisk(node, Duration::ZERO));
+                }
+            }
+            Kind::DiskFull => self.during(length, Fault::DiskFull(node, true), Fault::DiskFull(node, false)),
+            Kind::Quota => {
+                for kind in self.dice.some(&WRITE_KINDS, 0.7) {
+                    self.during(length, Fault::Quota(node, kind, true), Fault::Quota(node, kind, false));
+                }
+            }
+            Kind::DiskHang if self.dice.chance(0.25) => {
+                self.during(2 * length, Fault::HangSnapshots(node, true), Fault::HangSnapshots(node, false));
+            }
+            Kind::DiskHang => {
+                let kind = self.dice.pick(&WRITE_KINDS);
+                self.during(2 * length, Fault::Hang(node, kind, true), Fault::Hang(node, kind, false));
+            }
+            Kind::WriteError => {
+                let kind = self.dice.pick(&WRITE_KINDS);
+                self.during(length, Fault::FailWrite(node, kind), Fault::Start(node, Return::Intact));
+            }
+            Kind::TornLog => self.restart(node, Duration::ZERO, length, Return::Torn),
+            Kind::DamagedStore => {
+                let harm =
+                    self.dice.pick(&[Harm::Block, Harm::Block, Harm::CachedBlock, Harm::CachedBlock, Harm::Manifest]);
+                self.during(4 * length, Fault::Damage(node, harm), Fault::EmptyCache(node));
+            }
+            Kind::DamagedLog => self.inject(Fault::Damage(node, Harm::LogEntry))?,
+            _ => unreachable!("{kind:?} is not a fault of a disk"),
+        }
+        Ok(())
     }
 
     fn draw_length(&mut self) -> Duration {

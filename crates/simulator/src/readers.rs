@@ -89,6 +89,7 @@ impl Simulation {
                     self.wait(&mut reader)
                 }
                 Attempt::Refused(OUT_OF_MEMORY) => self.check_crowded(node, &view).map(|()| self.wait(&mut reader))?,
+                Attempt::Refused(refusal) if self.is_due_to_damage(&refusal) => None,
                 Attempt::Refused(refusal) => self.count_refusal(&refusal).map(|()| None)?,
             },
         };
@@ -145,6 +146,7 @@ impl Simulation {
                     .wait(reader)
                     .map(|wait| if matches!(step, Step::Replay) { Duration::ZERO } else { wait }));
             }
+            Step::Refused(refusal) if self.is_due_to_damage(&refusal) => return Ok(None),
             Step::Refused(refusal) => return self.count_refusal(&refusal).map(|()| None),
         };
         match reader.answers.get(reader.held) {

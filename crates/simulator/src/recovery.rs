@@ -27,7 +27,9 @@ impl Simulation {
         for node in self.nodes() {
             self.machine_mut(node).disk_delay = Duration::ZERO;
             self.machine_mut(node).lost_members.clear();
-            if self.machine(node).is_disk_full {
+            let disk = &mut self.machine_mut(node).disk;
+            (disk.hung, disk.over_quota, disk.hangs_snapshots, disk.failing) = Default::default();
+            if disk.is_full {
                 self.inject(Fault::DiskFull(node, false))?;
             }
             match &self.machine(node).process {
@@ -46,7 +48,12 @@ impl Simulation {
     /// Runs until every node serves and votes, every copy is fresh, and nothing is left over from a fault.
     pub fn settle(&mut self) -> Result<(), Violation> {
         self.eventually(|simulation| {
-            let complaint = |node| simulation.status(node).map_or(Some("is down".into()), |status| unrest(&status));
+            let complaint = |node| match simulation.status(node) {
+                Some(status) => {
+                    unrest(&status).or(simulation.machine(node).is_at_fault().then(|| "has damage left".into()))
+                }
+                None => Some("is down".into()),
+            };
             let named = |node| Some(format!("{} {}", simulation.name(node), complaint(node)?));
             Ok(simulation.nodes().into_iter().find_map(named))
         })

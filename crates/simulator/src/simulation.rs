@@ -224,15 +224,34 @@ impl Simulation {
         }
     }
 
+    pub(crate) fn note_slow(&mut self, node: NodeId) {
+        self.machine_mut(node).was_slow_until = self.now + WATCH_INTERVAL;
+    }
+
+    /// What a server does in the background: it reads its free space, and scrubs.
+    fn watch_disk(&mut self, node: NodeId) -> Result<(), Violation> {
+        let disk = &self.machine(node).disk;
+        if disk.capacity_bytes.is_some() {
+            self.perform(node, Task::Input(Input::FreeSpace(disk.free_bytes())))?;
+        }
+        let chance = if self.is_healed { 0.2 } else { self.mix.faults.scrubbing };
+        if self.machine(node).disk.rot.is_anywhere() && self.dice.chance(chance) {
+            self.inject(Fault::Scrub(node))?;
+        }
+        Ok(())
+    }
+
     fn watch(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
             self.perform(node, Task::ReadWallClock)?;
-            let (now, machine) = (self.now, self.machine_mut(node));
+            let machine = self.machine(node);
             if machine.disk_delay > Duration::ZERO
+                || machine.disk.is_holding_up_writes()
                 || machine.process.as_ref().is_some_and(|process| process.backlog.is_some())
             {
-                machine.was_slow_until = now + WATCH_INTERVAL;
+                self.note_slow(node);
             }
+            self.watch_disk(node)?;
             let Some(status) = self.status(node) else { continue };
             self.members.check_status(node, &status)?;
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {

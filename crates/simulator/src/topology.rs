@@ -45,7 +45,7 @@ fn travel_time(plan: &Plan, writer: SiteId, holder: SiteId) -> Duration {
 
 fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
     let count = match dice.below(100) {
-        _ if theme == Theme::Restarts => 2,
+        _ if matches!(theme, Theme::Restarts | Theme::Disks) => 2,
         _ if theme == Theme::Outages => dice.within(3..=5),
         _ if theme == Theme::HotRows => dice.within(2..=5),
         0..=79 => dice.within(2..=4),
@@ -53,7 +53,7 @@ fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
         _ => dice.within(9..=20),
     };
     let sizes: &[u8] = match count {
-        _ if theme == Theme::Restarts => &[3, 3, 5],
+        _ if matches!(theme, Theme::Restarts | Theme::Disks) => &[3, 3, 5],
         _ if matches!(theme, Theme::Outages | Theme::HotRows) => &[1, 1, 1, 3],
         9.. => &[1, 1, 1, 3],
         _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tidemark_core::DiskError;
+use tidemark_core::{DiskError, Part};
 
 pub(crate) const QUOTA_EXCEEDED: &str = "Disk quota exceeded";
 
@@ -14,6 +14,9 @@ pub enum OpenError {
     /// The folder is not this node's. Nothing in it was changed.
     #[error("{path} {reason}")]
     Refused { path: PathBuf, reason: String },
+    /// The store cannot be opened, but the rest of the folder is sound.
+    #[error(transparent)]
+    Store(DiskError),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
@@ -21,7 +24,16 @@ pub enum OpenError {
 impl OpenError {
     /// Whether [`crate::DataFolder::set_aside`] is the cure.
     pub fn is_corrupt(&self) -> bool {
-        matches!(self, Self::Disk(DiskError::Corrupt(_)))
+        matches!(self, Self::Store(DiskError::Corrupt(_)) | Self::Disk(DiskError::Corrupt(_)))
+    }
+
+    /// The disk's error, if that is what this is, and the part of the data that it concerns.
+    pub fn disk_error(&self) -> Option<(&DiskError, Part)> {
+        match self {
+            Self::Store(error) => Some((error, Part::Store)),
+            Self::Disk(error) => Some((error, Part::Everything)),
+            Self::InUse(_) | Self::Refused { .. } => None,
+        }
     }
 }
 

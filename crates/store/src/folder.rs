@@ -7,10 +7,11 @@
 //! raft-log/             segment files
 //! store-7/              RocksDB; the highest number is the node's store
 //! scratch-3/            a snapshot on its way in or out
-//! damaged-1/            all of the above, set aside until the node has caught up; damaged-2/ if it happened again
+//! damaged-1/            all of the above, set aside until the site is known to have all that it held
+//! damaged-store-1/      a store alone, set aside likewise
 //! ```
 //!
-//! Other names are left alone.
+//! Whatever is set aside gets the next number, and never replaces what was set aside before. Other names are left alone.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,9 +19,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidemark_core::{DiskError, Log, LostLog};
+use tidemark_core::{DiskError, LostLog, Part};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, MEMORY_BYTES_DEFAULT};
 use crate::error::{At, corrupt};
 use crate::files::{self, FolderLock, Scratch};
 use crate::injected::Fault;
@@ -32,8 +33,8 @@ const CORRUPT: &str = "tidemark-corrupt";
 const LOG: &str = "raft-log";
 const STORE: &str = "store-";
 const SCRATCH: &str = "scratch-";
-/// The first and the latest. No more are kept, however often damage is found before the node catches up.
-const DAMAGED: [&str; 2] = ["damaged-1", "damaged-2"];
+const DAMAGED: &str = "damaged-";
+const DAMAGED_STORE: &str = "damaged-store-";
 /// Present while data is being moved, which makes the rest corrupt.
 const SETTING_ASIDE: &str = "damaged.tmp";
 
@@ -53,6 +54,11 @@ struct Generation {
     store: Arc<DiskStore>,
 }
 
+/// Data that was set aside and is no longer needed. Dropping this deletes it, which may take long.
+pub struct Discarded {
+    _folders: Vec<Scratch>,
+}
+
 impl DataFolder {
     /// Opens the folder, or makes it if it is missing or empty. All that it holds is then durable.
     pub fn open(path: &Path, identity: &Identity, memory_bytes: usize) -> Result<Self, OpenError> {
@@ -63,8 +69,7 @@ impl DataFolder {
             create(path, identity, &budget)?;
         }
         let names = files::names_in(path)?;
-        let newest = names.iter().filter_map(|name| number_after(STORE, name)).max();
-        let generation = newest.ok_or_else(|| corrupt(path, "has lost its store"))?;
+        let generation = highest(STORE, &names);
         // The last run may have died just after it renamed a snapshot into place.
         files::sync(path)?;
         let is_stale = |name: &&String| {
@@ -73,39 +78,65 @@ impl DataFolder {
         names.iter().filter(is_stale).try_for_each(|name| files::remove(&path.join(name)))?;
 
         let log = DiskLog::open(&path.join(LOG), budget.segment_bytes, lock.clone())?;
-        let store = DiskStore::open(&store_path(path, generation), &budget, lock.clone())?;
-        let (applied, trimmed) = (store.applied().0, log.state()?.trimmed.index.0);
-        if applied < trimmed {
-            let gap = format!("has a store that ends at entry {applied}, and a log that starts after {trimmed}");
-            return Err(corrupt(path, gap).into());
+        if generation == 0 {
+            return Err(OpenError::Store(corrupt(path, "has lost its store")));
         }
+        let store = DiskStore::open(&store_path(path, generation), &budget, lock.clone()).map_err(OpenError::Store)?;
         let current = Mutex::new(Generation { number: generation, store: Arc::new(store) });
         Ok(Self { path: path.into(), budget, current, log: Arc::new(log), scratch_count: AtomicU64::new(0), lock })
     }
 
-    /// Moves the data out of the way in a folder that is not open, unless it is someone else's. It then opens empty.
-    pub fn set_aside(path: &Path, identity: &Identity) -> Result<(), OpenError> {
+    /// Moves `part` out of the way in a folder that is not open, unless it is someone else's. That part then opens empty.
+    pub fn set_aside(path: &Path, identity: &Identity, part: Part) -> Result<(), OpenError> {
         let _lock = FolderLock::take(path)?;
-        match inspect(path, identity) {
-            Err(error) if !error.is_corrupt() => Err(error),
-            _ => Ok(set_aside(path)?),
+        match (inspect(path, identity), part) {
+            (Err(error), _) if !error.is_corrupt() => Err(error),
+            (_, Part::Everything) => Ok(set_aside(path)?),
+            (_, Part::Store) => {
+                let draft = Scratch(path.join(format!("{SCRATCH}0")));
+                DiskStore::create(&draft.0, &Budget::new(MEMORY_BYTES_DEFAULT))?;
+                let generation = highest(STORE, &files::names_in(path)?);
+                set_store_aside(path, generation)?;
+                fs::rename(&draft.0, store_path(path, generation + 1)).at(path)?;
+                Ok(files::sync(path)?)
+            }
         }
     }
 
-    pub fn has_set_aside(&self) -> bool {
-        DAMAGED.iter().any(|name| self.path.join(name).exists())
+    /// Sets the store aside as damaged, and makes an empty one the node's store, durably. Reads of the old one may fail.
+    ///
+    /// The new one is made first, so that nothing has changed if there is no room for it.
+    pub fn replace_damaged_store(&self) -> Result<Arc<DiskStore>, DiskError> {
+        let draft = self.scratch();
+        DiskStore::create(&draft.0, &self.budget)?;
+        let generation = self.current.lock().number;
+        set_store_aside(&self.path, generation)?;
+        self.replace_store(draft)
+    }
+
+    /// The folders of this kind that have been set aside.
+    pub fn set_aside_folders(&self, part: Part) -> Result<Vec<PathBuf>, DiskError> {
+        let prefix = if part == Part::Store { DAMAGED_STORE } else { DAMAGED };
+        let names = files::names_in(&self.path)?.into_iter().filter(|name| number_after(prefix, name).is_some());
+        Ok(names.map(|name| self.path.join(name)).collect())
     }
 
     /// What can still be told of each log that has been set aside.
-    pub fn lost_logs(&self) -> Vec<LostLog> {
-        let folders = DAMAGED.iter().map(|name| self.path.join(name)).filter(|folder| folder.exists());
-        folders.map(|folder| DiskLog::salvage(&folder.join(LOG))).collect()
+    pub fn lost_logs(&self) -> Result<Vec<LostLog>, DiskError> {
+        let folders = self.set_aside_folders(Part::Everything)?;
+        Ok(folders.iter().map(|folder| DiskLog::salvage(&folder.join(LOG))).collect())
     }
 
-    /// Call this only once the node has caught up from its site.
-    pub fn delete_set_aside(&self) -> Result<(), DiskError> {
-        DAMAGED.iter().try_for_each(|name| files::remove(&self.path.join(name)))?;
-        files::sync(&self.path)
+    /// Gives up all of this kind that has been set aside. Each folder goes whole or not at all, even over a crash.
+    pub fn discard_set_aside(&self, part: Part) -> Result<Discarded, DiskError> {
+        let mut folders = Vec::new();
+        for folder in self.set_aside_folders(part)? {
+            let scratch = self.scratch();
+            fs::rename(&folder, &scratch.0).at(&folder)?;
+            folders.push(scratch);
+        }
+        files::sync(&self.path)?;
+        Ok(Discarded { _folders: folders })
     }
 
     /// Makes every later `open` report corruption, for damage that is found while running.
@@ -147,17 +178,18 @@ impl DataFolder {
     ///
     /// A crash before the log is reset leaves a store that is ahead of the log.
     pub fn install(&self, snapshot: StagedSnapshot) -> Result<Arc<DiskStore>, DiskError> {
-        let scratch = snapshot.close();
-        let mut current = self.current.lock();
-        let number = current.number + 1;
+        self.replace_store(snapshot.close())
+    }
+
+    /// Only one thread replaces the store, so the others need not wait for the disk meanwhile.
+    fn replace_store(&self, scratch: Scratch) -> Result<Arc<DiskStore>, DiskError> {
+        let number = self.current.lock().number + 1;
         let path = store_path(&self.path, number);
         fs::rename(&scratch.0, &path).at(&path)?;
         let opened = files::sync(&self.path).and_then(|()| DiskStore::open(&path, &self.budget, self.lock.clone()));
         // After the rename there is no going on with the old store: the next run would not use it.
-        let store =
-            Arc::new(opened.map_err(|error| DiskError::Failed(format!("while installing a snapshot: {error}")))?);
-        let old = std::mem::replace(&mut *current, Generation { number, store: store.clone() });
-        drop(current);
+        let store = Arc::new(opened.map_err(|error| DiskError::Failed(format!("while replacing the store: {error}")))?);
+        let old = std::mem::replace(&mut *self.current.lock(), Generation { number, store: store.clone() });
         old.store.retire();
         Ok(store)
     }
@@ -194,9 +226,10 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
         }
         return Ok(Contents::Data);
     }
-    let is_foreign = |name: &&String| !is_ours(name) && !DAMAGED.contains(&name.as_str()) && *name != "lost+found";
+    let is_set_aside = |name: &str| [DAMAGED, DAMAGED_STORE].iter().any(|prefix| number_after(prefix, name).is_some());
+    let is_foreign = |name: &&String| !is_ours(name) && *name != "lost+found";
     // Data is set aside only in a folder that is known to be a node's.
-    if let Some(name) = names.iter().find(is_foreign).filter(|_| !has(DAMAGED[0])) {
+    if let Some(name) = names.iter().find(is_foreign).filter(|_| !names.iter().any(|name| is_set_aside(name))) {
         let reason = format!("is not a Tidemark data folder, and holds {name:?}; choose an empty or new folder");
         return Err(OpenError::Refused { path: path.into(), reason });
     }
@@ -228,11 +261,27 @@ fn set_aside(path: &Path) -> Result<(), DiskError> {
     }
     files::sync(&aside)?;
     files::sync(path)?;
-    let [first, latest] = DAMAGED.map(|name| path.join(name));
-    let kept = if first.exists() { latest } else { first };
-    files::remove(&kept)?;
-    fs::rename(&aside, &kept).at(&kept)?;
+    fs::rename(&aside, next_folder(path, DAMAGED)?).at(&aside)?;
     files::sync(path)
+}
+
+/// A crash before the next store is in place leaves a folder that has lost its store, and the cure for that is the same.
+fn set_store_aside(path: &Path, generation: u64) -> Result<(), DiskError> {
+    let store = store_path(path, generation);
+    if store.exists() {
+        fs::rename(&store, next_folder(path, DAMAGED_STORE)?).at(&store)?;
+    }
+    // Or a crash could leave it beside its successor, to be deleted as stale.
+    files::sync(path)
+}
+
+fn next_folder(path: &Path, prefix: &str) -> Result<PathBuf, DiskError> {
+    Ok(path.join(format!("{prefix}{}", highest(prefix, &files::names_in(path)?) + 1)))
+}
+
+/// Zero if no name has this prefix.
+fn highest(prefix: &str, names: &[String]) -> u64 {
+    names.iter().filter_map(|name| number_after(prefix, name)).max().unwrap_or(0)
 }
 
 /// All that an earlier creation, which was cut short, has left.

@@ -5,12 +5,8 @@
 //! `DiskLog`; so that is trimmed only as far as the store has been flushed. A node that is too far behind is sent
 //! another's [`Checkpoint`].
 //!
-//! Every call may block on the disk. What to do about a [`tidemark_core::DiskError`]:
-//!
-//! - `Full`: nothing was lost. Make the same call again once there is room.
-//! - `NeedsReopen`: nothing was lost, but the store takes no more writes. Start the node again.
-//! - `Failed`: stop the node. What is on the disk is no longer known.
-//! - `Corrupt`: [`DataFolder::condemn`] the folder and stop, then [`DataFolder::set_aside`] its data and start empty.
+//! Every call may block on the disk. After [`tidemark_core::DiskError::Full`] nothing was lost, and the same call can be
+//! made again once there is room. What to do about the other errors is for the core to say: see [`tidemark_core::Remedy`].
 
 mod budget;
 mod error;
@@ -25,7 +21,7 @@ mod uncached;
 
 pub use budget::{MEMORY_BYTES_DEFAULT, open_files_max};
 pub use error::OpenError;
-pub use folder::DataFolder;
+pub use folder::{DataFolder, Discarded};
 pub use identity::Identity;
 pub use log::{DiskLog, LogDamage};
 pub use snapshot::{Checkpoint, Chunk, IncomingSnapshot, StagedSnapshot};

@@ -1,31 +1,87 @@
 //! How a member that has restarted or fallen behind comes back: it joins as [`super::recovery`] allows, and takes a
 //! snapshot if the leader's log no longer reaches it.
 
+use std::time::Duration;
+
 use raft::{INVALID_ID, StateRole};
-use tidemark_base::NodeId;
+use serde::{Deserialize, Serialize};
+use tidemark_base::Moment;
 
 use super::wire::{Letter, RaftMessage};
 use super::{Consensus, raft_id};
-use crate::{EntryId, LogIndex, Output, Term};
+use crate::{EntryId, LogIndex, Term};
+
+/// What a member says of its store. From this the others tell who can lead, and whose snapshot would be of use.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StoreCondition {
+    /// False from when the store is found damaged until it has been rebuilt, and whenever it needs a snapshot.
+    pub is_usable: bool,
+    /// The last entry whose effects it holds.
+    pub stored: LogIndex,
+    /// The entry that a snapshot of it would reach. `None` while it must not be copied.
+    pub offers: Option<LogIndex>,
+    /// The committed entry that a snapshot for it must reach, if it needs one.
+    pub needs: Option<EntryId>,
+    /// For how long it has been writing one batch that another member has finished.
+    pub stalled_for: Duration,
+}
 
 impl Consensus {
-    pub fn wants_snapshot(&self, applied: LogIndex) -> bool {
-        self.is_fetching_snapshot && !self.is_leader() && applied.0 > self.raft.raft.raft_log.committed
+    /// The entry that a snapshot must reach, if a store that has `applied` this much can go no further from the log:
+    /// either because the leader's log starts too late for this node's, or because this node's does for its store.
+    pub fn snapshot_needed(&self, applied: LogIndex) -> Option<EntryId> {
+        let for_log = self.leader_base.filter(|base| base.index.0 > self.raft.raft.raft_log.committed);
+        for_log.or(Some(self.log_readable_after())).filter(|entry| entry.index > applied)
     }
 
-    pub fn snapshot_failed(&mut self) {
-        self.is_fetching_snapshot = false;
+    /// A store can catch up from this node's log if it has applied this entry.
+    pub fn log_readable_after(&self) -> EntryId {
+        self.raft.store().readable_after()
     }
 
-    /// The store now holds everything up to `applied`, which is past all that this node knew to be committed.
-    pub fn snapshot_installed(&mut self, applied: EntryId) {
-        self.is_fetching_snapshot = false;
+    /// The other members that are within reach, with what each says of its store.
+    pub fn stores_in_reach(&self, now: Moment) -> impl Iterator<Item = (u8, StoreCondition)> {
+        let in_reach = self.members.others().filter(move |&member| self.members.is_reachable(now, member));
+        in_reach.filter_map(|member| Some((member, self.store_of(member)?)))
+    }
+
+    /// What `member`, which may be this node, last said of its store. A disk from another group is ignored: its entries
+    /// may have the same terms and indexes as this group's.
+    pub fn store_of(&self, member: u8) -> Option<StoreCondition> {
+        if member == self.node.member {
+            return Some(self.store);
+        }
+        let condition = self.members.condition(member)?;
+        (condition.report.state.log_id == self.recovery.state().log_id).then_some(condition.store)
+    }
+
+    /// Takes another member's word that `entry` is committed. Two logs that share an entry share all before it, so this
+    /// is safe even for a node that has yet to join.
+    pub fn learn_committed(&mut self, entry: EntryId) {
+        if entry.term > Term(0) && !self.is_leader() {
+            self.raft.raft.raft_log.maybe_commit(entry.index.0, entry.term.0);
+        }
+    }
+
+    /// The node has a new store, which holds everything up to `applied`. If the log does not lead up to that entry, it
+    /// is discarded, and goes on from there.
+    pub fn store_replaced(&mut self, applied: EntryId) {
         let raft = &mut self.raft.raft;
+        if applied.index.0 <= raft.raft_log.committed {
+            return;
+        }
         if raft.state != StateRole::Follower || raft.term < applied.term.0 {
             raft.become_follower(raft.term.max(applied.term.0), INVALID_ID);
         }
         let snapshot = raft.store().snapshot_at(applied);
         raft.restore(snapshot);
+        assert_eq!(raft.raft_log.committed, applied.index.0, "Raft goes on from the snapshot");
+    }
+
+    /// Ends this node's term as leader, and has it stand again.
+    pub fn step_down(&mut self, now: Moment) {
+        self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
+        self.campaign_soon(now, 0);
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.
@@ -50,9 +106,8 @@ impl Consensus {
     /// Answers as to an empty append at `base`, which puts the leader right if this node is not so far behind after all.
     pub(super) fn handle_trimmed(&mut self, member: u8, term: Term, base: EntryId) {
         self.handle_raft(member, RaftMessage::empty_append(term, base));
-        let is_behind = self.raft.raft.raft_log.committed < base.index.0;
-        if is_behind && self.leader() == Some(member) && !std::mem::replace(&mut self.is_fetching_snapshot, true) {
-            self.outbox.push(Output::FetchSnapshot { from: NodeId { member, ..self.node } });
+        if self.leader() == Some(member) {
+            self.leader_base = Some(base);
         }
     }
 }

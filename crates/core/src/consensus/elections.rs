@@ -91,15 +91,17 @@ impl Consensus {
         self.campaign_at = Some(now + Duration::from_millis(5) + self.tuning.heartbeat / 2 * u32::from(place));
     }
 
-    /// One disk that is full or stuck should cost the site no more than one dead node does.
+    /// One disk that is full, stuck or damaged should cost the site no more than one dead node does.
     fn seek_successor(&mut self, now: Moment) {
         let is_stuck = self.is_disk_stuck(now, 2 * self.tuning.election);
-        if !(self.is_leaving || self.is_disk_full || is_stuck) || !self.can_propose() {
+        let must_go = self.is_leaving || !self.store.is_usable;
+        if !(must_go || self.is_disk_full || is_stuck) || !self.can_propose() {
             return;
         }
         let matched = |&member: &u8| self.raft.raft.prs().get(raft_id(member)).map(|progress| progress.matched);
         let fit = |&member: &u8| {
-            let is_better = |it: Condition| it.report.is_voter && (self.is_leaving || !it.is_disk_full);
+            let has_store = |it: Condition| it.store.is_usable && it.store.stalled_for < self.tuning.election;
+            let is_better = |it: Condition| it.report.is_voter && has_store(it) && (must_go || !it.is_disk_full);
             self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(is_better)
         };
         if let Some(successor) = self.members.others().filter(fit).max_by_key(matched) {

@@ -31,12 +31,7 @@ impl Consensus {
             Letter::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Letter::Raft(message) => self.handle_raft(member, message),
-            Letter::Committed(entry) if self.recovery.has_joined() && !self.is_leader() => {
-                // Two logs that share an entry share all before it, whoever says that it is committed.
-                if entry.term > Term(0) {
-                    self.raft.raft.raft_log.maybe_commit(entry.index.0, entry.term.0);
-                }
-            }
+            Letter::Committed(entry) if self.recovery.has_joined() => self.learn_committed(entry),
             Letter::Strain(span) if self.leader() == Some(member) => self.expect_strain(now, span),
             Letter::Committed(_) | Letter::Strain(_) => {}
             Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
@@ -67,7 +62,7 @@ impl Consensus {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        Condition { report: self.report(), is_disk_full: self.is_disk_full }
+        Condition { report: self.report(), is_disk_full: self.is_disk_full, store: self.store }
     }
 
     fn handle_hello(

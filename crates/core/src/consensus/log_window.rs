@@ -1,4 +1,7 @@
 //! The log as Raft sees it: the recent entries in memory, synced or not, and the older ones on disk.
+//!
+//! An entry leaves memory only once it is committed and synced. So if one is found damaged on disk, some store holds its
+//! effects or soon will, and the cure is to trim the log past it. Until then no entry up to that one is read from disk.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -23,13 +26,24 @@ pub(super) struct LogWindow {
     trimmed: LogIndex,
     /// For `trimmed` and each entry after it: its term, and the bytes of the log up to its end.
     outline: VecDeque<(Term, u64)>,
-    /// The last entries. Those not yet applied are always here, so Raft never meets a disk error that it cannot bear.
+    /// The last entries. Those that Raft has not yet seen committed and synced are always here, so it never meets a
+    /// disk error that it cannot bear.
     tail: VecDeque<LogEntry>,
-    failure: RefCell<Option<DiskError>>,
+    /// Raft reads through a shared reference, and cannot be given these errors.
+    faults: RefCell<Faults>,
+}
+
+#[derive(Default)]
+struct Faults {
+    /// The last entry that may be damaged on disk. It no longer matters once it is trimmed.
+    damaged: LogIndex,
+    /// Why a read has failed, until the node has been told.
+    unreported: Option<DiskError>,
 }
 
 impl LogWindow {
     /// If the log does not hold the store's `applied` entry, it is of no use, and the base to reset it to is returned.
+    /// The store may also be older than the log's start, and then needs a snapshot.
     pub fn open(
         log: Arc<dyn Log>,
         applied: EntryId,
@@ -37,9 +51,7 @@ impl LogWindow {
         tail_bytes: u64,
     ) -> Result<(Self, Option<EntryId>), DiskError> {
         let state = log.state()?;
-        if state.trimmed.index > applied.index {
-            return Err(DiskError::Corrupt("the rows are older than the start of the log".into()));
-        }
+        let applied = if applied.index < state.trimmed.index { state.trimmed } else { applied };
         let hard_state = if state.hard_state.term < applied.term {
             HardState { term: applied.term, vote: 0 }
         } else {
@@ -53,7 +65,7 @@ impl LogWindow {
             trimmed: state.trimmed.index,
             outline: [(state.trimmed.term, 0)].into(),
             tail: VecDeque::new(),
-            failure: RefCell::new(None),
+            faults: RefCell::default(),
         };
         while window.last() < state.last.index {
             window.append(&log.entries(LogIndex(window.last().0 + 1), LogIndex(state.last.index.0 + 1), 1 << 20)?);
@@ -74,9 +86,35 @@ impl LogWindow {
         EntryId { term: self.outline[0].0, index: self.trimmed }
     }
 
-    /// Reports a disk error that Raft has been shielded from.
-    pub fn check(&self) -> Result<(), DiskError> {
-        self.failure.take().map_or(Ok(()), Err)
+    /// The last entry that was known to be committed when the node started.
+    pub fn committed_at_start(&self) -> LogIndex {
+        self.start.1
+    }
+
+    /// Reports a failed read that Raft has been shielded from.
+    pub fn take_error(&self) -> Option<DiskError> {
+        self.faults.borrow_mut().unreported.take()
+    }
+
+    pub fn note_damage(&self, entry: LogIndex) {
+        let mut faults = self.faults.borrow_mut();
+        faults.damaged = faults.damaged.max(entry.min(self.last()));
+    }
+
+    /// The last damaged entry, until it has been trimmed.
+    pub fn damaged(&self) -> Option<LogIndex> {
+        Some(self.faults.borrow().damaged).filter(|&entry| entry > self.trimmed)
+    }
+
+    /// Every entry after this one can be read, from disk or from memory.
+    pub fn readable_after(&self) -> EntryId {
+        let index = self.damaged().map_or(self.trimmed, |entry| entry.min(self.evicted()));
+        EntryId { term: self.term_at(index).expect("it is in the log"), index }
+    }
+
+    /// The last entry that is not in memory.
+    pub fn evicted(&self) -> LogIndex {
+        LogIndex(self.last().0 - self.tail.len() as u64)
     }
 
     pub fn bytes_after(&self, index: LogIndex) -> u64 {
@@ -123,10 +161,28 @@ impl LogWindow {
         self.tail.drain(..self.tail.partition_point(|entry| entry.id.index <= through));
     }
 
-    /// The entries from just `after` one that Raft has seen applied, up to and including `through`.
-    pub fn unapplied(&self, after: LogIndex, through: LogIndex) -> impl Iterator<Item = &LogEntry> {
-        let first = self.tail.partition_point(|entry| entry.id.index <= after);
-        self.tail.range(first..).take_while(move |entry| entry.id.index <= through)
+    /// The entries from just `after` one, which must not be before [`Self::evicted`], up to and including `through`.
+    pub fn recent(&self, after: LogIndex, through: LogIndex) -> impl Iterator<Item = &LogEntry> {
+        let first = (after.0 - self.evicted().0) as usize;
+        self.tail.iter().skip(first).take_while(move |entry| entry.id.index <= through)
+    }
+
+    /// Reads at least one entry from disk, from just `after` one up to `through` at most. `None` if that fails.
+    pub fn read(&self, after: LogIndex, through: LogIndex, bytes_max: u64) -> Option<Vec<LogEntry>> {
+        if after < self.readable_after().index {
+            return None;
+        }
+        // The range is fixed first, since a failed read does not say which entry was at fault.
+        let enough = self.index_leaving(self.bytes_after(after).saturating_sub(bytes_max.max(1)));
+        let through = through.min(self.evicted()).min(enough);
+        let read = self.log.entries(LogIndex(after.0 + 1), LogIndex(through.0 + 1), usize::MAX);
+        if let Err(error) = &read {
+            if matches!(error, DiskError::Corrupt(_)) {
+                self.note_damage(through);
+            }
+            self.faults.borrow_mut().unreported = Some(error.clone());
+        }
+        read.ok()
     }
 
     /// Only the outline of a snapshot passes through Raft. The rows travel beside it.
@@ -173,15 +229,11 @@ impl raft::Storage for LogWindow {
             return Err(StorageError::Compacted.into());
         }
         let bytes_max = usize::try_from(max_size.into().unwrap_or(u64::MAX)).unwrap_or(usize::MAX);
-        let tail_start = self.last().0 + 1 - self.tail.len() as u64;
+        let tail_start = self.evicted().0 + 1;
         if low < tail_start {
-            return match self.log.entries(LogIndex(low), LogIndex(high.min(tail_start)), bytes_max) {
-                Ok(entries) => Ok(entries.into_iter().map(wire::to_raft_entry).collect()),
-                Err(error) => {
-                    self.failure.replace(Some(error));
-                    Err(StorageError::LogTemporarilyUnavailable.into())
-                }
-            };
+            let entries = self.read(LogIndex(low - 1), LogIndex(high - 1), bytes_max as u64);
+            let entries = entries.ok_or(StorageError::LogTemporarilyUnavailable)?;
+            return Ok(entries.into_iter().map(wire::to_raft_entry).collect());
         }
         let mut entries = Vec::new();
         let mut bytes = 0;

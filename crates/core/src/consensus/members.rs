@@ -15,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Moment, NodeId, Tick};
 
+use super::StoreCondition;
 use super::census::Report;
 use super::recovery::FinalState;
 use super::wire::Letter;
@@ -57,6 +58,7 @@ pub(super) struct Hello {
 pub(super) struct Condition {
     pub report: Report,
     pub is_disk_full: bool,
+    pub store: StoreCondition,
 }
 
 pub(super) struct Members {

@@ -21,6 +21,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{Moment, NodeId};
 
+pub(crate) use self::catching_up::StoreCondition;
 use self::log_window::LogWindow;
 use self::members::Members;
 pub(crate) use self::members::{Addressed, Incarnation};
@@ -52,9 +53,11 @@ pub(crate) struct Consensus {
     campaign_at: Option<Moment>,
     /// Until then, silence is put down to a large commit. A closed connection still starts an election at once.
     strained_until: Moment,
-    is_fetching_snapshot: bool,
+    /// Where the leader's log started, when it last said that this node was behind that.
+    leader_base: Option<EntryId>,
     is_leaving: bool,
     pub is_disk_full: bool,
+    pub store: StoreCondition,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -76,7 +79,7 @@ impl Consensus {
             id: raft_id(setup.node.member),
             election_tick,
             heartbeat_tick: 1,
-            applied: applied.index.0,
+            applied: window.committed_at_start().0,
             max_size_per_msg: setup.tuning.packet_bytes as u64,
             max_inflight_msgs: 128,
             max_committed_size_per_ready: 1 << 20,
@@ -104,9 +107,10 @@ impl Consensus {
             tick_at: setup.now,
             campaign_at: None,
             strained_until: Moment(0),
-            is_fetching_snapshot: false,
+            leader_base: None,
             is_leaving: false,
             is_disk_full: false,
+            store: StoreCondition::default(),
             outbox: Vec::new(),
         })
     }

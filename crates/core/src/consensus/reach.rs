@@ -41,9 +41,4 @@ impl Consensus {
         let is_full = |&member: &u8| self.members.condition(member).is_some_and(|it| it.is_disk_full);
         !self.is_disk_full && self.members.others().filter(is_full).count() * 2 <= self.members.others().count()
     }
-
-    pub fn has_stand_ins(&self, now: Moment) -> bool {
-        let votes = |&member: &u8| self.members.is_reachable(now, member) && self.members.is_voter(member);
-        self.members.others().filter(votes).count() >= self.members.majority().min(self.members.others().count())
-    }
 }

@@ -13,6 +13,8 @@ use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output,
 
 /// How many times the usual length of log is kept for a member that is catching up.
 const CATCH_UP_FACTOR: u64 = 32;
+/// How much of the log is read from disk at once for a store that is catching up with it.
+const REPLAY_BYTES: u64 = 1 << 20;
 
 /// The log writes that are under way.
 pub(super) struct Syncs {
@@ -24,8 +26,6 @@ pub(super) struct Syncs {
     waiting: VecDeque<Waiting>,
     /// The last commit index that followers were told of.
     announced: u64,
-    /// The last entry that the node was given to apply. It may be past what Raft has given, which is only what is synced here.
-    handed_out: LogIndex,
     /// How many heartbeats have passed with writes under way and none finishing.
     stuck_beats: u32,
 }
@@ -40,15 +40,7 @@ struct Waiting {
 impl Syncs {
     pub fn new(hard_state: HardState, reset: Option<EntryId>) -> Self {
         let next = LogWrite { reset, ..LogWrite::default() };
-        Self {
-            hard_state,
-            next,
-            last_number: 0,
-            waiting: VecDeque::new(),
-            announced: 0,
-            handed_out: LogIndex(0),
-            stuck_beats: 0,
-        }
+        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0, stuck_beats: 0 }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -61,14 +53,16 @@ impl Syncs {
 }
 
 impl Consensus {
-    /// Gives the driver its work, and returns the entries that are newly committed.
-    pub fn drain(&mut self, outputs: &mut Vec<Output>) -> Result<Vec<LogEntry>, DiskError> {
+    /// Gives the driver its work.
+    pub fn drain(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outbox);
-        if !self.raft.has_ready() {
-            return Ok(Vec::new());
+        if !self.raft.has_ready() && self.syncs.next.trim.is_none() {
+            return;
         }
+        // The node has had its chance to take these from memory since the last call.
+        let given = LogIndex(self.raft.raft.raft_log.applied);
+        self.raft.mut_store().evict_through(given);
         let mut ready = self.raft.ready();
-        self.raft.store().check()?;
         outputs.extend(self.seal_all(ready.take_messages()));
 
         let mut write = std::mem::take(&mut self.syncs.next);
@@ -89,7 +83,7 @@ impl Consensus {
 
         self.note_committed();
         let messages = self.seal_all(ready.take_persisted_messages());
-        let synced: Vec<_> = ready.take_committed_entries().into_iter().map(wire::from_raft_entry).collect();
+        let synced = ready.take_committed_entries().last().map(|last| last.index);
         let number = ready.number();
         self.raft.advance_append_async(ready);
         self.write_then_send(write, number, messages, outputs);
@@ -98,12 +92,58 @@ impl Consensus {
             self.log_synced(u64::MAX);
         }
 
-        if let Some(last) = synced.last() {
-            self.raft.advance_apply_to(last.id.index.0);
-            self.raft.mut_store().evict_through(last.id.index);
+        if let Some(index) = synced {
+            self.raft.advance_apply_to(index);
         }
         self.announce_commit(outputs);
-        Ok(self.hand_out(synced))
+    }
+
+    /// Some of the committed entries that follow `applied`. The node says where it stands at each call, so whatever
+    /// becomes of its store, no entry is skipped. Must come straight after [`Self::drain`].
+    pub fn committed_after(&self, applied: LogIndex) -> Vec<LogEntry> {
+        let (window, through) = (self.raft.store(), self.applicable());
+        if applied >= through {
+            Vec::new()
+        } else if self.is_replaying(applied) {
+            window.read(applied, through, REPLAY_BYTES).unwrap_or_default()
+        } else {
+            window.recent(applied, through).cloned().collect()
+        }
+    }
+
+    /// Whether the entry after `applied` has left memory.
+    pub fn is_replaying(&self, applied: LogIndex) -> bool {
+        applied < self.raft.store().evicted()
+    }
+
+    /// The last entry that the node may apply.
+    ///
+    /// Raft gives a committed entry only once it is synced here too. But it is safe on a majority already, and every
+    /// site downstream would wait for this one disk. So the node may get a little ahead of its own log. Should it then
+    /// lose power, it is only a member whose log is behind; and it has acknowledged nothing that it had not synced.
+    pub fn applicable(&self) -> LogIndex {
+        let log = &self.raft.raft.raft_log;
+        let is_near = self.log_bytes_after(LogIndex(log.applied)) <= self.tuning.recent_bytes as u64;
+        LogIndex(if is_near { log.committed } else { log.applied })
+    }
+
+    /// Whether the log has been synced up to `entry`.
+    pub fn has_synced(&self, entry: LogIndex) -> bool {
+        self.raft.raft.raft_log.persisted >= entry.0
+    }
+
+    /// Why a read of the log has failed since the last call. Damage has been noted already.
+    pub fn take_log_error(&self) -> Option<DiskError> {
+        self.raft.store().take_error()
+    }
+
+    pub fn note_log_damage(&mut self, entry: LogIndex) {
+        self.raft.store().note_damage(entry);
+    }
+
+    /// The entry past which the log must be trimmed to be rid of its damage.
+    pub fn log_damage(&self) -> Option<LogIndex> {
+        self.raft.store().damaged()
     }
 
     pub fn log_synced(&mut self, number: u64) {
@@ -114,44 +154,34 @@ impl Consensus {
         }
     }
 
-    /// Whether this node's disk has finished no write for `span`, while the others have committed without it. If they
-    /// have not, their disks are no better. A strain allows it longer, but not for as long as a bulk load may renew one.
+    /// Whether this node's log or store has finished no write for `span`, while other members' have gone on. If theirs
+    /// have not, they are no better. A strain allows it longer, but not for as long as a bulk load may renew one.
     pub fn is_disk_stuck(&self, now: Moment, span: Duration) -> bool {
         let log = &self.raft.raft.raft_log;
         let allowed = if self.is_strained(now) { longest_strain(&self.tuning).max(span) } else { span };
-        self.tuning.heartbeat * self.syncs.stuck_beats > allowed && log.committed > log.persisted
+        let is_log_stuck = self.tuning.heartbeat * self.syncs.stuck_beats > allowed && log.committed > log.persisted;
+        is_log_stuck || self.store.stalled_for > allowed
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks
     /// is kept, up to a limit: it is much cheaper to send than a snapshot. The limit is far higher while that member is
     /// there and catching up, or a large snapshot would be too old by the time that it had arrived, again and again.
-    pub fn trim(&mut self, now: Moment, flushed: LogIndex) {
+    /// But no more is kept for others than `bytes_max`, for which the disk has room, and nothing that is damaged.
+    pub fn trim(&mut self, now: Moment, flushed: LogIndex, bytes_max: u64) {
         let spared_by = |member| {
             let condition = self.members.condition(member);
             let can_catch_up = self.members.is_reachable(now, member) && condition.is_some_and(|it| !it.is_disk_full);
-            let factor = if can_catch_up && !self.is_disk_full { CATCH_UP_FACTOR } else { 1 };
-            let at_limit = self.raft.store().index_leaving(self.tuning.log_bytes_max.saturating_mul(factor));
+            let factor = if can_catch_up { CATCH_UP_FACTOR } else { 1 };
+            let limit = self.tuning.log_bytes_max.saturating_mul(factor).min(bytes_max);
+            let at_limit = self.raft.store().index_leaving(limit);
             condition.map_or(at_limit, |it| it.report.last.index.max(at_limit))
         };
         let through = self.members.others().map(spared_by).min().unwrap_or(flushed);
+        let through = through.max(self.log_damage().unwrap_or_default());
         let through = through.min(flushed).min(LogIndex(self.raft.raft.raft_log.applied));
         if let Some(base) = self.raft.mut_store().trim(through) {
             self.syncs.next.trim = Some(base);
         }
-    }
-
-    /// Raft gives a committed entry only once it is `synced` here too. But it is safe on a majority already, and every
-    /// site downstream would wait for this one disk. So the node may get a little ahead of its own log. Should it then
-    /// lose power, it is only a member whose log is behind; and it has acknowledged nothing that it had not synced.
-    fn hand_out(&mut self, mut synced: Vec<LogEntry>) -> Vec<LogEntry> {
-        synced.retain(|entry| entry.id.index > self.syncs.handed_out);
-        let (log, window) = (&self.raft.raft.raft_log, self.raft.store());
-        let (given, committed) = (LogIndex(log.applied), LogIndex(log.committed));
-        if window.bytes_after(given) <= self.tuning.recent_bytes as u64 {
-            synced.extend(window.unapplied(given.max(self.syncs.handed_out), committed).cloned());
-        }
-        self.syncs.handed_out = synced.last().map_or(self.syncs.handed_out, |last| last.id.index);
-        synced
     }
 
     fn write_then_send(

@@ -1,5 +1,6 @@
 //! One node: the parts that every member has, and the leader while it is one.
 
+mod disks;
 mod messages;
 mod office;
 
@@ -17,11 +18,12 @@ use crate::leader::Leader;
 use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
-use crate::site::{Event, SiteState};
+use crate::site::Event;
+use crate::storage::Storage;
 use crate::stream::Lineage;
 use crate::{
-    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Outcome, Output, Refusal, Setup,
-    Status, Store, Ticket, TideStatus,
+    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Outcome, Output, Part, Refusal,
+    Setup, Status, Term, Ticket, TideStatus, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -31,14 +33,16 @@ pub struct Node {
     time: NetworkTime,
     consensus: Consensus,
     replica: Replica,
+    storage: Storage,
     gateway: Gateway,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
+    /// The last term in which it took office. It does so once a term, since only that leader knows which requests it ran.
+    office_term: Term,
     /// Requests that came between the election and then.
     early_errands: Vec<(u8, Incarnation, Errand)>,
     /// The site's lineage, should this node be its first leader.
     lineage: Lineage,
-    is_flushing: bool,
     /// When the node last ran, and until when it is still getting over a stall of its own.
     ran_at: Moment,
     dazed_until: Moment,
@@ -58,33 +62,39 @@ impl Node {
             memory: setup.tuning.memory_pool_bytes.map(MemoryPool::with_overdraft),
         });
         let time = NetworkTime::from_wall(setup.now, setup.wall);
-        let replica = Replica::load(context.clone(), setup.store.clone(), time)?;
+        let (replica, damage) = disks::load_replica(&context, setup.store.clone(), time)?;
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
         let lineage = Lineage::new(setup.wall, random.random());
         let mut consensus = Consensus::start(&setup, replica.state.applied, random)?;
         replica.state.frontier.lineage.map_or(Ok(()), |lineage| consensus.identify(LogId(lineage.0)))?;
-        Ok(Self {
+        let mut node = Self {
             id: setup.node,
             lineage,
             consensus,
+            storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             context,
             time,
             replica,
             leader: None,
+            office_term: Term(0),
             early_errands: Vec::new(),
-            is_flushing: false,
             ran_at: setup.now,
             dazed_until: Moment(0),
             announced: Vec::new(),
             outbox: Vec::new(),
-        })
+        };
+        node.check_store(damage.map_or(Ok(()), Err))?;
+        Ok(node)
     }
 
     pub fn handle(&mut self, now: Moment, input: Input) -> Result<(), DiskError> {
         self.note_running(now);
         match input {
-            Input::Message { from, message } => self.handle_message(now, from, message.0)?,
+            Input::Message { from, message } => {
+                let handled = self.handle_message(now, from, message.0);
+                self.check_store(handled)?
+            }
             Input::Disconnected(node) if node.site == self.id.site => {
                 self.consensus.handle_disconnect(now, node.member)
             }
@@ -101,29 +111,28 @@ impl Node {
                     self.send_to_leader(now, errand);
                 }
             }
-            Input::LogSynced(number) => self.consensus.log_synced(number),
-            Input::Applied(index) => self.replica.note_stored(index),
-            Input::Flushed(index) => {
-                self.is_flushing = false;
-                self.consensus.trim(now, self.replica.note_flushed(index));
+            Input::LogSynced(number) => {
+                self.storage.space.note_written(WriteKind::Log);
+                self.consensus.log_synced(number)
             }
-            Input::SnapshotInstalled(store) => {
-                self.replica = Replica::load(self.context.clone(), store, self.time)?;
-                self.consensus.snapshot_installed(self.replica.state.applied);
-                self.gateway.lose_track(&mut self.outbox);
-                self.is_flushing = false;
-            }
-            Input::SnapshotFailed => self.consensus.snapshot_failed(),
+            Input::Applied(index) => self.note_stored(index),
+            Input::Flushed(number) => self.note_flushed(now, number),
+            Input::Snapshot(id, event) => self.note_snapshot(now, id, event),
+            Input::StoreReplaced(store) => self.note_store_replaced(store)?,
             Input::AsideFinished(result)
                 if self.leader.as_mut().is_some_and(|leader| leader.warns_of(now, &result)) =>
             {
                 self.announced.push((now + self.context.tuning.heartbeat / 2, result));
             }
-            Input::AsideFinished(result) => {
-                self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
+            Input::AsideFinished(result) => self.finish_aside(now, result)?,
+            Input::FreeSpace(bytes) => self.note_free_space(now, bytes),
+            Input::NoRoom(kind) => self.note_no_room(now, kind),
+            Input::Damaged { damage, reason } => self.note_damage(damage, reason)?,
+            Input::DataSetAside(lost) => {
+                self.consensus.note_lost_log(lost);
+                self.storage.set_aside.insert(Part::Everything);
             }
-            Input::DiskFull(is_full) => self.consensus.is_disk_full = is_full,
-            Input::DataSetAside(lost) => self.consensus.note_lost_log(lost),
+            Input::StoreSetAside => drop(self.storage.set_aside.insert(Part::Store)),
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
             Input::HandOver => self.consensus.hand_over(),
             Input::Stop => self.consensus.stop(now),
@@ -139,51 +148,39 @@ impl Node {
     /// Does what the inputs so far and the time call for, and appends to `outputs` what the driver must do.
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         self.note_running(now);
+        self.tend_disks(now)?;
         self.consensus.tick(now, self.time)?;
         self.resign_if_deposed(now);
         self.take_office(now);
         for (_, result) in self.announced.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
-            self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose()?;
+            self.finish_aside(now, result)?;
         }
 
         for errand in self.gateway.poll(now, self.reach(now), outputs) {
             self.send_to_leader(now, errand);
         }
-        self.lead(now)?;
+        let led = self.lead(now);
+        self.check_store(led)?;
         if let Some(span) = self.leader.as_mut().and_then(|leader| leader.take_strain_news(now)) {
             self.consensus.announce_strain(now, span);
         }
-        let committed = self.consensus.drain(outputs)?;
-        self.apply(now, committed, outputs)?;
-        self.with_leader(now, Leader::publish).transpose()?;
+        self.consensus.drain(outputs);
+        // What was decided about the store goes ahead of any new batch.
         outputs.append(&mut self.outbox);
-
-        let is_due = |from| self.consensus.log_bytes_after(from) >= self.context.tuning.flush_bytes;
-        if !self.is_flushing && self.replica.flushable_after().is_some_and(is_due) {
-            self.is_flushing = true;
-            outputs.push(Output::Flush);
-        }
+        self.apply(now, outputs)?;
+        let published = self.with_leader(now, Leader::publish).transpose();
+        self.check_store(published.map(drop))?;
+        self.check_log()?;
+        outputs.append(&mut self.outbox);
         Ok(())
     }
 
     /// When to poll again if no input comes.
     pub fn wake_at(&self) -> Moment {
+        if self.has_entries_to_apply() {
+            return Moment(0);
+        }
         self.consensus.wake_at().min(self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at))
-    }
-
-    /// Whether a copy of another member's store, applied up to `applied`, should replace this node's.
-    pub fn wants_snapshot(&self, applied: LogIndex) -> bool {
-        self.consensus.wants_snapshot(applied)
-    }
-
-    /// Whether enough other members vote, and are within reach, for the site to do without this one.
-    pub fn has_stand_ins(&self, now: Moment) -> bool {
-        self.consensus.has_stand_ins(now)
-    }
-
-    /// The last log entry whose effects `store` is sure to hold.
-    pub fn applied_in(store: &dyn Store) -> Result<LogIndex, DiskError> {
-        Ok(SiteState::saved_in(store)?.map_or(LogIndex(0), |state| state.applied.index))
     }
 
     pub fn status(&self, now: Moment) -> Status {
@@ -194,8 +191,7 @@ impl Node {
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving(),
-            advice: self.consensus.advice(now),
-            covers_set_aside: self.consensus.covers_lost_log(self.replica.state.applied.index),
+            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)),
             has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
             term: self.consensus.term().0,
@@ -209,6 +205,7 @@ impl Node {
             pins: self.replica.view.retention.pins.len(),
             requests_open: self.gateway.open_count(),
             stream_bytes: self.replica.state.outbox.bytes(),
+            storage: self.storage_status(now),
             streams: Vec::new(),
             left_behind: Vec::new(),
             transactions_waiting: 0,
@@ -220,6 +217,11 @@ impl Node {
             leader.describe(now, self.time.at(now), &self.replica, &mut status);
         }
         status
+    }
+
+    fn finish_aside(&mut self, now: Moment, result: AsideResult) -> Result<(), DiskError> {
+        let handled = self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose();
+        self.check_store(handled.map(drop))
     }
 
     /// A node that was not running has heard from nobody, which says nothing about them. So for a moment it neither runs
@@ -234,13 +236,14 @@ impl Node {
     }
 
     fn reach(&self, now: Moment) -> Reach {
-        let has_leader = self.consensus.reachable_leader(now).is_some() && self.is_serving();
+        let can_run = |member| self.consensus.store_of(member).is_some_and(|store| store.is_usable);
+        let has_leader = self.consensus.reachable_leader(now).is_some_and(can_run) && self.is_serving();
         // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
         let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
             has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
-            is_disk_full: self.consensus.is_disk_full,
+            is_disk_blocked: self.consensus.is_disk_full || is_stuck || !self.storage.is_whole(self.replica.stored),
             published: self.replica.view.position(),
             is_strained: self.consensus.is_strained(now),
         }
@@ -248,7 +251,9 @@ impl Node {
 
     fn is_serving(&self) -> bool {
         let state = &self.replica.state;
-        self.consensus.is_caught_up(state.applied.index) && state.frontier.clock() > Tick(0)
+        self.consensus.is_caught_up(state.applied.index)
+            && self.storage.is_whole(state.applied.index)
+            && state.frontier.clock() > Tick(0)
     }
 
     fn is_congested(&self) -> bool {
@@ -256,13 +261,9 @@ impl Node {
         backlog_bytes(&self.consensus, &self.replica).saturating_sub(unapplied) > self.context.tuning.backlog_bytes_max
     }
 
-    fn apply(&mut self, now: Moment, entries: Vec<LogEntry>, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
+    fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
-        for LogEntry { id, data } in entries {
-            // A snapshot may already have brought it.
-            if id.index <= self.replica.state.applied.index {
-                continue;
-            }
+        for LogEntry { id, data } in self.entries_to_apply() {
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(now, id.index)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
@@ -280,11 +281,13 @@ impl Node {
                 leader.note_record(id.index, record);
             }
         }
+        self.save_if_wanted(now, &mut batch);
         if batch.applied > LogIndex(0) {
             if let Some((retention, leader)) = batch.retention.as_mut().zip(self.leader.as_ref()) {
                 retention.settled = retention.settled.min(leader.oldest_overlaid());
             }
             let view = self.replica.seal(&mut batch, self.time);
+            self.storage.has_unreleased |= !outcomes.is_empty();
             outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
         }
         Ok(())

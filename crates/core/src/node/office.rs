@@ -15,14 +15,19 @@ impl Node {
     pub(super) fn take_office(&mut self, now: Moment) {
         let applied = self.replica.state.applied;
         let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;
-        if self.leader.is_some() || !self.consensus.is_leader() || !is_current {
+        if self.leader.is_some() || !self.consensus.is_leader() || !is_current || !self.consensus.store.is_usable {
             return;
+        }
+        if self.office_term == applied.term {
+            // It lost its office with its store, and nobody has taken over while that was rebuilt.
+            return self.consensus.step_down(now);
         }
         let clock = self.replica.state.frontier.clock();
         if self.time.is_in_doubt(now, clock) && self.context.placement().site_count() > 1 {
             return;
         }
         tracing::info!(term = applied.term.0, "leading");
+        self.office_term = applied.term;
         self.time.lead(now, clock);
         self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
         if self.consensus.wants_admission() {

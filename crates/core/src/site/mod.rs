@@ -1,7 +1,7 @@
 //! A site's replicated state: what every member makes of the committed log.
 //!
 //! Applying an entry is deterministic and reads no disk, and its writes can be made twice without harm. So the state
-//! is saved in the store only when the site is tidied, and a restart replays the log from there.
+//! is saved in the store only now and then, usually when the site is tidied, and a restart replays the log from there.
 
 mod event;
 mod feed;
@@ -67,6 +67,10 @@ impl SiteState {
         store.record(STATE_KEY)?.map(|bytes| decode(&bytes)).transpose()
     }
 
+    pub fn save(&self, batch: &mut Batch) {
+        batch.records.push(RecordWrite::Put { key: Bytes::from_static(STATE_KEY), value: encode(self) });
+    }
+
     /// Applies one entry, adding its writes to `batch`. Returns the record that it adds to the stream, if any.
     pub fn apply(
         &mut self,
@@ -114,7 +118,7 @@ impl SiteState {
         self.history.tidy(tidy, placement, &mut self.frontier, self.outbox.unsettled_from());
         self.feed.tidy(tidy, self.history.age, &mut batch.records);
         batch.retention = Some(self.history.retention.clone());
-        batch.records.push(RecordWrite::Put { key: Bytes::from_static(STATE_KEY), value: encode(self) });
+        self.save(batch);
     }
 
     /// Removes the rows of tables that were dropped before `oldest_read` and to which no more updates can come.

@@ -1,33 +1,30 @@
-//! The node's data folder, the threads that write to it, and what is done when it fails.
+//! The node's data folder and the threads that write to it.
 //!
-//! A full disk loses nothing, so a write waits until there is room. Corrupt data is set aside, if the site has other
-//! nodes, and deleted once this one has caught up from them. Any other failure, a failed sync above all, stops the
-//! node: what the disk holds is no longer known.
+//! Nothing is decided here. A full disk and a damaged store are reported to the core, and any other error gets the
+//! [`Remedy`] that the core prescribes.
 
-mod space;
+mod publisher;
 mod watched;
 mod writers;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
-pub use space::watch_space;
-use tidemark_core::{DiskError, Store, View};
+use tidemark_core::{Damage, DiskError, Input, Part, Remedy, Store, WriteKind};
 use tidemark_store::{DataFolder, DiskStore, Identity, OpenError};
-use tokio::sync::watch;
 use tracing::{error, info, warn};
 use watched::WatchedStore;
-pub use writers::{ApplyJob, Writers};
+pub use writers::Writers;
 
 use crate::config::Config;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Event, Mailbox};
 use crate::process;
 
 const FULL_RETRY: Duration = Duration::from_millis(200);
+const SPACE_INTERVAL: Duration = Duration::from_millis(500);
 
 const ONLY_COPY: &str = "This is its site's only node, so no other has its data, and nothing was discarded. Repair \
                          the disk, or restore the folder from a backup";
@@ -35,108 +32,137 @@ const ONLY_COPY: &str = "This is its site's only node, so no other has its data,
 pub struct Disk {
     folder: DataFolder,
     path: PathBuf,
-    is_replicated: bool,
-    /// How many threads are waiting for room.
-    waiting_for_room: AtomicUsize,
+    site_size: usize,
+    mailbox: Arc<Mailbox>,
+    /// The store that the core has last been given. Reports about any other would be taken for reports about this one.
+    in_use: Mutex<Weak<DiskStore>>,
     /// Held for good by the first thread that meets a failure.
     failing: Mutex<()>,
-    /// Damage that was found while checking a snapshot, and that nothing else has met.
-    pub latent_damage: OnceLock<DiskError>,
 }
 
 impl Disk {
-    pub fn open(path: &Path, config: &Config) -> anyhow::Result<Arc<Self>> {
+    pub fn open(path: &Path, config: &Config, mailbox: Arc<Mailbox>) -> anyhow::Result<Arc<Self>> {
         let identity = Identity { node: config.name_of(config.node), placement: config.plan.placement.spec().clone() };
-        let is_replicated = config.is_replicated();
-        let open = || loop {
-            let take = || DataFolder::open(path, &identity, config.memory.store_bytes());
-            match process::after_predecessor(take, |error| matches!(error, OpenError::InUse(_))) {
-                Err(OpenError::Disk(error @ DiskError::Full(_))) => warn!(%error, "waiting for room on the disk"),
-                opened => return opened,
+        let site_size = config.plan.placement.nodes(config.node.site).len();
+        let (mut wanted, mut set_aside) = (None, Vec::new());
+        let folder = loop {
+            let attempt = || {
+                if let Some(part) = wanted {
+                    DataFolder::set_aside(path, &identity, part)?;
+                    set_aside.extend(wanted.take());
+                }
+                DataFolder::open(path, &identity, config.memory.store_bytes())
+            };
+            let error = match process::after_predecessor(attempt, |error| matches!(error, OpenError::InUse(_))) {
+                Ok(folder) => break folder,
+                Err(error) => error,
+            };
+            match error.disk_error().map(|(error, part)| Remedy::of(error, part, site_size)) {
+                Some(Remedy::Restart) => {
+                    warn!(%error, "waiting for room on the disk");
+                    std::thread::sleep(Duration::from_secs(1));
+                }
+                // A disk that damages even a new, empty folder is beyond this cure.
+                Some(Remedy::SetAside(part)) if wanted.is_none() && !set_aside.contains(&part) => {
+                    warn!(%error, ?part, "setting this node's data aside; it will catch up from the rest of its site");
+                    wanted = Some(part);
+                }
+                _ if error.is_corrupt() && site_size == 1 => bail!("{}: {error}. {ONLY_COPY}", path.display()),
+                _ => return Err(error).context("cannot open the data folder"),
             }
-            std::thread::sleep(Duration::from_secs(1));
         };
-        let folder = match open() {
-            Err(error) if error.is_corrupt() && !is_replicated => bail!("{}: {error}. {ONLY_COPY}", path.display()),
-            Err(error) if error.is_corrupt() => {
-                warn!(%error, "setting this node's data aside; it will catch up from the rest of its site");
-                DataFolder::set_aside(path, &identity).and_then(|()| open())
-            }
-            opened => opened,
-        };
-        let folder = folder.context("cannot open the data folder")?;
-        let (waiting_for_room, failing, latent_damage) = Default::default();
-        Ok(Arc::new(Self { folder, path: path.into(), is_replicated, waiting_for_room, failing, latent_damage }))
+        let in_use = Mutex::new(Arc::downgrade(&folder.store()));
+        Ok(Arc::new(Self { folder, path: path.into(), site_size, mailbox, in_use, failing: Mutex::default() }))
     }
 
     pub fn folder(&self) -> &DataFolder {
         &self.folder
     }
 
-    /// `store`, for readers on any thread. Whoever meets a failure in it ends the process.
+    /// `store`, for readers on any thread. Whoever meets a failure in it reports that.
     pub fn watch(self: &Arc<Self>, store: Arc<DiskStore>) -> Arc<dyn Store> {
         Arc::new(WatchedStore { store, disk: self.clone() })
     }
 
-    /// A node has a view only once it holds all that its site had committed.
-    pub async fn delete_set_aside_once_caught_up(
-        self: Arc<Self>,
-        mut views: watch::Receiver<Option<Arc<View>>>,
-        mailbox: Arc<Mailbox>,
-    ) {
-        if self.folder.has_set_aside() && views.wait_for(Option::is_some).await.is_ok() {
-            if !mailbox.status().await.0.covers_set_aside {
-                return warn!("another cluster's data is kept in damaged-*; delete it when it is no longer needed");
+    /// Starts the thread that tells the core how much room there is.
+    pub fn watch_space(self: Arc<Self>) -> std::io::Result<()> {
+        process::spawn("space", move || {
+            loop {
+                self.mailbox.post(Event::FreeSpace(self.expect(self.folder.free_bytes())));
+                std::thread::sleep(SPACE_INTERVAL);
             }
-            tokio::task::spawn_blocking(move || match self.folder.delete_set_aside() {
-                Ok(()) => info!("caught up, so the damaged data has been deleted"),
-                Err(error) => warn!(%error, "cannot delete the damaged data"),
-            });
-        }
+        })
     }
 
-    pub fn is_waiting_for_room(&self) -> bool {
-        self.waiting_for_room.load(Ordering::Relaxed) > 0
+    /// Reports damage in this node's own data. Any thread may call it.
+    pub fn report_damage(&self, damage: Damage, reason: &str) {
+        self.mailbox.post(Event::Input(Input::Damaged { damage, reason: reason.into() }));
     }
 
-    /// Makes a write, however long it must wait for room.
-    pub fn insist<T>(&self, mut write: impl FnMut() -> Result<T, DiskError>) -> T {
-        let mut result = write();
-        if let Err(error @ DiskError::Full(_)) = &result {
-            warn!(%error, "waiting for room on the disk");
-            self.waiting_for_room.fetch_add(1, Ordering::Relaxed);
-            while let Err(DiskError::Full(_)) = result {
-                std::thread::sleep(FULL_RETRY);
-                result = write();
-            }
-            self.waiting_for_room.fetch_sub(1, Ordering::Relaxed);
-            info!("there is room on the disk again");
+    /// Reports damage in `store`, unless that has been replaced since it was read.
+    pub fn report_damage_in(&self, store: &Weak<DiskStore>, reason: &str) {
+        let in_use = self.in_use.lock();
+        if in_use.ptr_eq(store) {
+            self.report_damage(Damage::Store, reason);
         }
-        self.expect(result)
     }
 
     pub fn expect<T>(&self, result: Result<T, DiskError>) -> T {
         result.unwrap_or_else(|error| self.fail(&error))
     }
 
+    /// Ends this run of the node.
     pub fn fail(&self, error: &DiskError) -> ! {
         let _first = self.failing.lock();
         let path = self.path.display();
-        match error {
-            DiskError::Corrupt(reason) | DiskError::Foreign(reason) if self.is_replicated => {
+        match Remedy::of(error, Part::Everything, self.site_size) {
+            Remedy::SetAside(_) => {
                 error!(%path, %error, "starting again from an empty disk");
-                match self.folder.condemn(reason) {
+                match self.folder.condemn(&error.to_string()) {
                     Ok(()) => process::restart(),
                     Err(error) => error!(%path, %error, "cannot mark the data as corrupt; empty the folder by hand"),
                 }
             }
-            DiskError::Corrupt(_) | DiskError::Foreign(_) => error!(%path, %error, "stopping. {ONLY_COPY}"),
-            DiskError::NeedsReopen(_) => {
+            Remedy::Restart => {
                 warn!(%path, %error, "there is room on the disk again; restarting");
                 process::restart()
             }
-            DiskError::Full(_) | DiskError::Failed(_) => error!(%path, %error, "stopping; check the disk"),
+            Remedy::Stop if matches!(error, DiskError::Corrupt(_) | DiskError::Foreign(_)) => {
+                error!(%path, %error, "stopping. {ONLY_COPY}")
+            }
+            Remedy::Stop => error!(%path, %error, "stopping; check the disk"),
         }
         process::exit(1)
+    }
+
+    /// Makes a write, however long it must wait for room.
+    fn insist<T>(&self, kind: WriteKind, mut write: impl FnMut() -> Result<T, DiskError>) -> Result<T, DiskError> {
+        let mut result = write();
+        if let Err(error @ DiskError::Full(_)) = &result {
+            warn!(%error, "waiting for room on the disk");
+            while let Err(DiskError::Full(_)) = result {
+                self.mailbox.post(Event::Input(Input::NoRoom(kind)));
+                std::thread::sleep(FULL_RETRY);
+                result = write();
+            }
+            info!("there is room on the disk again");
+        }
+        result
+    }
+
+    /// Acts on an error from `store`. One from a store that has been replaced concerns only its reader.
+    fn store_failed(&self, store: &Arc<DiskStore>, error: &DiskError) {
+        let store = Arc::downgrade(store);
+        match error {
+            DiskError::Corrupt(reason) => self.report_damage_in(&store, reason),
+            _ if self.in_use.lock().ptr_eq(&store) => self.fail(error),
+            _ => {}
+        }
+    }
+
+    fn hand_to_core(self: &Arc<Self>, store: Arc<DiskStore>) {
+        let mut in_use = self.in_use.lock();
+        *in_use = Arc::downgrade(&store);
+        self.mailbox.post(Event::Input(Input::StoreReplaced(self.watch(store))));
     }
 }

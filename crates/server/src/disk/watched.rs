@@ -1,4 +1,4 @@
-//! A store whose failures are acted on where they happen.
+//! A store whose failures are reported wherever they happen.
 //!
 //! Reads run on client and aside threads too. There a failure would become one client's error, and the node would go
 //! on voting and serving from a damaged disk.
@@ -17,17 +17,23 @@ pub struct WatchedStore {
     pub disk: Arc<Disk>,
 }
 
+impl WatchedStore {
+    fn report(&self, error: &DiskError) {
+        self.disk.store_failed(&self.store, error);
+    }
+}
+
 impl Store for WatchedStore {
     fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
-        self.store.get(key, at).inspect_err(|error| self.disk.fail(error))
+        self.store.get(key, at).inspect_err(|error| self.report(error))
     }
 
     fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError> {
-        self.store.scan(span, at, direction, visit).inspect_err(|error| self.disk.fail(error))
+        self.store.scan(span, at, direction, visit).inspect_err(|error| self.report(error))
     }
 
     fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError> {
-        self.store.versions(span, visit).inspect_err(|error| self.disk.fail(error))
+        self.store.versions(span, visit).inspect_err(|error| self.report(error))
     }
 
     fn is_waiting_for_disk(&self) -> bool {
@@ -35,10 +41,10 @@ impl Store for WatchedStore {
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.store.record(key).inspect_err(|error| self.disk.fail(error))
+        self.store.record(key).inspect_err(|error| self.report(error))
     }
 
     fn records(&self, start: &[u8], end: &[u8], direction: Direction, visit: Visit<Bytes>) -> Result<(), DiskError> {
-        self.store.records(start, end, direction, visit).inspect_err(|error| self.disk.fail(error))
+        self.store.records(start, end, direction, visit).inspect_err(|error| self.report(error))
     }
 }

@@ -1,31 +1,36 @@
-//! The three threads that write: the log, the store's batches, and its flushes. None holds up another.
+//! The three threads that write: the log, the store, and its flushes. None holds up another.
 //!
 //! The core bounds their queues: it stops taking work while too much is unsynced or unapplied.
 
 use std::sync::Arc;
 
 use tidemark_base::Moment;
-use tidemark_core::{Batch, DiskError, Input, LogWrite, Outcome, View};
-use tokio::sync::{oneshot, watch};
+use tidemark_core::{Batch, Input, LogWrite, Part, View, WriteKind};
+use tidemark_store::StagedSnapshot;
+use tokio::sync::watch;
+use tracing::{info, warn};
 
 use super::Disk;
+use super::publisher::{Answers, Publisher};
 use crate::hot_rows::HotRows;
 use crate::mailbox::{Event, Mailbox};
 use crate::process;
 use crate::queue::Queue;
 
-/// An [`tidemark_core::Apply`], with its tickets turned into the clients that wait.
-pub struct ApplyJob {
-    pub batch: Batch,
-    pub view: Option<Arc<View>>,
-    pub answers: Vec<(oneshot::Sender<Outcome>, Outcome)>,
-}
-
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Writers {
     log_writes: Arc<Queue<LogWrite>>,
-    applies: Arc<Queue<ApplyJob>>,
-    flushes: Arc<Queue<()>>,
+    store_jobs: Arc<Queue<StoreJob>>,
+    flushes: Arc<Queue<u64>>,
+    publisher: Arc<Publisher>,
+}
+
+/// All that changes the store, or which store is the node's, is done in order by one thread.
+enum StoreJob {
+    Write(Batch),
+    Install(StagedSnapshot),
+    ReplaceDamaged,
+    DeleteSetAside(Part),
 }
 
 impl Writers {
@@ -35,12 +40,13 @@ impl Writers {
         views: watch::Sender<Option<Arc<View>>>,
         hot_rows: Arc<HotRows>,
     ) -> std::io::Result<Self> {
-        let writers = Self::default();
+        let (log_writes, store_jobs, flushes) = Default::default();
+        let writers = Self { log_writes, store_jobs, flushes, publisher: Arc::new(Publisher::new(views)) };
         let share = || (writers.clone(), disk.clone(), mailbox.clone());
         let (own, disk, mailbox) = share();
         process::spawn_urgent("log", move || own.run_log(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
-        process::spawn_urgent("apply", move || own.run_applies(&disk, &mailbox, &views, &hot_rows))?;
+        process::spawn_urgent("apply", move || own.run_store(&disk, &mailbox, &hot_rows))?;
         let (own, disk, mailbox) = share();
         process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
         Ok(writers)
@@ -50,12 +56,33 @@ impl Writers {
         self.log_writes.push(write);
     }
 
-    pub fn apply(&self, job: ApplyJob) {
-        self.applies.push(job);
+    pub fn apply(&self, batch: Batch, view: Option<Arc<View>>, answers: Answers) {
+        self.publisher.push(view, answers);
+        self.store_jobs.push(StoreJob::Write(batch));
     }
 
-    pub fn flush(&self) {
-        self.flushes.push(());
+    pub fn release_outcomes(&self) {
+        self.publisher.release_outcomes();
+    }
+
+    pub fn withdraw_view(&self) {
+        self.publisher.withdraw_view();
+    }
+
+    pub fn install(&self, snapshot: StagedSnapshot) {
+        self.store_jobs.push(StoreJob::Install(snapshot));
+    }
+
+    pub fn replace_damaged_store(&self) {
+        self.store_jobs.push(StoreJob::ReplaceDamaged);
+    }
+
+    pub fn delete_set_aside(&self, part: Part) {
+        self.store_jobs.push(StoreJob::DeleteSetAside(part));
+    }
+
+    pub fn flush(&self, number: u64) {
+        self.flushes.push(number);
     }
 
     fn run_log(&self, disk: &Disk, mailbox: &Mailbox) {
@@ -63,54 +90,77 @@ impl Writers {
         let mut writes = Vec::new();
         loop {
             self.log_writes.take_all(&mut writes);
-            disk.insist(|| log.write(&writes));
+            disk.expect(disk.insist(WriteKind::Log, || log.write(&writes)));
             mailbox.post(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
             writes.clear();
         }
     }
 
-    fn run_applies(
-        &self,
-        disk: &Disk,
-        mailbox: &Mailbox,
-        views: &watch::Sender<Option<Arc<View>>>,
-        hot_rows: &HotRows,
-    ) {
+    fn run_store(&self, disk: &Arc<Disk>, mailbox: &Mailbox, hot_rows: &HotRows) {
+        // A store must hold a prefix of the batches, so it gets no more once it has missed one.
+        let mut has_missed_batch = false;
         loop {
-            let ApplyJob { mut batch, view, mut answers } = self.applies.take_one();
-            // The store is replaced only while no apply is open.
-            let store = disk.folder.store();
-            disk.insist(|| {
-                store.write(&batch).inspect_err(|error| {
-                    // They have committed, and a full disk may last for hours. Reads treat the old view as stalled.
-                    if matches!(error, DiskError::Full(_)) {
-                        deliver(&mut answers);
-                        self.applies.for_each_waiting(|job| deliver(&mut job.answers));
-                    }
-                })
-            });
-            views.send_replace(view);
-            deliver(&mut answers);
-            hot_rows.observe(&batch);
-            if let Some(retention) = batch.retention.take() {
-                store.set_retention(retention);
+            match self.store_jobs.take_one() {
+                StoreJob::Write(_) if has_missed_batch => self.publisher.abandon_oldest(),
+                StoreJob::Write(batch) => has_missed_batch = !self.write(batch, disk, mailbox, hot_rows),
+                StoreJob::Install(snapshot) => {
+                    disk.hand_to_core(disk.expect(disk.folder.install(snapshot)));
+                    has_missed_batch = false;
+                }
+                StoreJob::ReplaceDamaged => {
+                    let replaced = disk.insist(WriteKind::Store, || disk.folder.replace_damaged_store());
+                    disk.hand_to_core(disk.expect(replaced));
+                    has_missed_batch = false;
+                }
+                StoreJob::DeleteSetAside(part) => delete_set_aside(disk, part),
             }
-            mailbox.post_by(Moment::MAX, Event::Applied(batch.applied));
         }
     }
 
+    /// Says whether the batch was written.
+    fn write(&self, mut batch: Batch, disk: &Disk, mailbox: &Mailbox, hot_rows: &HotRows) -> bool {
+        let store = disk.folder.store();
+        if let Err(error) = disk.insist(WriteKind::Store, || store.write(&batch)) {
+            disk.store_failed(&store, &error);
+            self.publisher.abandon_oldest();
+            return false;
+        }
+        self.publisher.publish_oldest();
+        hot_rows.observe(&batch);
+        if let Some(retention) = batch.retention.take() {
+            store.set_retention(retention);
+        }
+        mailbox.post_by(Moment::MAX, Event::Input(Input::Applied(batch.applied)));
+        true
+    }
+
     fn run_flushes(&self, disk: &Disk, mailbox: &Mailbox) {
+        let mut numbers = Vec::new();
         loop {
-            self.flushes.take_all(&mut Vec::new());
-            let flushed = disk.insist(|| disk.folder.store().flush());
-            mailbox.post(Event::Input(Input::Flushed(flushed)));
+            self.flushes.take_all(&mut numbers);
+            let mut store = disk.folder.store();
+            // A store that has been replaced meanwhile may never find room, and no longer needs to.
+            let flushed = disk.insist(WriteKind::Flush, || {
+                store = disk.folder.store();
+                store.flush()
+            });
+            match flushed {
+                Ok(_) => mailbox.post(Event::Input(Input::Flushed(numbers[numbers.len() - 1]))),
+                Err(error) => disk.store_failed(&store, &error),
+            }
+            numbers.clear();
         }
     }
 }
 
-fn deliver(answers: &mut Vec<(oneshot::Sender<Outcome>, Outcome)>) {
-    for (reply, outcome) in answers.drain(..) {
-        // The client may have gone.
-        let _ = reply.send(outcome);
+fn delete_set_aside(disk: &Disk, part: Part) {
+    let deleting = disk.folder.discard_set_aside(part).map_err(anyhow::Error::from).and_then(|discarded| {
+        Ok(process::spawn("delete", move || {
+            drop(discarded);
+            info!("caught up, so the damaged data has been deleted");
+        })?)
+    });
+    if let Err(error) = deleting {
+        warn!(%error, "cannot delete the damaged data");
     }
 }

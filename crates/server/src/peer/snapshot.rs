@@ -1,24 +1,25 @@
 //! Copies a member's whole store over a connection of its own, on a thread of its own at each end.
 //!
 //! The source sends a checkpoint's chunks, one a frame, and then `None`. TCP paces it, so neither end holds more than
-//! a chunk. The store checks that the copy is whole.
+//! a chunk. The store checks that the copy is whole, and the core decides when a source has been silent for too long.
 
 use std::io::Write;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tidemark_base::NodeId;
-use tidemark_core::DiskError;
+use tidemark_core::{DiskError, SnapshotEvent, SnapshotPoint};
 use tidemark_store::{Chunk, StagedSnapshot};
-use tracing::{info, warn};
+use tracing::info;
 
 use super::{Injector, Wire, frame};
 use crate::disk::Disk;
 
-/// How long to wait for the other end's disk: the source flushes before its first chunk, and the receiver syncs.
-const DISK_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long to wait between chunks before trying afresh, perhaps with another member.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a source keeps its checkpoint for a receiver that takes nothing.
+const RECEIVER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a connection outlives an injected cut, as a real one would until its keepalives ran out.
+const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transfer<'a> {
     pub wire: Wire,
@@ -30,14 +31,19 @@ pub struct Transfer<'a> {
 impl Transfer<'_> {
     pub fn send(mut self) -> anyhow::Result<()> {
         self.wire.socket.set_nonblocking(false)?;
-        self.wire.socket.set_write_timeout(Some(DISK_TIMEOUT))?;
-        ensure!(self.disk.latent_damage.get().is_none(), "this node's data is damaged");
+        self.wire.socket.set_write_timeout(Some(RECEIVER_TIMEOUT))?;
         self.wait_out_cuts()?;
-        let mut checkpoint = self.noting_damage(self.disk.folder().checkpoint())?;
+        let store = Arc::downgrade(&self.disk.folder().store());
+        let noting_damage = |error: &DiskError| {
+            if let DiskError::Corrupt(reason) = error {
+                self.disk.report_damage_in(&store, reason);
+            }
+        };
+        let mut checkpoint = self.disk.folder().checkpoint().inspect_err(noting_damage)?;
         info!(bytes = checkpoint.bytes(), "sending a snapshot");
         let mut buffer = Vec::new();
         loop {
-            let chunk = self.noting_damage(checkpoint.next_chunk())?;
+            let chunk = checkpoint.next_chunk().inspect_err(noting_damage)?;
             buffer.clear();
             frame::append(&chunk, &mut buffer)?;
             self.wait_out_cuts()?;
@@ -49,19 +55,19 @@ impl Transfer<'_> {
         }
     }
 
-    pub fn receive(mut self) -> anyhow::Result<StagedSnapshot> {
+    pub fn receive(mut self, report: impl Fn(SnapshotEvent)) -> anyhow::Result<(SnapshotPoint, StagedSnapshot)> {
         self.wire.socket.set_nonblocking(false)?;
         let mut incoming = self.disk.folder().receive()?;
-        let mut timeout = DISK_TIMEOUT;
-        while let Some(chunk) = self.next_chunk(timeout)? {
+        while let Some(chunk) = self.next_chunk()? {
             incoming.write(&chunk)?;
-            timeout = CHUNK_TIMEOUT;
+            report(SnapshotEvent::Progress);
         }
-        Ok(incoming.finish()?)
+        report(SnapshotEvent::Received);
+        let staged = incoming.finish()?;
+        Ok((SnapshotPoint::of(staged.store())?, staged))
     }
 
-    fn next_chunk(&mut self, timeout: Duration) -> anyhow::Result<Option<Chunk>> {
-        self.wire.socket.set_read_timeout(Some(timeout))?;
+    fn next_chunk(&mut self) -> anyhow::Result<Option<Chunk>> {
         let chunk = frame::read(&mut self.wire).context("the source stopped sending")?;
         self.wait_out_cuts()?;
         Ok(chunk)
@@ -75,17 +81,8 @@ impl Transfer<'_> {
             if !links.cuts_to(self.peer) && !links.cuts_from(self.peer) {
                 return Ok(());
             }
-            ensure!(began.elapsed() < CHUNK_TIMEOUT, "an injected cut lies between the two nodes");
+            ensure!(began.elapsed() < CUT_TIMEOUT, "an injected cut lies between the two nodes");
             std::thread::sleep(Duration::from_millis(20));
         }
-    }
-
-    /// The driver acts on damage to this node's own data.
-    fn noting_damage<T>(&self, result: Result<T, DiskError>) -> Result<T, DiskError> {
-        if let Err(error @ DiskError::Corrupt(_)) = &result {
-            warn!(%error, "this node's data is damaged; it will start again empty once its site can spare it");
-            let _ = self.disk.latent_damage.set(error.clone());
-        }
-        result
     }
 }

@@ -1,19 +1,19 @@
 //! Dials and accepts connections, and hands each on once the other end has proved who it is.
 
+use std::net::Shutdown;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use parking_lot::Mutex;
+use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_base::NodeId;
-use tidemark_core::Input;
+use tidemark_base::{Moment, NodeId};
+use tidemark_core::{Input, SnapshotEvent, SnapshotId};
 use tidemark_front::LogThrottle;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
-use tracing::{debug, info, warn};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+use tracing::{debug, warn};
 
 use super::handshake::{Call, Handshake, Purpose};
 use super::snapshot::Transfer;
@@ -30,9 +30,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKES_MAX: usize = 128;
 const SNAPSHOTS_SENT_MAX: usize = 2;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// Every try at a snapshot costs its source a flush.
-const SNAPSHOT_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 pub struct Switchboard {
     config: Arc<Config>,
@@ -42,8 +39,6 @@ pub struct Switchboard {
     disk: Arc<Disk>,
     injector: Arc<Injector>,
     snapshots_sent: Semaphore,
-    /// How long to wait if the next fetch fails.
-    snapshot_pause: Mutex<Duration>,
     /// Apart, so that calls from just anyone cannot hide that this node fails to reach a peer.
     dial_warning: LogThrottle,
     call_warning: LogThrottle,
@@ -58,7 +53,6 @@ impl Switchboard {
         injector: Arc<Injector>,
     ) -> Arc<Self> {
         let (handshake, snapshots_sent) = (Handshake::new(&config), Semaphore::new(SNAPSHOTS_SENT_MAX));
-        let snapshot_pause = Mutex::new(RETRY_PAUSE);
         let (dial_warning, call_warning) = Default::default();
         Arc::new(Self {
             config,
@@ -68,7 +62,6 @@ impl Switchboard {
             disk,
             injector,
             snapshots_sent,
-            snapshot_pause,
             dial_warning,
             call_warning,
         })
@@ -92,31 +85,37 @@ impl Switchboard {
         });
     }
 
-    /// Posts [`Event::SnapshotStaged`] or [`Input::SnapshotFailed`].
-    pub fn fetch_snapshot(self: &Arc<Self>, peer: NodeId) {
-        let own = self.clone();
+    /// Posts its progress, and then [`Event::SnapshotStaged`] or its failure. Dropping the result stops it.
+    pub fn fetch_snapshot(self: &Arc<Self>, id: SnapshotId, peer: NodeId) -> oneshot::Sender<()> {
+        let (own, (wanted, unwanted)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let from = own.config.name_of(peer);
-            info!(from, "fetching a snapshot");
+            let mailbox = own.mailbox.clone();
+            let report = move |event| mailbox.post_by(Moment::MAX, Event::Input(Input::Snapshot(id, event)));
             let fetch = async {
-                ensure!(!own.disk.is_waiting_for_room(), "the disk is full");
                 let wire = own.connect(peer, Purpose::Snapshot).await?;
-                own.transfer(peer, wire, |transfer| transfer.receive()).await
+                let socket = wire.socket.try_clone()?;
+                let report = report.clone();
+                tokio::select! {
+                    received = own.transfer(peer, wire, move |transfer| transfer.receive(report)) => received.map(Some),
+                    // This ends the read that the transfer's thread is waiting in.
+                    _ = unwanted => Ok(socket.shutdown(Shutdown::Both).map(|()| None)?),
+                }
             };
             match fetch.await {
-                Ok(staged) => {
-                    *own.snapshot_pause.lock() = RETRY_PAUSE;
-                    own.mailbox.post(Event::SnapshotStaged(staged));
-                }
+                Ok(Some((point, staged))) => own.mailbox.post(Event::SnapshotStaged(id, point, staged)),
+                Ok(None) => {}
                 Err(error) => {
-                    warn!(from, "cannot fetch a snapshot: {error:#}");
-                    let pause = *own.snapshot_pause.lock();
-                    *own.snapshot_pause.lock() = SNAPSHOT_PAUSE_MAX.min(2 * pause);
-                    sleep(pause).await;
-                    own.mailbox.post(Event::Input(Input::SnapshotFailed));
+                    warn!(from = own.config.name_of(peer), "cannot fetch a snapshot: {error:#}");
+                    report(SnapshotEvent::Failed);
                 }
             }
         });
+        wanted
+    }
+
+    /// For a snapshot, which deletes its files when it is dropped.
+    pub fn drop_later(&self, snapshot: impl Send + 'static) {
+        self.runtime.spawn_blocking(move || drop(snapshot));
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
@@ -173,7 +172,7 @@ impl Switchboard {
         self: &Arc<Self>,
         peer: NodeId,
         wire: Wire,
-        side: fn(Transfer) -> anyhow::Result<T>,
+        side: impl FnOnce(Transfer) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let own = self.clone();
         let work = move || side(Transfer { wire, peer, disk: &own.disk, injector: &own.injector });

@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::{LogIndex, LogWrite, Node, Role, Status, Term};
+use tidemark_core::{LogIndex, LogWrite, Role, Status, Term};
 
 use super::{Violation, ensure};
+use crate::disk::saved_in;
 use crate::simulation::Simulation;
 
 #[derive(Default)]
@@ -130,7 +131,7 @@ impl Simulation {
     /// The last entry that a node has in its log, synced or not, or in its store.
     fn reach(&self, node: NodeId) -> LogIndex {
         let disk = &self.machine(node).disk;
-        let applied = Node::applied_in(&*disk.store).expect("memory does not fail");
+        let applied = saved_in(&disk.store);
         let unsynced = disk.unsynced.iter().flat_map(|write| &write.entries).map(|entry| entry.id.index);
         unsynced.fold(disk.log_state().last.index.max(applied), LogIndex::max)
     }

@@ -1,5 +1,6 @@
 //! The checkers, one concern each. They know the promises and what clients saw, and nothing of how the core works.
 
+mod disks;
 mod effects;
 mod feed;
 mod freshness;

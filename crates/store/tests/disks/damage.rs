@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidemark_core::{DiskError, LogWrite};
-use tidemark_store::{DataFolder, OpenError};
+use tidemark_core::{LogWrite, Part};
+use tidemark_store::DataFolder;
 
 use crate::support::*;
 
@@ -77,8 +77,8 @@ fn survey(files: &Files) -> Option<(u64, u64)> {
     let path = write_files(files);
     match try_open(path.path()).and_then(|folder| Ok(check_numbered(&folder)?)) {
         Ok(ends) => Some(ends),
-        Err(OpenError::Disk(DiskError::Corrupt(_))) => {
-            DataFolder::set_aside(path.path(), &identity()).unwrap();
+        Err(error) if error.is_corrupt() => {
+            DataFolder::set_aside(path.path(), &identity(), Part::Everything).unwrap();
             assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
             None
         }
@@ -128,14 +128,6 @@ fn only_the_last_frame_of_the_log_may_be_torn() {
             assert_eq!(check_numbered(&open(path.path())), Ok((last, last + 1)));
         }
     }
-}
-
-#[test]
-fn a_store_that_is_older_than_the_start_of_the_log_is_corrupt() {
-    let mut files = AGES[0].clone();
-    files.retain(|path, _| !path.starts_with("raft-log"));
-    files.extend(AGES[2].clone().into_iter().filter(|(path, _)| path.starts_with("raft-log")));
-    assert_eq!(survey(&files), None);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use tidemark_core::Part;
 use tidemark_store::{DataFolder, Identity, OpenError};
 
 use crate::support::*;
@@ -9,7 +10,7 @@ use crate::support::*;
 /// Why both opening and setting aside are refused. Neither may change anything.
 fn refusal(path: &Path, identity: &Identity) -> String {
     let before = read_files(path);
-    assert!(matches!(DataFolder::set_aside(path, identity), Err(OpenError::Refused { .. })));
+    assert!(matches!(DataFolder::set_aside(path, identity, Part::Everything), Err(OpenError::Refused { .. })));
     let Err(OpenError::Refused { reason, .. }) = DataFolder::open(path, identity, MEMORY_BYTES) else { panic!() };
     assert!(read_files(path) == before);
     reason
@@ -21,7 +22,7 @@ fn a_folder_is_locked_while_any_handle_lives() {
     let path = path.path().join("made/on/demand");
     let store = open(&path).store();
     assert!(matches!(try_open(&path), Err(OpenError::InUse(_))));
-    assert!(matches!(DataFolder::set_aside(&path, &identity()), Err(OpenError::InUse(_))));
+    assert!(matches!(DataFolder::set_aside(&path, &identity(), Part::Everything), Err(OpenError::InUse(_))));
     drop(store);
     open(&path);
 }
@@ -56,7 +57,7 @@ fn a_condemned_folder_is_corrupt_until_it_is_set_aside() {
     drop(folder);
     std::fs::write(path.path().join("notes"), "an operator's").unwrap();
     assert!(try_open(path.path()).is_err_and(|error| error.is_corrupt() && error.to_string().contains("a bad block")));
-    DataFolder::set_aside(path.path(), &identity()).unwrap();
+    DataFolder::set_aside(path.path(), &identity(), Part::Everything).unwrap();
     assert_eq!(check_numbered(&open(path.path())), Ok((0, 0)));
     assert!(path.path().join("notes").exists());
 }
@@ -70,13 +71,14 @@ fn a_creation_that_was_cut_short_is_finished_by_the_next_open() {
 }
 
 #[test]
-fn the_first_and_the_latest_damaged_data_are_kept_whole_even_over_a_crash() {
+fn all_damaged_data_is_kept_whole_even_over_a_crash() {
     let path = tempfile::tempdir().unwrap();
     let path = path.path();
     let mut generations = Vec::new();
     for round in 1..=3 {
         let folder = open(path);
-        assert_eq!((check_numbered(&folder), folder.has_set_aside()), (Ok((0, 0)), round > 1));
+        assert_eq!(check_numbered(&folder), Ok((0, 0)));
+        assert_eq!(folder.set_aside_folders(Part::Everything).unwrap().len() as u64, round - 1);
         (1..=round).for_each(|index| folder.log().write(&[numbered_entry(index)]).unwrap());
         drop(folder);
         generations.push(read_files(&path.join("raft-log")));
@@ -84,13 +86,40 @@ fn the_first_and_the_latest_damaged_data_are_kept_whole_even_over_a_crash() {
         std::fs::create_dir(path.join("damaged.tmp")).unwrap();
         std::fs::rename(path.join("store-1"), path.join("damaged.tmp/store-1")).unwrap();
         assert!(try_open(path).is_err_and(|error| error.is_corrupt()));
-        DataFolder::set_aside(path, &identity()).unwrap();
+        DataFolder::set_aside(path, &identity(), Part::Everything).unwrap();
     }
-    assert_eq!(path.read_dir().unwrap().count(), 2);
-    assert!(read_files(&path.join("damaged-1/raft-log")) == generations[0]);
-    assert_eq!(check_numbered(&open(&path.join("damaged-2"))), Ok((0, 3)));
+    assert_eq!(path.read_dir().unwrap().count(), 3);
+    for (round, log) in (1..).zip(generations) {
+        assert!(read_files(&path.join(format!("damaged-{round}/raft-log"))) == log);
+        assert_eq!(check_numbered(&open(&path.join(format!("damaged-{round}")))), Ok((0, round)));
+    }
 
     let folder = open(path);
-    folder.delete_set_aside().unwrap();
-    assert!(!folder.has_set_aside());
+    drop(folder.discard_set_aside(Part::Everything).unwrap());
+    assert_eq!(folder.set_aside_folders(Part::Everything).unwrap().len(), 0);
+}
+
+#[test]
+fn a_store_is_set_aside_without_the_log_whether_or_not_it_is_open() {
+    let path = tempfile::tempdir().unwrap();
+    let path = path.path();
+    let folder = open(path);
+    folder.log().write(&[numbered_entry(1)]).unwrap();
+    folder.store().write(&numbered_batch(1)).unwrap();
+    folder.store().flush().unwrap();
+    folder.replace_damaged_store().unwrap();
+    assert_eq!(check_numbered(&folder), Ok((0, 1)));
+    drop(folder);
+
+    std::fs::write(path.join("store-2/CURRENT"), "rubbish").unwrap();
+    assert!(matches!(try_open(path), Err(error @ OpenError::Store(_)) if error.is_corrupt()));
+    DataFolder::set_aside(path, &identity(), Part::Store).unwrap();
+    let folder = open(path);
+    assert_eq!(check_numbered(&folder), Ok((0, 1)));
+    assert_eq!(folder.set_aside_folders(Part::Store).unwrap().len(), 2);
+    drop(folder);
+
+    // What an operator does to put one back.
+    std::fs::rename(path.join("damaged-store-1"), path.join("store-4")).unwrap();
+    assert_eq!(check_numbered(&open(path)), Ok((1, 1)));
 }

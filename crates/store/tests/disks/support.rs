@@ -68,7 +68,6 @@ pub fn check_numbered(folder: &DataFolder) -> Result<(u64, u64), DiskError> {
     assert_eq!(all_versions(&*store)?, expected);
     assert_eq!(store.record(b"last")?, (applied > 0).then(|| applied.to_string().into()));
     let (first, last) = (state.trimmed.index.0 + 1, state.last.index.0);
-    assert!(first <= applied + 1);
     let expected: Vec<_> = (first..=last).flat_map(|index| numbered_entry(index).entries).collect();
     assert!(log.entries(LogIndex(first), LogIndex(last + 1), usize::MAX)? == expected);
     Ok((applied, last))

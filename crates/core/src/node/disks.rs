@@ -1,0 +1,329 @@
+//! Joins the decisions of [`crate::storage`] to the node's log, its replica and its leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, NodeId};
+
+use super::Node;
+use crate::consensus::StoreCondition;
+use crate::context::Context;
+use crate::network_time::NetworkTime;
+use crate::replica::Replica;
+use crate::storage::StoreState;
+use crate::{
+    Batch, Damage, DiskError, EntryId, LogEntry, LogIndex, MemoryStore, Output, Part, Replacement, SnapshotEvent,
+    SnapshotId, StorageStatus, Store, WriteKind,
+};
+
+const NO_SOURCE: &str = "this node needs a copy of the site's store, and no member within reach has a sound one that is \
+                         recent enough. Start or reconnect every member. If all are up, the site waits for an operator: \
+                         delete nothing, and mend a damaged-store-* folder as docs/deploying.md describes";
+
+/// Loads the site's state. If the store is damaged, that is returned beside an empty state, to stand in until it is replaced.
+pub(super) fn load_replica(
+    context: &Arc<Context>,
+    store: Arc<dyn Store>,
+    time: NetworkTime,
+) -> Result<(Replica, Option<DiskError>), DiskError> {
+    match Replica::load(context.clone(), store, time) {
+        Err(damage @ DiskError::Corrupt(_)) => {
+            Ok((Replica::load(context.clone(), Arc::<MemoryStore>::default(), time)?, Some(damage)))
+        }
+        loaded => Ok((loaded?, None)),
+    }
+}
+
+impl Node {
+    /// Whether it refuses clients' writes for lack of room.
+    pub fn is_disk_full(&self) -> bool {
+        self.storage.space.is_full()
+    }
+
+    /// Acts on damage to this node's own data, whoever has found it. That ends the node only if it is its site's only one.
+    pub(crate) fn note_damage(&mut self, damage: Damage, reason: String) -> Result<(), DiskError> {
+        match damage {
+            Damage::Store if self.is_alone() => return Err(DiskError::Corrupt(reason)),
+            Damage::Store => {
+                self.storage.require_for_whole(self.replica.state.applied.index);
+                self.outbox.push(Output::WithdrawView);
+                // Every reader of a damaged store reports it, and a snapshot may be about to replace it anyway.
+                if self.storage.store != StoreState::InUse {
+                    return Ok(());
+                }
+                tracing::error!(reason, "this node's store is damaged; setting it aside, to rebuild it from the site");
+                self.storage.store = StoreState::Damaged;
+                self.consensus.store = self.store_condition();
+                // Its work may have been cut short anywhere. To everyone else, this is a leader that has crashed.
+                self.leader = None;
+                self.gateway.lose_track(&mut self.outbox);
+            }
+            Damage::Log { entry } => {
+                tracing::error!(reason, "this node's log is damaged; trimming it once the store has all that it held");
+                self.consensus.note_log_damage(entry);
+            }
+        }
+        self.storage.damage_found += 1;
+        Ok(())
+    }
+
+    /// Takes the result of work that read the store.
+    pub(super) fn check_store(&mut self, result: Result<(), DiskError>) -> Result<(), DiskError> {
+        match result {
+            Err(DiskError::Corrupt(reason)) => self.note_damage(Damage::Store, reason),
+            result => result,
+        }
+    }
+
+    /// Takes the result of the reads of the log since the last call.
+    pub(super) fn check_log(&mut self) -> Result<(), DiskError> {
+        match self.consensus.take_log_error() {
+            Some(DiskError::Corrupt(reason)) => {
+                self.note_damage(Damage::Log { entry: self.consensus.log_damage().unwrap_or_default() }, reason)
+            }
+            error => error.map_or(Ok(()), Err),
+        }
+    }
+
+    pub(super) fn note_stored(&mut self, index: LogIndex) {
+        self.replica.note_stored(index);
+        self.storage.space.note_written(WriteKind::Store);
+        self.storage.stall.length = Duration::ZERO;
+    }
+
+    pub(super) fn note_flushed(&mut self, now: Moment, number: u64) {
+        self.storage.space.note_written(WriteKind::Flush);
+        self.storage.flushes.finish(number);
+        self.trim(now);
+    }
+
+    pub(super) fn note_free_space(&mut self, now: Moment, free_bytes: u64) {
+        self.storage.space.note_free(free_bytes, self.consensus.log_bytes_after(LogIndex(0)));
+        self.review_space(now);
+    }
+
+    pub(super) fn note_no_room(&mut self, now: Moment, kind: WriteKind) {
+        self.storage.space.note_refused(kind);
+        self.review_space(now);
+    }
+
+    pub(super) fn note_snapshot(&mut self, now: Moment, id: SnapshotId, event: SnapshotEvent) {
+        let Some(point) = self.storage.snapshots.note(now, id, event) else { return };
+        // It need not reach what the leader asks for by now. It must move the store forward, to where the log can go on.
+        let is_of_use = self.snapshot_needed().is_some()
+            && point.index() > self.replica.state.applied.index
+            && point.index() >= self.consensus.log_readable_after().index;
+        if is_of_use {
+            self.storage.snapshots.end();
+            self.replace_store(Replacement::Snapshot(id));
+        } else {
+            tracing::info!(applied = point.index().0, "the snapshot is no longer wanted");
+            self.storage.snapshots.fail(now);
+            self.outbox.push(Output::DiscardSnapshot(id));
+        }
+    }
+
+    pub(super) fn note_store_replaced(&mut self, store: Arc<dyn Store>) -> Result<(), DiskError> {
+        let StoreState::Replacing(replacement) = std::mem::replace(&mut self.storage.store, StoreState::InUse) else {
+            panic!("a store is replaced only when the node asks for that");
+        };
+        assert!(self.leader.is_none(), "a leader in office keeps its store");
+        let damage;
+        (self.replica, damage) = load_replica(&self.context, store, self.time)?;
+        let applied = self.replica.state.applied;
+        match replacement {
+            Replacement::Snapshot(_) => tracing::info!(applied = applied.index.0, "installed a snapshot"),
+            Replacement::Empty => drop(self.storage.set_aside.insert(Part::Store)),
+        }
+        self.consensus.store_replaced(applied);
+        self.storage.flushes.store_replaced(self.replica.saved);
+        self.storage.space.note_written(WriteKind::Store);
+        self.storage.space.note_written(WriteKind::Flush);
+        self.storage.stall.length = Duration::ZERO;
+        self.gateway.lose_track(&mut self.outbox);
+        self.check_store(damage.map_or(Ok(()), Err))
+    }
+
+    /// Starts whatever work on the disks is due, and tells the other members how this node's store stands.
+    pub(super) fn tend_disks(&mut self, now: Moment) -> Result<(), DiskError> {
+        if self.storage.store == StoreState::Damaged && self.consensus.has_synced(self.replica.state.applied.index) {
+            self.replace_store(Replacement::Empty);
+        }
+        if self.is_alone() && self.snapshot_needed().is_some() {
+            return Err(DiskError::Corrupt("the rows are older than the start of the log".into()));
+        }
+        if let Some(entry) = self.needed_by_others(now) {
+            self.consensus.learn_committed(entry);
+        }
+        self.tend_snapshot(now);
+        self.tend_stall(now);
+        self.flush_if_due(now);
+        self.delete_set_aside_if_safe();
+        self.note_whether_full();
+        self.consensus.store = self.store_condition();
+        Ok(())
+    }
+
+    pub(super) fn has_entries_to_apply(&self) -> bool {
+        let applied = self.replica.state.applied.index;
+        self.storage.store == StoreState::InUse
+            && applied < self.consensus.applicable()
+            && applied >= self.consensus.log_readable_after().index
+            // A replay from disk would otherwise put the whole log in the driver's queue.
+            && !(self.consensus.is_replaying(applied) && self.is_congested())
+    }
+
+    pub(super) fn entries_to_apply(&self) -> Vec<LogEntry> {
+        match self.has_entries_to_apply() {
+            true => self.consensus.committed_after(self.replica.state.applied.index),
+            false => Vec::new(),
+        }
+    }
+
+    /// Saves the site's state in `batch` if another member's snapshot, or the trimming of damage, is waiting for that.
+    pub(super) fn save_if_wanted(&mut self, now: Moment, batch: &mut Batch) {
+        if self.storage.store == StoreState::InUse {
+            let needed = self.consensus.stores_in_reach(now).filter_map(|(_, store)| Some(store.needs?.index));
+            needed.chain(self.consensus.log_damage()).for_each(|entry| self.replica.save_if_past(entry, batch));
+        }
+    }
+
+    pub(super) fn storage_status(&self, now: Moment) -> StorageStatus {
+        let name = |member| self.context.placement().node_name(NodeId { member, ..self.id });
+        StorageStatus {
+            hung: self.consensus.is_disk_stuck(now, self.context.tuning.wait_max),
+            rebuilding: !self.store_condition().is_usable,
+            snapshot_from: self.storage.snapshots.fetch().map(|fetch| name(fetch.source)),
+            set_aside: !self.storage.set_aside.is_empty(),
+            damage_found: self.storage.damage_found,
+        }
+    }
+
+    pub(super) fn storage_advice(&self, now: Moment) -> Option<String> {
+        self.storage.snapshots.lacks_source(now).then(|| NO_SOURCE.into())
+    }
+
+    fn store_condition(&self) -> StoreCondition {
+        let (is_in_use, needs) = (self.storage.store == StoreState::InUse, self.snapshot_needed());
+        StoreCondition {
+            is_usable: is_in_use && needs.is_none() && self.storage.is_whole(self.replica.state.applied.index),
+            stored: self.replica.stored,
+            offers: is_in_use.then_some(self.replica.saved),
+            needs,
+            stalled_for: self.storage.stall.length,
+        }
+    }
+
+    fn replace_store(&mut self, replacement: Replacement) {
+        self.storage.store = StoreState::Replacing(replacement);
+        self.outbox.push(Output::ReplaceStore(replacement));
+    }
+
+    fn snapshot_needed(&self) -> Option<EntryId> {
+        let is_in_use = self.storage.store == StoreState::InUse;
+        self.consensus.snapshot_needed(self.replica.state.applied.index).filter(|_| is_in_use)
+    }
+
+    /// The members whose snapshots would reach `needed`.
+    fn sources(&self, now: Moment, needed: EntryId) -> Vec<u8> {
+        let reaches = |(member, store): (u8, StoreCondition)| (store.offers? >= needed.index).then_some(member);
+        self.consensus.stores_in_reach(now).filter_map(reaches).collect()
+    }
+
+    /// The earliest entry that another member needs a snapshot to reach, and that this node has yet to apply.
+    fn needed_by_others(&self, now: Moment) -> Option<EntryId> {
+        let needed = self.consensus.stores_in_reach(now).filter_map(|(_, store)| store.needs);
+        needed.filter(|entry| entry.index > self.replica.state.applied.index).min()
+    }
+
+    fn tend_snapshot(&mut self, now: Moment) {
+        let (needed, id) = (self.snapshot_needed(), self.id);
+        let name = |member| self.context.placement().node_name(NodeId { member, ..id });
+        if let Some(fetch) = self.storage.snapshots.fetch() {
+            if needed.is_none() {
+                tracing::info!("the snapshot is no longer wanted");
+                self.storage.snapshots.end();
+            } else if self.consensus.store_of(fetch.source).is_some_and(|store| store.offers.is_none()) {
+                tracing::warn!(from = name(fetch.source), "the snapshot's source has given up its store");
+                self.storage.snapshots.fail(now);
+            } else if self.storage.snapshots.expire(now) {
+                tracing::warn!(from = name(fetch.source), "the snapshot is making no progress; asking again");
+            } else {
+                return;
+            }
+            return self.outbox.push(Output::DiscardSnapshot(fetch.id));
+        }
+        let sources = needed.map(|needed| self.sources(now, needed));
+        if self.storage.snapshots.note_sources(now, sources.as_deref()) {
+            tracing::error!("{NO_SOURCE}");
+        }
+        let Some(sources) = sources.filter(|_| !self.storage.space.is_refusing_any()) else { return };
+        if let Some(fetch) = self.storage.snapshots.start(now, &sources, self.consensus.leader()) {
+            tracing::info!(from = name(fetch.source), "fetching a snapshot");
+            self.outbox.push(Output::FetchSnapshot { id: fetch.id, from: NodeId { member: fetch.source, ..id } });
+        }
+    }
+
+    /// Notices a store that hangs or has no room, and keeps clients from waiting for it.
+    fn tend_stall(&mut self, now: Moment) {
+        let tuning = &self.context.tuning;
+        let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
+        self.storage.stall.sample(now, tuning.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
+        let is_hung = self.storage.stall.length > Duration::ZERO && self.consensus.is_disk_stuck(now, tuning.wait_max);
+        if is_hung || self.storage.space.is_refusing(WriteKind::Store) {
+            self.outbox.extend(std::mem::take(&mut self.storage.has_unreleased).then_some(Output::ReleaseOutcomes));
+        }
+    }
+
+    /// Flushes when that would let enough of the log go, or its damage.
+    fn flush_if_due(&mut self, now: Moment) {
+        let (durable, saved) = (self.storage.flushes.durable(), self.replica.saved);
+        let damage = self.consensus.log_damage();
+        if damage.is_some_and(|entry| entry <= durable) {
+            self.trim(now);
+        }
+        let is_due = self.consensus.log_bytes_after(durable) >= self.context.tuning.flush_bytes
+            || damage.is_some_and(|entry| durable < entry && entry <= saved);
+        if is_due && self.storage.store == StoreState::InUse {
+            self.outbox.extend(self.storage.flushes.start(saved));
+        }
+    }
+
+    /// A store that is damaged or on its way out vouches for nothing, so the log is kept whole until there is another.
+    fn trim(&mut self, now: Moment) {
+        if self.storage.store == StoreState::InUse {
+            self.consensus.trim(now, self.storage.flushes.durable(), self.storage.space.log_bytes_max());
+        }
+    }
+
+    /// Trimming cannot wait for the next flush here: a node that refuses writes may never need another.
+    fn review_space(&mut self, now: Moment) {
+        if self.consensus.log_bytes_after(LogIndex(0)) > self.storage.space.log_bytes_max() {
+            self.trim(now);
+        }
+        self.note_whether_full();
+    }
+
+    fn note_whether_full(&mut self) {
+        match (std::mem::replace(&mut self.consensus.is_disk_full, self.storage.space.is_full()), self.is_disk_full()) {
+            (false, true) => tracing::warn!("the disk is nearly full: refusing writes"),
+            (true, false) => tracing::info!("the disk has room: taking writes again"),
+            _ => {}
+        }
+    }
+
+    /// A node serves only once its site has committed an entry since it started, and its own store has every entry up
+    /// to that one and all that the damaged store had. So it is then itself a sound copy of all that was set aside.
+    fn delete_set_aside_if_safe(&mut self) {
+        let stored = self.replica.stored;
+        if !self.storage.set_aside.is_empty() && self.consensus.is_caught_up(stored) && self.storage.is_whole(stored) {
+            // What came from another cluster is left for the operator.
+            let is_covered = |part: &Part| *part == Part::Store || self.consensus.covers_lost_log(stored);
+            self.outbox.extend(self.storage.set_aside.extract_if(.., is_covered).map(Output::DeleteSetAside));
+        }
+    }
+
+    fn is_alone(&self) -> bool {
+        self.context.placement().nodes(self.id.site).len() == 1
+    }
+}

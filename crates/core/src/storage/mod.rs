@@ -1,0 +1,100 @@
+//! Everything that a node decides about its own disks. Its driver only performs the I/O, so the simulator tests all of it.
+//!
+//! The log and the store fail separately, and each is repaired from the other where it can be:
+//!
+//! | fault | what the node does |
+//! | --- | --- |
+//! | The store is damaged. | It stops serving, sets the store aside and starts an empty one. It keeps its log, so it goes on voting and acknowledging entries. It rebuilds the store from any member's snapshot, and from its own log after that. |
+//! | An old entry of the log is damaged. | It flushes the store and trims the log past that entry. A member that needed the entry takes a snapshot. |
+//! | The log cannot be read at a start. | It has forgotten what it promised, so everything is set aside, and the restart rule decides when it may vote. |
+//! | The disk is nearly full. | It keeps less log for members that are behind. Within the reserve, it hands over and refuses writes. |
+//! | The log or the store hangs. | It hands over, and then refuses writes. |
+//!
+//! A node that has lost only its store cannot cause a silent loss. Its log still wins elections against any log that
+//! lacks an entry, and a leader runs nothing until its store has every entry. So if no sound store reaches the start of
+//! that log, the site waits, with the damaged stores kept.
+
+mod flushes;
+mod snapshots;
+mod space;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_base::Moment;
+
+use self::flushes::Flushes;
+use self::snapshots::Snapshots;
+pub use self::snapshots::{SnapshotEvent, SnapshotId, SnapshotPoint};
+use self::space::Space;
+use crate::{LogIndex, Part, Replacement, Tuning};
+
+pub(crate) struct Storage {
+    pub space: Space,
+    pub flushes: Flushes,
+    pub snapshots: Snapshots,
+    pub stall: Stall,
+    pub store: StoreState,
+    /// What the disk keeps of data that was damaged.
+    pub set_aside: BTreeSet<Part>,
+    /// Whether an open batch may carry outcomes that have not been given out.
+    pub has_unreleased: bool,
+    pub damage_found: u64,
+    /// A rebuilt store is whole once it has applied this entry. It then holds all that the damaged one did.
+    whole_from: LogIndex,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StoreState {
+    InUse,
+    /// It is set aside as soon as the log has synced all that it holds, so that the log alone speaks for this node.
+    Damaged,
+    /// The driver has been told to replace it, and has yet to answer.
+    Replacing(Replacement),
+}
+
+/// Measures for how long the store has been writing one batch that another member has finished.
+#[derive(Default)]
+pub(crate) struct Stall {
+    pub length: Duration,
+    next_sample: Moment,
+}
+
+impl Storage {
+    /// `saved` is the entry from which a restart would replay the log.
+    pub fn new(tuning: &Tuning, saved: LogIndex) -> Self {
+        Self {
+            space: Space::new(tuning),
+            flushes: Flushes::new(saved),
+            snapshots: Snapshots::new(tuning),
+            stall: Stall::default(),
+            store: StoreState::InUse,
+            set_aside: BTreeSet::new(),
+            has_unreleased: false,
+            damage_found: 0,
+            whole_from: LogIndex(0),
+        }
+    }
+
+    /// Whether a store that has `applied` this much is sound, and is no older than any that this node has served from.
+    pub fn is_whole(&self, applied: LogIndex) -> bool {
+        let is_damaged = matches!(self.store, StoreState::Damaged | StoreState::Replacing(Replacement::Empty));
+        !is_damaged && applied >= self.whole_from
+    }
+
+    pub fn require_for_whole(&mut self, entry: LogIndex) {
+        self.whole_from = self.whole_from.max(entry);
+    }
+}
+
+impl Stall {
+    /// Counts in steps of `interval`, so that time in which the whole process was paused is not blamed on the store.
+    pub fn sample(&mut self, now: Moment, interval: Duration, is_behind: impl FnOnce() -> bool) {
+        if now >= self.next_sample {
+            self.next_sample = now + interval;
+            if is_behind() {
+                self.length += interval;
+            }
+        }
+    }
+}

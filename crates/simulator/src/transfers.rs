@@ -1,0 +1,109 @@
+//! Snapshots on their way from one member to another. They take time, stall while either end is paused or the link is
+//! cut, and so may arrive long after the node has caught up by other means.
+
+use std::time::Duration;
+
+use tidemark_base::NodeId;
+use tidemark_core::{Input, MemoryStore, SnapshotEvent, SnapshotId, SnapshotPoint};
+
+use crate::check::{Concern, Violation, ensure};
+use crate::coverage::Path;
+use crate::machine::Task;
+use crate::simulation::Simulation;
+
+pub struct Transfer {
+    id: SnapshotId,
+    source: NodeId,
+    /// The run of the source that was asked.
+    source_start: u32,
+    /// The longest time between two steps.
+    pace: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    Asking,
+    Sending {
+        copy: MemoryStore,
+        chunks_left: u64,
+    },
+    Checking(MemoryStore),
+    Staged(MemoryStore),
+    /// The source's disk never answers, and the connection stays up.
+    Hung,
+}
+
+/// Moves that transfer on, if it is still wanted.
+pub struct TransferStep(SnapshotId);
+
+impl Simulation {
+    pub(crate) fn begin_transfer(&mut self, node: NodeId, id: SnapshotId, source: NodeId) -> Result<(), Violation> {
+        let is_busy = self.process(node).transfer.is_some();
+        ensure!(!is_busy, Contract, "{} asked for a snapshot while it was fetching another", self.name(node));
+        self.coverage.reach_if(self.leader(node.site) != Some(source), Path::SnapshotFromFollower);
+        let pace = Duration::from_millis(self.dice.pick(&[3, 30, 200, 500]));
+        let source_start = self.machine(source).starts;
+        self.continue_transfer(node, Transfer { id, source, source_start, pace, stage: Stage::Asking });
+        Ok(())
+    }
+
+    pub(crate) fn discard_transfer(&mut self, node: NodeId, id: SnapshotId) {
+        self.coverage.reach(Path::SnapshotDiscarded);
+        self.process(node).transfer.take_if(|transfer| transfer.id == id);
+    }
+
+    pub(crate) fn take_staged(&mut self, node: NodeId, id: SnapshotId) -> Result<MemoryStore, Violation> {
+        match self.process(node).transfer.take_if(|transfer| transfer.id == id) {
+            Some(Transfer { stage: Stage::Staged(copy), .. }) => Ok(copy),
+            _ => Err(Violation::new(Concern::Contract, format!("{} installs no staged snapshot", self.name(node)))),
+        }
+    }
+
+    pub(crate) fn advance_transfer(&mut self, node: NodeId, TransferStep(id): TransferStep) -> Result<(), Violation> {
+        let Some(mut transfer) = self.process(node).transfer.take_if(|transfer| transfer.id == id) else {
+            return Ok(());
+        };
+        let (source, machine) = (transfer.source, self.machine(transfer.source));
+        let process = machine.process.as_ref().filter(|_| machine.starts == transfer.source_start);
+        let is_cut = self.network.is_cut(source, node) || self.network.is_cut(node, source);
+        let is_stalled = is_cut || process.is_some_and(|process| process.backlog.is_some());
+        let (stage, event) = match transfer.stage {
+            Stage::Checking(copy) => {
+                let point = SnapshotPoint::of(&copy).expect("memory does not fail");
+                (Stage::Staged(copy), Some(SnapshotEvent::Staged(point)))
+            }
+            Stage::Staged(_) => unreachable!("a staged snapshot takes no more steps"),
+            stage if is_stalled => (stage, None),
+            _ if process.is_none() => return self.input(node, Input::Snapshot(id, SnapshotEvent::Failed)),
+            Stage::Asking if machine.disk.hangs_snapshots => {
+                self.coverage.reach(Path::SnapshotHung);
+                (Stage::Hung, None)
+            }
+            Stage::Hung => (Stage::Hung, None),
+            Stage::Asking if machine.disk.rot.is_in_store() => {
+                self.perform(source, Task::ReportDamage { generation: machine.disk.generation })?;
+                self.coverage.reach(Path::SnapshotDamaged);
+                return self.input(node, Input::Snapshot(id, SnapshotEvent::Failed));
+            }
+            Stage::Asking => {
+                let copy = (*machine.disk.store).clone();
+                (Stage::Sending { copy, chunks_left: self.dice.within(0..=5) }, Some(SnapshotEvent::Progress))
+            }
+            Stage::Sending { copy, chunks_left: 0 } => (Stage::Checking(copy), Some(SnapshotEvent::Received)),
+            Stage::Sending { copy, chunks_left } => {
+                (Stage::Sending { copy, chunks_left: chunks_left - 1 }, Some(SnapshotEvent::Progress))
+            }
+        };
+        transfer.stage = stage;
+        self.continue_transfer(node, transfer);
+        event.map_or(Ok(()), |event| self.input(node, Input::Snapshot(id, event)))
+    }
+
+    fn continue_transfer(&mut self, node: NodeId, transfer: Transfer) {
+        if !matches!(transfer.stage, Stage::Staged(_)) {
+            let delay = Duration::from_millis(1) + self.dice.up_to(transfer.pace);
+            self.assign(node, delay, Task::Transfer(TransferStep(transfer.id)));
+        }
+        self.process(node).transfer = Some(transfer);
+    }
+}
