@@ -11,6 +11,7 @@ mod contacts;
 mod contention;
 mod execution;
 mod fences;
+mod following;
 mod intake;
 mod interest;
 mod last_run;
@@ -298,7 +299,7 @@ impl Leader {
 
     pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
         status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
-        status.left_behind = self.clock.left_behind().map(|site| self.context.name(site).to_owned()).collect();
+        status.left_behind = self.clock.upstream.left_behind().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(status);
         self.tides.describe(time, &mut status.tides);
     }

@@ -31,13 +31,13 @@ impl Outlook<'_> {
         if let Some(refusal) = self.lost_among(&transaction.peers, transaction.arrived, transaction.is_bulk) {
             return Some(refusal);
         }
-        if let Some(site) = self.clock.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
+        if let Some(site) = self.clock.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
             return Some(self.behind(site));
         }
         let limit = transaction.limit?;
         let has_stalled = match limit.fence {
             Some(_) => self.contacts.is_silent(self.now, limit.writer),
-            None => self.clock.has_given_up_on(self.now, self.time, limit.writer),
+            None => self.clock.upstream.has_given_up_on(self.now, self.time, limit.writer),
         };
         let is_excused = transaction.is_bulk && self.is_excused(limit.writer, self.now);
         (has_stalled && !is_excused).then(|| limit.refusal(self.time))
@@ -57,7 +57,7 @@ impl Outlook<'_> {
                 fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
             }
             State::Waiting(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|it| it.refusal(self.time)),
-            State::Waiting(Blocker::Clock(_)) => Some(self.behind(self.clock.slowest().unwrap_or(self.site))),
+            State::Waiting(Blocker::Clock(_)) => Some(self.behind(self.clock.upstream.slowest().unwrap_or(self.site))),
             _ => None,
         };
         Some(blamed.unwrap_or(Refusal::TimedOut))

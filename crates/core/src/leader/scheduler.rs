@@ -278,6 +278,9 @@ impl Scheduler {
         let at = env.ahead.frontier.next_position();
         self.execution.note_look();
         it.limit = None;
+        if at.tick < env.clock.floor {
+            return Ok(Decision::Wait(Blocker::Clock(at.tick.next())));
+        }
         if at <= it.floor {
             return Ok(Decision::Wait(Blocker::Clock(it.floor.tick.next())));
         }
@@ -441,7 +444,7 @@ impl Scheduler {
         let (outlook, open) = (env.outlook(), &self.transactions);
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.
-        if env.clock.stopped_by(env.now).is_some() {
+        if env.clock.upstream.stopped_by(env.now).is_some() {
             self.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
         }
     }

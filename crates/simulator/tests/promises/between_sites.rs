@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{LayoutId, Placement, PlacementSpec, Plan, SiteId};
+use tidemark_base::{LayoutId, NodeId, Placement, PlacementSpec, Plan, SiteId};
 use tidemark_core::{Freshness, Outcome, Refusal};
 use tidemark_simulator::{Fault, Observation, Op, Path, Return, Simulation, Terms, Violation};
 
@@ -290,6 +290,34 @@ fn a_bulk_load_waits_for_a_peer_that_has_warned_of_its_silence_and_for_no_other(
         let outcome = cluster.await_outcome(bulk)?;
         assert_eq!(matches!(outcome, Outcome::Finished(_)), has_warned, "{outcome:?}");
         assert!(!has_warned || cluster.roles(TOP)[0] == top, "its members were warned too");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_that_wakes_or_restarts_does_not_write_on_a_copy_that_stalled_while_it_was_away() -> Script {
+    type Faults = (fn(NodeId) -> Fault, fn(NodeId) -> Fault);
+    let absences: [Faults; 2] =
+        [(Fault::Pause, Fault::Resume), (Fault::Crash, |node| Fault::Start(node, Return::Intact))];
+    for ((leave, come_back), away) in absences.into_iter().flat_map(|it| [(it, millis(1200)), (it, millis(10_000))]) {
+        let mut cluster = start()?;
+        let (berths, notes) = (cluster.place("berths", "TOP"), cluster.place("notes", "MIDDLE"));
+        cluster.separate(members(TOP), everyone_but(TOP))?;
+        members(MIDDLE).into_iter().try_for_each(|node| cluster.inject(leave(node)))?;
+        cluster.commit(members(TOP)[0], berths, 1)?;
+        cluster.run_for(away)?;
+        members(MIDDLE).into_iter().try_for_each(|node| cluster.inject(come_back(node)))?;
+        let mut bookings = Vec::new();
+        for node in members(MIDDLE).into_iter().cycle().take(150) {
+            bookings.push(cluster.submit(node, vec![Op::Get(berths, 1), Op::put(notes, 1)])?);
+            cluster.run_for(millis(10))?;
+        }
+        for booking in bookings {
+            let outcome = cluster.await_outcome(booking)?;
+            assert!(!matches!(outcome, Outcome::Finished(_)), "after {away:?} away: {outcome:?}");
+        }
+        cluster.commit(members(MIDDLE)[0], notes, 2)?;
         cluster.finish()?;
     }
     Ok(())
