@@ -31,6 +31,12 @@ pub trait Access {
         Ok(false)
     }
 
+    /// The value that this node has at `key`, which may be out of date. This is no read: it never waits, and nothing is
+    /// promised for it. It may choose between ways to an answer, but must not bear on the answer.
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        Ok(self.get(key)?.map(|row| row.value))
+    }
+
     /// Tells that the row at `key` was selected `FOR UPDATE`. Only a hint: nothing is promised for it.
     fn note_for_update(&mut self, _key: &[u8]) {}
 

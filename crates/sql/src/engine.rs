@@ -133,7 +133,8 @@ impl Engine {
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
         }
-        let (description, frame_slots, bytes) = (Arc::new(description), unit.frame_slots, unit.bytes);
+        let (description, frame_slots, bytes) =
+            (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(&dependencies));
         Ok(Plan { description, action, frame_slots, links, routines, dependencies, bytes })
     }
 
@@ -148,7 +149,7 @@ impl Engine {
         let function = functions
             .get(callee.overload)
             .ok_or_else(|| fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", callee.name)))?;
-        let mut dependencies = catalog.dependencies;
+        let mut dependencies = catalog.dependencies.into_iter().collect();
         let routine = Arc::new(match compile_function(function, access, &mut dependencies) {
             Err(Error::Sql(error)) => failing_routine(function, error, dependencies),
             compiled => compiled?,
@@ -180,8 +181,12 @@ impl<Key> Weighter<Key, Arc<Plan>> for Size {
 
 impl Weighter<Callee, Arc<Routine>> for Size {
     fn weight(&self, _: &Callee, routine: &Arc<Routine>) -> u64 {
-        (ENTRY_BYTES + routine.unit.bytes) as u64
+        (ENTRY_BYTES + routine.unit.bytes + bytes_of(&routine.unit.dependencies)) as u64
     }
+}
+
+fn bytes_of(dependencies: &[Dependency]) -> usize {
+    dependencies.iter().map(Dependency::bytes).sum()
 }
 
 fn cache<Key: Eq + Hash, Entry: Clone>() -> Cache<Key, Entry, Size>

@@ -4,9 +4,10 @@
 //! everywhere keeps its own row's entry right. So all that is missing are the entries of older rows, and each owner
 //! adds those in small transactions of its own, recording its [`Progress`] in a row of the index's fragment.
 //!
-//! Until that row says so, nobody trusts the owner's entries: [`entries_by_scan`] works them out from the table. Every
-//! answer is therefore the same at each stage, and each stage is an ordinary serializable read. A `UNIQUE` check needs no
-//! stand-in: such an index is made only once every row that could be a rival has its entry.
+//! The planner does without the index until every part that its site holds [looks built](looks_built), so until then a
+//! statement runs exactly as it did before. That is only a hint: a cached plan may also be run at an older position. So
+//! a reader trusts an owner's entries only if that row says so, and otherwise works them out from the table. A `UNIQUE`
+//! check needs no such stand-in: the index is made only once every row that could be a rival has its entry.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -38,7 +39,7 @@ pub enum Stage {
     #[default]
     Building,
     Built,
-    /// An older row has an entry that is too long, so scans stand in for good.
+    /// An older row has an entry that is too long, so the part will never be built.
     Failed,
 }
 
@@ -63,8 +64,30 @@ pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Resul
     if index.always_built {
         return Ok(Progress { stage: Stage::Built, ..Progress::default() });
     }
-    let row = access.get(&index.progress_key(owner))?;
-    let stored = row.map(|row| postcard::from_bytes(&row.value)).transpose();
+    decode_progress(access.get(&index.progress_key(owner))?.map(|row| row.value))
+}
+
+/// Whether the part whose progress is at this key is built, as far as this node knows. This is no read, so a statement
+/// on one owner's rows does not come to wait for another owner.
+pub fn looks_built(progress_key: &[u8], access: &mut dyn Access) -> Result<bool> {
+    Ok(decode_progress(access.peek(progress_key)?)?.stage == Stage::Built)
+}
+
+/// The progress key of a part of `index` that this site holds, and that does not look built.
+pub fn unbuilt_part(index: &Index, access: &mut dyn Access) -> Result<Option<Bytes>> {
+    let (placement, site) = (access.placement(), access.site());
+    let is_held = |&owner: &OwnerId| placement.holding(site, Fragment { table: index.id, owner }).is_some();
+    let keys: Vec<_> = placement.owners().filter(is_held).map(|owner| index.progress_key(owner)).collect();
+    for key in keys {
+        if !looks_built(&key, access)? {
+            return Ok(Some(key));
+        }
+    }
+    Ok(None)
+}
+
+fn decode_progress(value: Option<Bytes>) -> Result<Progress> {
+    let stored = value.map(|value| postcard::from_bytes(&value)).transpose();
     Ok(stored.map_err(|_| fail(sqlstate::DATA_CORRUPTED, "an index's progress cannot be read"))?.unwrap_or_default())
 }
 

@@ -106,19 +106,21 @@ pub(crate) fn to_text(value: &Value) -> Result<Value> {
 
 fn pathway(from: Type, to: Type) -> Option<(CastContext, Option<Convert>)> {
     use CastContext::{Assignment, Explicit, Implicit};
-    use Type::{Bool, Date, Float8, Int2, Int4, Int8, Json, Jsonb, Text, Timestamp, Timestamptz, Unknown};
+    use Type::{Bool, Date, Float8, Int2, Int4, Int8, Json, Jsonb, Real, Text, Timestamp, Timestamptz, Unknown};
 
     let (context, convert): (CastContext, Convert) = match (from, to) {
         _ if from == to => return Some((Implicit, None)),
-        (Int2, Int4 | Int8) | (Int4, Int8) | (Unknown, Text) => return Some((Implicit, None)),
+        (Int2, Int4 | Int8) | (Int4, Int8) | (Real, Float8) | (Unknown, Text) => return Some((Implicit, None)),
         (Json | Jsonb, Text) | (Jsonb, Json) => return Some((Assignment, None)),
         (Unknown, _) => (Implicit, through_text),
         (Int4 | Int8, Int2 | Int4) => (Assignment, |value, to| to.fit(value.int()?)),
         (Int2 | Int4 | Int8, Type::Numeric) => (Implicit, |value, _| Ok(Numeric::from(value.int()?).into())),
         (Int2 | Int4 | Int8, Float8) => (Implicit, |value, _| Ok(Value::Float(value.int()? as f64))),
-        (Type::Numeric, Float8) => (Implicit, through_text),
+        (Type::Numeric, Float8) | (Int2 | Int4 | Int8 | Type::Numeric, Real) => (Implicit, through_text),
         (Type::Numeric, Int2 | Int4 | Int8) => (Assignment, |value, to| to.fit(value.numeric()?.to_int(to)?)),
-        (Float8, Int2 | Int4 | Int8) => (Assignment, float_to_integer),
+        (Real, Type::Numeric) => (Assignment, real_to_numeric),
+        (Real, Text) => (Assignment, |_, _| Err(Type::real_unsupported())),
+        (Float8 | Real, Int2 | Int4 | Int8) => (Assignment, float_to_integer),
         (Float8, Type::Numeric) => (Assignment, |value, _| Ok(Numeric::from_float(value.float()?)?.into())),
         (Int4, Bool) => (Explicit, |value, _| Ok(Value::Bool(value.int()? != 0))),
         (Bool, Int4) => (Explicit, |value, _| Ok(Value::Int(value.bool()?.into()))),
@@ -142,6 +144,11 @@ fn through_text(value: &Value, to: Type) -> Result<Value> {
     let text = value.to_string();
     check_size(text.len())?;
     wire::read_text(to, &text)
+}
+
+/// With six digits, where a `double precision` gives fifteen.
+fn real_to_numeric(value: &Value, _: Type) -> Result<Value> {
+    Ok(format!("{:.5e}", value.float()?).parse::<Numeric>()?.trim_scale()?.into())
 }
 
 fn float_to_integer(value: &Value, to: Type) -> Result<Value> {

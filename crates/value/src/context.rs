@@ -5,8 +5,12 @@ use crate::Timestamp;
 /// Make a new one, from the same two numbers, for each run of a transaction. Making one costs nothing.
 #[derive(Clone, Debug)]
 pub struct Context {
-    /// What `now()`, `statement_timestamp()` and `clock_timestamp()` all return.
+    /// When the transaction began, which is what `now()` returns.
     pub now: Timestamp,
+    /// When the statement arrived, which is what `statement_timestamp()` returns. At first it is `now`.
+    pub statement_began: Timestamp,
+    /// How long the statement has computed, by the engine's own count of its work.
+    computed_nanoseconds: u64,
     seed: u64,
     draws: u64,
     /// Nanoseconds, roughly.
@@ -15,7 +19,7 @@ pub struct Context {
 
 impl Context {
     pub fn new(now: Timestamp, seed: u64) -> Self {
-        Self { now, seed, draws: 0, unreported_work: 0 }
+        Self { now, statement_began: now, computed_nanoseconds: 0, seed, draws: 0, unreported_work: 0 }
     }
 
     /// Roughly the nanoseconds that functions have taken since the last call, beyond what the sizes of their arguments
@@ -27,6 +31,19 @@ impl Context {
 
     pub(crate) fn add_extra_work(&mut self, nanoseconds: usize) {
         self.unreported_work += nanoseconds;
+    }
+
+    /// Moves `clock_timestamp()` on. The amount must be the same in every run that reads the same rows.
+    #[inline]
+    pub fn advance_clock(&mut self, nanoseconds: u64) {
+        self.computed_nanoseconds += nanoseconds;
+    }
+
+    /// `clock_timestamp()`. A real clock would make two runs of one transaction differ, so this one counts work. Each
+    /// reading is later than the last.
+    pub(crate) fn read_clock(&mut self) -> Timestamp {
+        self.advance_clock(1000);
+        Timestamp(self.statement_began.0 + (self.computed_nanoseconds / 1000).cast_signed())
     }
 
     /// The next 128 random bits. They are a hash of the time as well as the seed, because 64-bit seeds alone would

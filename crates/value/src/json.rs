@@ -48,6 +48,14 @@ pub(crate) fn member<'a>(json: &'a str, key: &Value) -> Option<&'a str> {
     Some(found.get())
 }
 
+/// The same for jsonb, in which PostgreSQL takes a lone scalar for an array of one.
+pub(crate) fn jsonb_member<'a>(json: &'a str, key: &Value) -> Option<&'a str> {
+    match (kind(json), key) {
+        ("object" | "array", _) => member(json, key),
+        (_, key) => matches!(key, Value::Int(0 | -1)).then_some(json),
+    }
+}
+
 /// A member as `->>` gives it: a string without its quotes, and NULL for null.
 pub(crate) fn unquote(json: &str) -> Result<Value> {
     Ok(match kind(json) {

@@ -8,17 +8,17 @@ pub const VOID: u32 = 2278;
 
 const CHAR: u32 = 18;
 const NAME: u32 = 19;
-const BPCHAR: u32 = 1042;
+pub const BPCHAR: u32 = 1042;
+pub const BPCHAR_ARRAY: u32 = 1014;
 const VARCHAR: u32 = 1043;
 pub const OID: u32 = 26;
 pub const REAL: u32 = 700;
 
 /// Types that drivers send and that we lack: each with its array's number, and the wider type that serves for it.
-pub const WIDENED: [(u32, u32, Element); 6] = [
+pub const WIDENED: [(u32, u32, Element); 5] = [
     (CHAR, 1002, Element::Text),
     (NAME, 1003, Element::Text),
-    (BPCHAR, 1014, Element::Text),
+    (BPCHAR, BPCHAR_ARRAY, Element::Text),
     (VARCHAR, 1015, Element::Text),
     (OID, 1028, Element::Int8),
-    (REAL, 1021, Element::Float8),
 ];

@@ -31,6 +31,8 @@ pub enum Type {
     Date,
     /// `timestamp without time zone`.
     Timestamp,
+    /// Only a parameter can be declared so. Held as the `Float8` of the same value, but cast to fewer digits.
+    Real,
 }
 
 /// The types that an array can hold.
@@ -93,11 +95,12 @@ impl Type {
     }
 
     /// The type that serves for a parameter declared as `oid`. Zero is `Unknown`. Types that drivers send but that we
-    /// lack (varchar, name, oid, real) map to a wider one; `wire::read_parameter` reads their values.
+    /// lack (varchar, char, name, oid) map to a wider one; `wire::read_parameter` reads their values.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
             oid::UNSPECIFIED | oid::UNKNOWN => Some(Self::Unknown),
             oid::VOID => Some(Self::Void),
+            oid::REAL => Some(Self::Real),
             _ => {
                 let own = FACTS.iter().map(|facts| (facts.oid, facts.array_oid, facts.element));
                 let (scalar_oid, _, element) =
@@ -112,6 +115,7 @@ impl Type {
             (Self::Array(_), Some(facts)) => facts.array_oid,
             (_, Some(facts)) => facts.oid,
             (Self::Void, None) => oid::VOID,
+            (Self::Real, None) => oid::REAL,
             (_, None) => oid::UNKNOWN,
         }
     }
@@ -121,7 +125,7 @@ impl Type {
         match self {
             Self::Bool => 1,
             Self::Int2 => 2,
-            Self::Int4 | Self::Date | Self::Void => 4,
+            Self::Int4 | Self::Date | Self::Void | Self::Real => 4,
             Self::Int8 | Self::Float8 | Self::Timestamptz | Self::Timestamp => 8,
             Self::Uuid | Self::Interval => 16,
             Self::Unknown => -2,
@@ -131,7 +135,12 @@ impl Type {
 
     /// The name in `pg_type`, such as `int4`, which also names a cast's output column. An array has its element's.
     pub fn short_name(self) -> &'static str {
-        self.facts().map_or(if self == Self::Void { "void" } else { "unknown" }, |facts| facts.short_name)
+        match (self, self.facts()) {
+            (_, Some(facts)) => facts.short_name,
+            (Self::Void, None) => "void",
+            (Self::Real, None) => "real",
+            (_, None) => "unknown",
+        }
     }
 
     /// The array of this type. An array of `Unknown` is one of text.
@@ -139,6 +148,7 @@ impl Type {
         match (self, self.facts()) {
             (Self::Array(_), _) => Err(crate::array::too_many_dimensions()),
             (Self::Unknown, _) => Ok(Self::Array(Element::Text)),
+            (Self::Real, _) => Err(Self::real_unsupported()),
             (_, Some(facts)) => Ok(Self::Array(facts.element)),
             (_, None) => Err(SqlError::new(
                 sqlstate::UNDEFINED_OBJECT,
@@ -153,6 +163,11 @@ impl Type {
             Self::Array(element) => Some(element.into()),
             _ => None,
         }
+    }
+
+    /// For a use of a `real` parameter in which PostgreSQL would compute or show a `real`.
+    pub fn real_unsupported() -> SqlError {
+        SqlError::unsupported("this use of a parameter of type real", "Send a double, or write $1::float8.")
     }
 
     pub fn is_integer(self) -> bool {
@@ -176,7 +191,7 @@ impl Type {
 
     pub(crate) fn category(self) -> Category {
         match self {
-            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 => Category::Number,
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 | Self::Real => Category::Number,
             Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => Category::Other,
             Self::Date | Self::Timestamp | Self::Timestamptz => Category::Time,
             Self::Array(_) => Category::Array,

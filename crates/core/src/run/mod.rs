@@ -354,6 +354,14 @@ impl Access for Run<'_> {
         Ok(true)
     }
 
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        if let Some(own) = self.writes.get(key) {
+            return Ok(own.map(|row| row.value));
+        }
+        self.spend(GET_UNITS)?;
+        Ok(self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|version| version.value))
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         self.write(key, Some(value))
     }

@@ -9,6 +9,8 @@ pub struct Function {
     pub arguments: Vec<Argument>,
     /// The columns of the result. A function that returns a plain value has one, with no name.
     pub results: Vec<(Option<String>, Type)>,
+    /// Set if the result is a row of this table.
+    pub returned_table: Option<String>,
     pub returns_set: bool,
     pub language: Language,
     pub strict: bool,
@@ -31,7 +33,24 @@ pub enum Language {
     PlPgSql,
 }
 
+/// What tells one function from all others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signature {
+    pub name: String,
+    pub inputs: Vec<Type>,
+}
+
+impl std::fmt::Display for Signature {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&signature(&self.name, &self.inputs))
+    }
+}
+
 impl Function {
+    pub fn signature(&self) -> Signature {
+        Signature { name: self.name.clone(), inputs: self.input_types() }
+    }
+
     pub fn inputs(&self) -> impl Iterator<Item = &Argument> {
         self.arguments.iter().filter(|argument| argument.input)
     }

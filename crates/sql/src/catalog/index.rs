@@ -32,6 +32,9 @@ pub struct Index {
     pub width: usize,
     /// Whether it was made with its table, so that no row has ever lacked an entry.
     pub always_built: bool,
+    /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
+    #[serde(skip)]
+    pub is_unbuilt: bool,
 }
 
 /// Where one row is in one index.
@@ -55,7 +58,7 @@ impl Index {
         };
         let width = extend(&columns);
         extend(&table.key);
-        Self { name, id, kind, columns, key, width, always_built: false }
+        Self { name, id, kind, columns, key, width, always_built: false, is_unbuilt: false }
     }
 
     pub fn is_unique(&self) -> bool {

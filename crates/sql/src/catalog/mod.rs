@@ -3,19 +3,22 @@
 //! A key is a byte for the kind of object, the name, and a zero byte, which no name contains. A statement's plan is
 //! valid exactly as long as each key that it looked up, found or not, is unchanged.
 
+mod dependency;
 mod function;
 mod index;
 mod layout;
 mod table;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use function::{Argument, Function, Language, signature};
+pub use dependency::Dependency;
+pub use function::{Argument, Function, Language, Signature, signature};
 pub use index::{Index, IndexEntry};
 use serde::{Deserialize, Serialize};
 pub use table::{Check, Table, TableColumn, VERSION};
-use tidemark_base::{Access, Direction, Fragment, Position, Span, Stop, TableId};
+use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId};
 use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
@@ -32,17 +35,10 @@ pub const LAST_ROLE_SERIAL: u8 = b'U';
 pub const LEASE: u8 = b'l';
 pub const VERDICT: u8 = b'v';
 
-/// A key that a plan looked up, with where its row was written, if it had one.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Dependency {
-    key: Bytes,
-    position: Option<Position>,
-}
-
 /// Reads and writes the catalog, and remembers what it has read.
 pub struct Catalog<'run> {
     pub access: &'run mut dyn Access,
-    pub dependencies: Vec<Dependency>,
+    pub dependencies: BTreeSet<Dependency>,
 }
 
 /// The form on disk. A new form is a new variant at the end; the old ones must stay readable.
@@ -62,13 +58,12 @@ enum Entry {
 
 impl<'run> Catalog<'run> {
     pub fn new(access: &'run mut dyn Access) -> Self {
-        Self { access, dependencies: Vec::new() }
+        Self { access, dependencies: BTreeSet::new() }
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
-        let entry = self.read(key(TABLE, name))?;
-        let is_uncommitted = self.dependencies.last().is_some_and(Dependency::is_uncommitted);
-        Ok(entry.map(|entry| entry.into_table(is_uncommitted)).transpose()?)
+        let Some(row) = self.read_row(key(TABLE, name))? else { return Ok(None) };
+        Ok(Some(decode(&row.value)?.into_table(row.position == Position::MAX)?))
     }
 
     /// The table that has this index.
@@ -114,12 +109,19 @@ impl<'run> Catalog<'run> {
         Ok(all)
     }
 
+    /// All the functions of one name. Those that return a table's rows have the columns that it has now.
     pub fn functions(&mut self, name: &str) -> Result<Vec<Function>> {
-        match self.read(key(FUNCTIONS, name))? {
-            None => Ok(vec![]),
-            Some(Entry::FunctionsV1(functions)) => Ok(functions),
-            Some(_) => Err(unreadable().into()),
+        let mut functions = match self.read(key(FUNCTIONS, name))? {
+            None => vec![],
+            Some(Entry::FunctionsV1(functions)) => functions,
+            Some(_) => return Err(unreadable().into()),
+        };
+        for function in &mut functions {
+            if let Some(table) = function.returned_table.as_ref().map(|name| self.table(name)).transpose()?.flatten() {
+                function.results = table.as_results();
+            }
         }
+        Ok(functions)
     }
 
     pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
@@ -171,10 +173,14 @@ impl<'run> Catalog<'run> {
     }
 
     fn read(&mut self, key: Bytes) -> Result<Option<Entry>> {
+        Ok(self.read_row(key)?.map(|row| decode(&row.value)).transpose()?)
+    }
+
+    fn read_row(&mut self, key: Bytes) -> Result<Option<Row>> {
         let row = self.access.get(&key)?;
         self.access.spend(row.as_ref().map_or(0, |row| row.value.len() / 64) as u32)?;
-        self.dependencies.push(Dependency { key, position: row.as_ref().map(|row| row.position) });
-        Ok(row.map(|row| decode(&row.value)).transpose()?)
+        self.dependencies.insert(Dependency::on_entry(key, row.as_ref()));
+        Ok(row)
     }
 
     fn write(&mut self, key: Bytes, entry: &Entry) -> Result<(), Stop> {
@@ -197,23 +203,6 @@ impl Entry {
         }
         let older_columns = if is_uncommitted { older_columns } else { table.columns.len() };
         Ok(Arc::new(Table { indexes, absent, older_columns, ..*table }))
-    }
-}
-
-impl Dependency {
-    /// Whether every key is as it was. Reading them also puts this run under any fence on them.
-    pub fn all_hold(dependencies: &[Self], access: &mut dyn Access) -> Result<bool, Stop> {
-        for dependency in dependencies {
-            if access.get(&dependency.key)?.map(|row| row.position) != dependency.position {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether it was written by the transaction that read it. Such a position does not identify the row.
-    pub fn is_uncommitted(&self) -> bool {
-        self.position == Some(Position::MAX)
     }
 }
 

@@ -49,6 +49,11 @@ pub struct Check {
 }
 
 impl Table {
+    /// The [results](super::Function::results) of a function that returns its rows.
+    pub fn as_results(&self) -> Vec<(Option<String>, Type)> {
+        self.columns.iter().map(|column| (Some(column.name.clone()), column.of)).collect()
+    }
+
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
     }

@@ -45,7 +45,7 @@ impl Compiler<'_> {
         match self.resolve(&call.name, arguments)? {
             Resolved::Other(arguments) => self.builtin_call(&call.name, arguments),
             Resolved::User(Invocation { function, callee, arguments }) => match function.results[..] {
-                [(_, of)] if !function.returns_set => {
+                [(_, of)] if !function.returns_set && function.returned_table.is_none() => {
                     Ok(Typed::new(Expr::Call { callee, volatile: function.volatile, arguments }, of))
                 }
                 _ => Err(only_in_from(&call.name).into()),

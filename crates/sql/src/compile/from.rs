@@ -1,13 +1,16 @@
 //! What may follow `FROM`.
 
+use std::sync::Arc;
+
 use tidemark_value::{Cast, CastContext, Type, common_type, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
 use crate::Column;
-use crate::catalog::signature;
+use crate::catalog::{Dependency, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
+use crate::indexing::unbuilt_part;
 use crate::plan::{Expr, Generator, Scan, Source};
 use crate::syntax::tree::{self, Name};
 
@@ -64,7 +67,7 @@ impl Compiler<'_> {
                 (Source::Select(Box::new(select)), self.relation(&name.name, columns))
             }
             tree::Source::Table(name) => {
-                let table = self.catalog.existing_table(name)?;
+                let table = self.table_to_scan(name)?;
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
                 (Source::Table(Scan::whole(table, relation.first)), relation)
@@ -95,6 +98,20 @@ impl Compiler<'_> {
         }
         relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
         Ok((source, relation))
+    }
+
+    /// A table, with the indexes marked that the planner must do without for now.
+    pub fn table_to_scan(&mut self, name: &Name) -> Result<Arc<Table>> {
+        let mut table = self.catalog.existing_table(name)?;
+        for index in
+            Arc::make_mut(&mut table).indexes.iter_mut().filter(|index| !index.always_built && !index.is_trial())
+        {
+            if let Some(progress_key) = unbuilt_part(index, self.catalog.access)? {
+                index.is_unbuilt = true;
+                self.catalog.dependencies.insert(Dependency::UnbuiltIndex { progress_key });
+            }
+        }
+        Ok(table)
     }
 
     fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {

@@ -30,6 +30,7 @@ mod seek;
 mod seek_order;
 mod select;
 mod step;
+mod stored;
 mod terms;
 mod variable;
 mod with;
@@ -40,6 +41,7 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, VALU
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
+pub use stored::{calls_in_argument_default, calls_in_check, calls_in_default};
 use variable::Variable;
 pub use write::{check_table, compile_added_column, writable_column};
 
@@ -152,6 +154,9 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         }
         Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
     };
+    if columns.iter().flatten().any(|column| column.of == Type::Real) {
+        return Err(Type::real_unsupported().into());
+    }
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
     if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
         let message = format!("could not determine data type of parameter ${}", index + 1);
@@ -188,7 +193,7 @@ impl<'run> Compiler<'run> {
 
     fn finish(self, source: &str) -> Unit {
         let bytes = self.unit.bytes + 2 * source.len() + self.nodes * NODE_BYTES;
-        Unit { dependencies: self.catalog.dependencies, bytes, ..self.unit }
+        Unit { dependencies: self.catalog.dependencies.into_iter().collect(), bytes, ..self.unit }
     }
 
     /// A statement, with its result's columns if it has a result. Literals in that take their types from `hints`.

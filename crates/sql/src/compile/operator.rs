@@ -13,10 +13,19 @@ impl Compiler<'_> {
     pub fn operator(&mut self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
         let function = resolve_operator(name, &types_of(&operands))?;
         let Some(comparison) = Comparison::named(name) else { return self.builtin(name, function, operands) };
+        if operands.iter().any(|operand| operand.of == Type::Unknown) {
+            refuse_real_only(&operands)?;
+        }
         Ok(Typed::boolean(Expr::Compare(comparison, self.pair(operands, &function)?)))
     }
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Checked<Typed> {
+        if function.arguments.contains(&Type::Real) {
+            return Err(Type::real_unsupported());
+        }
+        if matches!(name, "+" | "-" | "*" | "/" | "@" | "abs") {
+            refuse_real_only(&arguments)?;
+        }
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
         Ok(Typed::new(self.fold(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))), of))
@@ -126,4 +135,10 @@ impl Compiler<'_> {
         let operands = self.convert_all(operands, &function.arguments)?;
         operands.try_into().map_err(|_| syntax_error("a comparison takes two operands"))
     }
+}
+
+/// PostgreSQL computes in `real` unless an operand has another type, and we have no such arithmetic.
+pub fn refuse_real_only(operands: &[Typed]) -> Checked<()> {
+    let mut known = operands.iter().map(|operand| operand.of).filter(|&of| of != Type::Unknown).peekable();
+    if known.peek().is_some() && known.all(|of| of == Type::Real) { Err(Type::real_unsupported()) } else { Ok(()) }
 }

@@ -23,7 +23,9 @@ pub fn compile_function(
     spend_on_parsing(&function.body, access)?;
     let mut compiler = Compiler::new(access);
     let compiled = compiler.function(function);
-    dependencies.append(&mut compiler.catalog.dependencies);
+    dependencies.extend(std::mem::take(&mut compiler.catalog.dependencies));
+    dependencies.sort_unstable();
+    dependencies.dedup();
     let (results, body) = compiled?;
     let unit = Unit { dependencies: dependencies.clone(), ..compiler.finish(&function.body) };
     if !function.volatile && (unit.writes || unit.locks_rows) {

@@ -117,7 +117,7 @@ impl Compiler<'_> {
             let tree::Change { assignments, filter } = &written.change;
             return self.joined_write(&written.target, &written.joins, filter.as_ref(), Some(assignments));
         }
-        let table = self.catalog.existing_table(&written.target.table)?;
+        let table = self.table_to_scan(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let change = self.change(&table, vec![relation.clone()], &written.change)?;
         let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
@@ -133,7 +133,7 @@ impl Compiler<'_> {
         if !written.joins.is_empty() {
             return self.joined_write(&written.target, &written.joins, written.filter.as_ref(), None);
         }
-        let table = self.catalog.existing_table(&written.target.table)?;
+        let table = self.table_to_scan(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
@@ -245,7 +245,7 @@ impl Compiler<'_> {
         Ok(self.store(typed, column)?)
     }
 
-    fn default(&mut self, column: &TableColumn) -> Result<Expr> {
+    pub fn default(&mut self, column: &TableColumn) -> Result<Expr> {
         let Some(source) = &column.default else { return Ok(Expr::NULL) };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
@@ -254,7 +254,7 @@ impl Compiler<'_> {
         })
     }
 
-    fn check(&mut self, relation: &Relation, check: &Check) -> Result<Expr> {
+    pub fn check(&mut self, relation: &Relation, check: &Check) -> Result<Expr> {
         let written = parse_expression(&check.source)?;
         self.isolated(vec![relation.clone()], "check constraints", |compiler| {
             compiler.expr_as(&written, Type::Bool, "CHECK")

@@ -10,7 +10,7 @@ use super::table::{column, name_checks};
 use super::{Statement, excuse, missing, unique};
 use crate::catalog::{Catalog, Check, Table};
 use crate::compile::{check_table, compile_added_column, writable_column};
-use crate::error::{Error, Result, fail, sqlstate, unsupported};
+use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
 use crate::run::evaluate;
 use crate::syntax::COLUMNS_MAX;
 use crate::syntax::schema_tree::{Alteration, ColumnDefinition, IndexKind};
@@ -27,6 +27,12 @@ pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut State
                 add_column(&mut table, column, checks, statement.context, catalog)?
             }
             Alteration::AddUnique(unique) => unique::add(&mut table, unique, first_new, statement, catalog)?,
+            Alteration::AddCheck(_) if table.checks.len() >= COLUMNS_MAX => return Err(too_many_parts().into()),
+            Alteration::AddCheck(check) => {
+                table.checks.push(check.clone());
+                let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
+                name_checks(&mut table, &checked_columns)?;
+            }
             Alteration::SetDefault { column, default } => {
                 let column = writable_column(&table, column)?;
                 table.columns[column].default.clone_from(default);
@@ -67,8 +73,7 @@ fn add_column(
 ) -> Result {
     let (added, first_check) = (table.columns.len(), table.checks.len());
     if added.max(first_check) >= COLUMNS_MAX {
-        let message = format!("tables can have at most {COLUMNS_MAX} columns or constraints");
-        return Err(fail(sqlstate::TOO_MANY_COLUMNS, message).into());
+        return Err(too_many_parts().into());
     }
     table.columns.push(column(written, &table.columns)?);
     table.stored.push(added);
@@ -93,6 +98,10 @@ fn add_column(
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);
     Ok(name_checks(table, &checked_columns)?)
+}
+
+fn too_many_parts() -> SqlError {
+    fail(sqlstate::TOO_MANY_COLUMNS, format!("tables can have at most {COLUMNS_MAX} columns or constraints"))
 }
 
 /// For a constraint that any older row would break.

@@ -1,10 +1,13 @@
 //! `CREATE FUNCTION` and `DROP FUNCTION`.
 
+use std::sync::Arc;
+
 use tidemark_value::Type;
 
+use super::dependents::Callers;
 use super::own_name;
-use crate::catalog::{Argument, Catalog, Function, Language, resolve_type, signature};
-use crate::compile::compile_function;
+use crate::catalog::{Argument, Catalog, Function, Language, Signature, Table, resolve_type};
+use crate::compile::{calls_in_argument_default, compile_function};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
 use crate::syntax::tree::TypeName;
@@ -20,12 +23,26 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
         other => return Err(unsupported(format!("language {other:.63}"), "Use plpgsql or sql.").into()),
     };
     let arguments = arguments(written)?;
-    let results = results(written.returns.as_ref(), &arguments, catalog)?;
+    let table = returned_table(written.returns.as_ref().filter(|_| arguments.iter().all(|one| !one.output)), catalog)?;
+    let results = match &table {
+        Some(table) => table.as_results(),
+        None => results(written.returns.as_ref(), &arguments)?,
+    };
     let CreateFunction { returns_set, strict, volatile, .. } = *written;
-    let body = written.body.clone();
-    let function =
-        Function { name: name.to_owned(), arguments, results, returns_set, language, strict, volatile, body };
+    let (body, returned_table) = (written.body.clone(), table.map(|table| table.name.clone()));
+    let function = Function {
+        name: name.to_owned(),
+        arguments,
+        results,
+        returned_table,
+        returns_set,
+        language,
+        strict,
+        volatile,
+        body,
+    };
 
+    let callers = Callers::of(name, catalog)?;
     let mut functions = catalog.functions(name)?;
     match functions.iter_mut().find(|other| other.input_types() == function.input_types()) {
         None => functions.push(function.clone()),
@@ -40,28 +57,33 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
     }
     // It is stored first, because its body may call it.
     catalog.put_functions(name, functions)?;
-    compile_function(&function, catalog.access, &mut vec![]).map(|_| ())
+    callers.require_unchanged(&function.signature(), catalog)?;
+    // Defaults are checked either way. One that calls its own function could never be made again from a backup.
+    for argument in &function.arguments {
+        if calls_in_argument_default(argument, catalog.access)?.contains(&function.signature()) {
+            return Err(unsupported("a default that calls its own function", "Pass the argument.").into());
+        }
+    }
+    if written.checks_body {
+        compile_function(&function, catalog.access, &mut vec![])?;
+    }
+    Ok(())
 }
 
-/// Returns whether there was such a function.
-pub fn drop(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<bool> {
-    let mut functions = catalog.functions(name)?;
-    let before = functions.len();
+/// The function that `DROP FUNCTION` means, if there is one.
+pub fn find(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Option<Signature>> {
+    let functions = catalog.functions(name)?;
+    let mut all = functions.iter().map(Function::signature);
     match types {
-        None if before > 1 => {
-            return Err(fail(sqlstate::AMBIGUOUS_FUNCTION, format!("function name \"{name}\" is not unique")).into());
+        None if functions.len() > 1 => {
+            Err(fail(sqlstate::AMBIGUOUS_FUNCTION, format!("function name \"{name}\" is not unique")).into())
         }
-        None => functions.clear(),
+        None => Ok(all.next()),
         Some(types) => {
             let types = types.iter().map(|written| Ok(resolve_type(written)?.0)).collect::<Checked<Vec<_>>>()?;
-            functions.retain(|function| function.input_types() != types);
+            Ok(all.find(|function| function.inputs == types))
         }
     }
-    if functions.len() == before {
-        return Ok(false);
-    }
-    catalog.put_functions(name, functions)?;
-    Ok(true)
 }
 
 fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
@@ -96,11 +118,15 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
     Ok(arguments)
 }
 
-fn results(
-    returns: Option<&TypeName>,
-    arguments: &[Argument],
-    catalog: &mut Catalog,
-) -> Result<Vec<(Option<String>, Type)>> {
+/// The table that a result type names, if it names no type.
+fn returned_table(returns: Option<&TypeName>, catalog: &mut Catalog) -> Result<Option<Arc<Table>>> {
+    match returns {
+        Some(written) if !written.array && resolve_type(written).is_err() => catalog.table(&written.name),
+        _ => Ok(None),
+    }
+}
+
+fn results(returns: Option<&TypeName>, arguments: &[Argument]) -> Result<Vec<(Option<String>, Type)>> {
     let mut outputs: Vec<_> = arguments.iter().filter(|one| one.output).map(|one| (one.name.clone(), one.of)).collect();
     if outputs.len() > 1 {
         for ((name, _), number) in outputs.iter_mut().zip(1..) {
@@ -116,18 +142,10 @@ fn results(
         (Some(written), [(_, only)]) if resolve_type(written)?.0 == *only => outputs,
         (Some(written), [_, _, ..]) if written.name == "record" => outputs,
         (Some(_), [_, ..]) => return Err(mismatch().into()),
-        (Some(written), []) => match resolve_type(written) {
-            Err(_) if written.name == "trigger" => {
-                return Err(unsupported("a trigger", "Write through a function.").into());
-            }
-            Err(_)
-                if !written.array
-                    && let Some(table) = catalog.table(&written.name)? =>
-            {
-                table.columns.iter().map(|column| (Some(column.name.clone()), column.of)).collect()
-            }
-            resolved => vec![(None, resolved?.0)],
-        },
+        (Some(written), []) if written.name == "trigger" => {
+            return Err(unsupported("a trigger", "Write through a function.").into());
+        }
+        (Some(written), []) => vec![(None, resolve_type(written)?.0)],
     })
 }
 
@@ -135,6 +153,7 @@ fn check_replacement(old: &Function, new: &Function) -> Checked<()> {
     let types = |function: &Function| function.results.iter().map(|(_, of)| *of).collect::<Vec<_>>();
     let pairs = || old.inputs().zip(new.inputs());
     let problem = if old.returns_set != new.returns_set
+        || old.returned_table != new.returned_table
         || types(old) != types(new)
         || old.results.len() > 1 && old.results != new.results
     {
@@ -147,5 +166,5 @@ fn check_replacement(old: &Function, new: &Function) -> Checked<()> {
         return Ok(());
     };
     Err(fail(sqlstate::INVALID_FUNCTION_DEFINITION, format!("cannot {problem} existing function"))
-        .with_hint(format!("Use DROP FUNCTION {} first.", signature(&old.name, &old.input_types()))))
+        .with_hint(format!("Use DROP FUNCTION {} first.", old.signature())))
 }

@@ -3,19 +3,27 @@
 use tidemark_base::TableId;
 
 use super::table::KEY_COLUMNS_MAX;
-use super::{Statement, already_exists, unique};
+use super::{Statement, already_exists, made_up_name, unique};
 use crate::catalog::{Catalog, Index, Table, VERSION};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, Progress, Stage};
-use crate::syntax::NAME_BYTES_MAX;
+
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
 
 const INDEXES_MAX: usize = 64;
 
-pub fn create(mut table: Table, written: &IndexDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    if written.kind == IndexKind::Plain {
+pub fn create(
+    mut table: Table,
+    written: &IndexDefinition,
+    concurrently: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    if written.kind == IndexKind::Plain && concurrently {
         add_written(&mut table, written, catalog)?;
-        // The first step makes the index of a small table usable here at once.
+    } else if written.kind == IndexKind::Plain {
+        add_written(&mut table, written, catalog)?;
+        // The first step builds this site's part of a small table's index at once.
         let (index, access) = (table.indexes.last().expect("it was just added"), &mut *catalog.access);
         let mut progress = Progress::default();
         indexing::build(&table, index, access.placement().owner_of(access.site()), 1, &mut progress, access)?;
@@ -100,12 +108,10 @@ pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> 
     if let Some(name) = &written.name {
         return if is_taken(name)? { Err(already_exists(name).into()) } else { Ok(name.clone()) };
     }
-    let stem = format!("{}_{}", table.name, written.columns.join("_"));
-    let label = if written.kind == IndexKind::Constraint { "_key" } else { "_idx" };
-    let mut number = 0u64;
+    let label = if written.kind == IndexKind::Constraint { "key" } else { "idx" };
+    let mut number = 0;
     loop {
-        let ending = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
-        let name = format!("{}{ending}", &stem[..stem.floor_char_boundary(NAME_BYTES_MAX - ending.len())]);
+        let name = made_up_name(&table.name, &written.columns.join("_"), label, number);
         if !is_taken(&name)? {
             return Ok(name);
         }

@@ -4,6 +4,7 @@
 //! names, and the counter of table ids.
 
 mod alter;
+mod dependents;
 mod function;
 mod index;
 mod table;
@@ -12,9 +13,11 @@ mod unique;
 use tidemark_base::Access;
 use tidemark_value::{Context, SqlState};
 
+use self::dependents::Removal;
 pub use self::index::{add as add_index, drop as drop_index};
 use crate::catalog::{Catalog, is_public};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
+use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
 use crate::{Notice, Severity, Tag, Trial};
@@ -36,15 +39,16 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
             }
             Ok(Tag::CreateTable)
         }
-        Schema::DropTables { names, if_exists } => {
+        Schema::DropTables { names, if_exists, cascade } => {
+            let mut removal = Removal::default();
             for name in names {
                 match catalog.table(own_name(name)?)? {
-                    Some(table) => catalog.drop_table(&table)?,
+                    Some(table) => removal.tables.push(table),
                     None if catalog.is_taken(&name.name)? => return Err(is_not("a table", name).into()),
                     None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "table", &name.name), notices)?,
                 }
             }
-            Ok(Tag::DropTable)
+            removal.carry_out(*cascade, catalog, notices).map(|()| Tag::DropTable)
         }
         Schema::AlterTable { name, if_exists, alterations } => {
             match catalog.table(own_name(name)?)? {
@@ -53,11 +57,11 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
             }
             Ok(Tag::AlterTable)
         }
-        Schema::CreateIndex { table, if_not_exists, index } => {
+        Schema::CreateIndex { table, if_not_exists, concurrently, index } => {
             let table = (*catalog.existing_table(table)?).clone();
             match &index.name {
                 Some(name) if *if_not_exists && catalog.is_taken(name)? => excuse(true, already_exists(name), notices)?,
-                _ => index::create(table, index, statement, catalog)?,
+                _ => index::create(table, index, *concurrently, statement, catalog)?,
             }
             Ok(Tag::CreateIndex)
         }
@@ -72,16 +76,32 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
             Ok(Tag::DropIndex)
         }
         Schema::CreateFunction(written) => function::create(written, catalog).map(|()| Tag::CreateFunction),
-        Schema::DropFunctions { functions, if_exists } => {
+        Schema::DropFunctions { functions, if_exists, cascade } => {
+            let mut removal = Removal::default();
             for (name, types) in functions {
-                if !function::drop(own_name(name)?, types.as_deref(), catalog)? {
-                    let error = fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name));
-                    excuse(*if_exists, error, notices)?;
+                match function::find(own_name(name)?, types.as_deref(), catalog)? {
+                    Some(function) => removal.functions.push(function),
+                    None => excuse(
+                        *if_exists,
+                        fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
+                        notices,
+                    )?,
                 }
             }
-            Ok(Tag::DropFunction)
+            removal.carry_out(*cascade, catalog, notices).map(|()| Tag::DropFunction)
         }
     }
+}
+
+/// The name that PostgreSQL makes up for a constraint or an index, such as `bookings_teu_check1`. `columns` may be empty,
+/// and a `number` of 0 is left out. The longer of the first two parts is shortened until the whole fits.
+fn made_up_name(table: &str, columns: &str, label: &str, number: u64) -> String {
+    let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
+    let available = NAME_BYTES_MAX - label.len() - if columns.is_empty() { 1 } else { 2 };
+    let table_bytes = table.len().min(available.saturating_sub(columns.len()).max(available.div_ceil(2)));
+    let shortened = |part: &str, bytes: usize| part[..part.floor_char_boundary(bytes)].to_owned();
+    let parts = [shortened(table, table_bytes), shortened(columns, available - table_bytes), label];
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
 }
 
 /// With IF [NOT] EXISTS, an error becomes a notice.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Type, key};
 
-use super::index;
+use super::{index, made_up_name};
 use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
 use crate::compile::check_table;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -87,7 +87,7 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
     if key.first().is_none_or(|&owner| columns[owner].of != Type::Text) {
         return Err(unsupported("a primary key whose first column is not text", OWNER_HINT));
     }
-    Ok((constraint.clone().unwrap_or_else(|| format!("{}_pkey", written.name.name)), key))
+    Ok((constraint.clone().unwrap_or_else(|| made_up_name(&written.name.name, "", "pkey", 0)), key))
 }
 
 /// Names the nameless constraints as PostgreSQL does, and puts them all in order.
@@ -99,11 +99,8 @@ pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked
             return Err(fail(sqlstate::DUPLICATE_OBJECT, format!("check constraint \"{given}\" already exists")));
         }
         if given.is_empty() {
-            let stem = match columns[..] {
-                [only] => format!("{}_{}_check", table.name, table.columns[only].name),
-                _ => format!("{}_check", table.name),
-            };
-            let mut names = std::iter::once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
+            let column = if let [only] = columns[..] { &table.columns[only].name } else { "" };
+            let mut names = (0..).map(|number| made_up_name(&table.name, column, "check", number));
             table.checks[index].name = names.find(|name| !is_taken(name)).unwrap_or_default();
         }
     }

@@ -6,8 +6,6 @@
 //! - `declaration`: a function with a body that only fails. Whatever calls the function can be made once this exists.
 //! - `column`, `key`: a table's columns and its primary key's, in order and quoted.
 
-use std::sync::Arc;
-
 use tidemark_base::Access;
 use tidemark_value::Type;
 
@@ -50,7 +48,7 @@ pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>> {
             .for_each(|index| add("index", &index.name, create_index(table, index)));
     }
     for function in Catalog::new(access).all_functions()? {
-        let (head, failure) = (function_head(&function, &tables), "BEGIN RAISE EXCEPTION 'not restored'; END");
+        let (head, failure) = (function_head(&function), "BEGIN RAISE EXCEPTION 'not restored'; END");
         let language = if function.language == Language::Sql { "sql" } else { "plpgsql" };
         add("declaration", &function.name, format!("CREATE {head} LANGUAGE plpgsql AS {}", literal(failure)));
         let body = literal(&function.body);
@@ -83,18 +81,10 @@ fn create_index(table: &Table, index: &Index) -> String {
     }
 }
 
-fn function_head(function: &Function, tables: &[Arc<Table>]) -> String {
+fn function_head(function: &Function) -> String {
     let arguments: Vec<_> = function.arguments.iter().map(argument).collect();
-    // The catalog keeps the columns of a table that is returned, and not its name. It may have gained columns since.
-    let results = || function.results.iter().map(|(name, of)| (name.clone(), *of));
-    let has_results = |table: &&Arc<Table>| {
-        let columns = table.columns.iter().map(|column| (Some(column.name.clone()), column.of));
-        columns.take(function.results.len()).eq(results())
-    };
-    let has_outputs = function.arguments.iter().any(|argument| argument.output);
-    let table = tables.iter().filter(has_results).min_by_key(|table| table.columns.len()).filter(|_| !has_outputs);
-    let result = match (table, &function.results[..]) {
-        (Some(table), _) => quoted(&table.name),
+    let result = match (&function.returned_table, &function.results[..]) {
+        (Some(table), _) => quoted(table),
         (None, [(_, only)]) => only.to_string(),
         (None, _) => "record".to_owned(),
     };

@@ -93,6 +93,7 @@ pub fn functions(_: &str, access: &mut dyn Access) -> Records {
         let arguments: Vec<_> = function.arguments.iter().map(argument).collect();
         let set_of = if function.returns_set { "SETOF " } else { "" };
         let result = if let [(_, only)] = function.results[..] { only.to_string() } else { "record".to_owned() };
+        let result = function.returned_table.as_deref().map_or(result, quoted);
         let volatility = if function.volatile { "volatile" } else { "stable" };
         let language = if function.language == Language::Sql { "sql" } else { "plpgsql" };
         record![function.name, arguments.join(", "), format!("{set_of}{result}"), volatility, language, function.body]

@@ -1,6 +1,7 @@
 //! Reads rows through an index, and shows and advances the building of indexes.
 //!
-//! The rows and their order do not depend on how far an index is built, so a replay never differs because of it.
+//! The planner chooses an index only once it is built. A run at an older position, such as that of a stalled copy, may still
+//! meet a part that is not, and then scans the owner's rows for the same answer.
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, OwnerId, Span};

@@ -250,6 +250,7 @@ impl<'run> Machine<'run> {
         if self.memory.get() >= 1 << 20 {
             self.access.hold(self.memory.get())?;
         }
+        self.context.advance_clock((self.owed * NANOSECONDS_PER_EIGHTH) as u64);
         let units = std::mem::take(&mut self.owed) / 8;
         self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
     }

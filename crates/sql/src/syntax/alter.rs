@@ -3,13 +3,13 @@
 use sqlparser::tokenizer::Token;
 
 use super::cursor::Cursor;
-use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, column, default};
+use super::ddl::{CONSTRAINTS_HINT, OTHER_CONSTRAINTS, check, column, default};
 use super::refused;
 use super::schema_tree::{Alteration, CreateTable, IndexDefinition, IndexKind, Schema};
 use super::tree::Name;
 use crate::error::{Checked, unsupported};
 
-const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE, DROP CONSTRAINT, and SET DEFAULT, DROP DEFAULT or DROP NOT NULL on a column.";
+const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE, ADD CHECK ... NOT VALID, DROP CONSTRAINT, and SET DEFAULT, DROP DEFAULT or DROP NOT NULL on a column.";
 const INDEX_HINT: &str = "An index is a list of columns.";
 
 /// What follows the word `ALTER`.
@@ -26,8 +26,7 @@ pub fn alter(cursor: &mut Cursor) -> Checked<Schema> {
 
 /// What follows `CREATE [UNIQUE] INDEX`.
 pub fn create_index(cursor: &mut Cursor, kind: IndexKind) -> Checked<Schema> {
-    // Every index is built while its table is in use.
-    cursor.eat("concurrently");
+    let concurrently = cursor.eat("concurrently");
     let if_not_exists = cursor.eat("if not exists");
     let name = (if_not_exists || !cursor.at("on")).then(|| cursor.identifier()).transpose()?;
     cursor.expect("on")?;
@@ -53,7 +52,7 @@ pub fn create_index(cursor: &mut Cursor, kind: IndexKind) -> Checked<Schema> {
     if let Some(words) = cursor.eat_any(&["include", "nulls not distinct", "with", "tablespace"]) {
         return Err(unsupported(format!("CREATE INDEX ... {}", words.to_uppercase()), INDEX_HINT));
     }
-    Ok(Schema::CreateIndex { table, if_not_exists, index: IndexDefinition { name, columns, kind } })
+    Ok(Schema::CreateIndex { table, if_not_exists, concurrently, index: IndexDefinition { name, columns, kind } })
 }
 
 /// What follows the word `UNIQUE`, which may stand after a `column` of its own.
@@ -89,11 +88,20 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
         });
     }
     let name = cursor.eat("constraint").then(|| cursor.identifier()).transpose()?;
-    if let Some(words) = cursor.eat_any(&["primary key", "check", "foreign key", "exclude using"]) {
+    if let Some(words) = cursor.eat_any(&["primary key", "foreign key", "exclude using"]) {
         return Err(unsupported(format!("ALTER TABLE ... ADD {}", words.to_uppercase()), ALTER_HINT));
     }
     let alterations = match name {
         _ if cursor.eat("unique") => vec![Alteration::AddUnique(unique(cursor, name, None)?)],
+        _ if cursor.eat("check") => {
+            let check = check(cursor, name)?;
+            if !cursor.eat("not valid") {
+                let hint =
+                    "Older rows at other sites cannot be checked from here. Add NOT VALID to check only new writes.";
+                return Err(unsupported("ALTER TABLE ... ADD CHECK", hint));
+            }
+            vec![Alteration::AddCheck(check)]
+        }
         Some(_) => return Err(cursor.unexpected()),
         None => {
             cursor.eat("column");

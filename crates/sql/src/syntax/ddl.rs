@@ -48,10 +48,14 @@ pub fn drop(cursor: &mut Cursor) -> Checked<Schema> {
         return Err(refused::object(cursor, "DROP"));
     };
     let if_exists = cursor.eat("if exists");
-    let statement = if object == "table" {
-        Schema::DropTables { names: cursor.list(Cursor::name)?, if_exists }
+    let cascade = |cursor: &mut Cursor| cursor.eat_any(&["cascade", "restrict"]) == Some("cascade");
+    Ok(if object == "table" {
+        Schema::DropTables { names: cursor.list(Cursor::name)?, if_exists, cascade: cascade(cursor) }
     } else if object != "function" {
-        Schema::DropIndexes { names: cursor.list(Cursor::name)?, if_exists }
+        let names = cursor.list(Cursor::name)?;
+        // Nothing can depend on an index.
+        cascade(cursor);
+        Schema::DropIndexes { names, if_exists }
     } else {
         let functions = cursor.list(|cursor| {
             let name = cursor.name()?;
@@ -60,11 +64,8 @@ pub fn drop(cursor: &mut Cursor) -> Checked<Schema> {
                 |all: Vec<Argument>| all.into_iter().filter(|one| one.input).map(|one| one.type_name).collect();
             Ok((name, arguments.map(inputs)))
         })?;
-        Schema::DropFunctions { functions, if_exists }
-    };
-    // Nothing is dropped with it either way. What names it fails when it is next used.
-    cursor.eat_any(&["cascade", "restrict"]);
-    Ok(statement)
+        Schema::DropFunctions { functions, if_exists, cascade: cascade(cursor) }
+    })
 }
 
 /// What follows the word `DO`.
@@ -132,7 +133,7 @@ pub fn column(cursor: &mut Cursor, table: &mut CreateTable) -> Checked<()> {
     Ok(())
 }
 
-fn check(cursor: &mut Cursor, name: Option<String>) -> Checked<Check> {
+pub fn check(cursor: &mut Cursor, name: Option<String>) -> Checked<Check> {
     cursor.expect_token(Token::LParen)?;
     let source = cursor.source_of(expression)?.to_owned();
     cursor.expect_token(Token::RParen)?;
@@ -167,7 +168,15 @@ fn function(cursor: &mut Cursor, or_replace: bool) -> Checked<CreateFunction> {
         returns = Some(argument_type(cursor)?);
     }
     let (mut language, mut body, mut strict, mut volatile) = (None, None, false, true);
+    let mut checks_body = true;
     while !cursor.at_end() && cursor.peek(0) != &Token::SemiColon {
+        if cursor.eat("set check_function_bodies") {
+            if !(cursor.eat("to") || cursor.eat_token(Token::Eq)) || cursor.eat_any(&["off", "false"]).is_none() {
+                return Err(unsupported("this value for check_function_bodies", "Write off, or leave the clause out."));
+            }
+            checks_body = false;
+            continue;
+        }
         cursor.refuse_any(&["set", "window", "transform", "support", "security definer"], "Leave it out.")?;
         cursor.refuse_any(&["return", "begin atomic"], "Give the body as a string, after AS.")?;
         if body.is_none() && cursor.eat("as") {
@@ -188,7 +197,18 @@ fn function(cursor: &mut Cursor, or_replace: bool) -> Checked<CreateFunction> {
     }
     let language = language.ok_or_else(|| fail(sqlstate::INVALID_FUNCTION_DEFINITION, "no language specified"))?;
     let body = body.ok_or_else(|| fail(sqlstate::INVALID_FUNCTION_DEFINITION, "no function body specified"))?;
-    Ok(CreateFunction { name, or_replace, arguments, returns, returns_set, language, strict, volatile, body })
+    Ok(CreateFunction {
+        name,
+        or_replace,
+        arguments,
+        returns,
+        returns_set,
+        language,
+        strict,
+        volatile,
+        body,
+        checks_body,
+    })
 }
 
 fn argument(cursor: &mut Cursor) -> Checked<Argument> {

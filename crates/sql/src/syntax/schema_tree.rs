@@ -10,6 +10,7 @@ pub enum Schema {
     DropTables {
         names: Vec<Name>,
         if_exists: bool,
+        cascade: bool,
     },
     AlterTable {
         name: Name,
@@ -19,6 +20,7 @@ pub enum Schema {
     CreateIndex {
         table: Name,
         if_not_exists: bool,
+        concurrently: bool,
         index: IndexDefinition,
     },
     DropIndexes {
@@ -30,6 +32,7 @@ pub enum Schema {
     DropFunctions {
         functions: Vec<(Name, Option<Vec<TypeName>>)>,
         if_exists: bool,
+        cascade: bool,
     },
 }
 
@@ -47,11 +50,25 @@ pub struct CreateTable {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Alteration {
-    AddColumn { column: ColumnDefinition, if_not_exists: bool, checks: Vec<Check> },
+    AddColumn {
+        column: ColumnDefinition,
+        if_not_exists: bool,
+        checks: Vec<Check>,
+    },
     AddUnique(IndexDefinition),
-    SetDefault { column: String, default: Option<String> },
-    DropNotNull { column: String },
-    DropConstraint { name: String, if_exists: bool },
+    /// `ADD CHECK ... NOT VALID`, which holds only for rows that are written from now on.
+    AddCheck(Check),
+    SetDefault {
+        column: String,
+        default: Option<String>,
+    },
+    DropNotNull {
+        column: String,
+    },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -92,6 +109,8 @@ pub struct CreateFunction {
     pub strict: bool,
     pub volatile: bool,
     pub body: String,
+    /// False after `SET check_function_bodies = off`: the body is then stored even if it does not compile.
+    pub checks_body: bool,
 }
 
 /// The columns of `RETURNS TABLE` are output arguments too.

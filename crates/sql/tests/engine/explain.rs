@@ -12,6 +12,7 @@ const SCHEMA: &str = "
 
 fn check(statement: &str, parameters: &[&str], expected: &str) {
     let mut database = Database::new(SCHEMA);
+    database.build_indexes(1);
     let answer =
         database.transaction(|database| database.execute(&format!("EXPLAIN {statement}"), parameters)).unwrap();
     let lines: String = answer.rows.iter().map(|row| format!("\n{}", row[0])).collect();

@@ -14,23 +14,59 @@ pub fn loaded() -> Database {
 }
 
 #[test]
-fn scans_stand_in_for_an_owners_part_until_it_is_built() {
+fn an_index_is_used_only_once_it_is_built() {
     let mut database = loaded();
     database.run("CREATE INDEX ON copied (n)").unwrap();
     let find = |database: &mut Database| {
         let answer = database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n IN (-1, -999)");
         (answer, database.memory.rows_read)
     };
-    assert_eq!(find(&mut database), ("999;1".to_owned(), 1003));
+    assert_eq!(find(&mut database), ("1;999".to_owned(), 1000));
     database.build_indexes(2);
     assert_eq!(database.answer(STATES), "AE1,ready;BEANR,building;NLRTM,building;SGSIN,building");
+
     // On both sides of where the building has got to.
     database.run_at("NLRTM", "UPDATE copied SET n = -1000 - n WHERE port = 'NLRTM' AND id IN (1, 999)");
-    assert_eq!(find(&mut database), ("1;999".to_owned(), 1003));
+    assert_eq!(find(&mut database), ("1;999".to_owned(), 1000));
     database.build_indexes(2);
     assert_eq!(find(&mut database), ("1;999".to_owned(), 5));
     let latest = database.answer("SELECT id FROM copied WHERE port = 'NLRTM' AND n < -5 ORDER BY n DESC LIMIT 2");
     assert_eq!((latest.as_str(), database.memory.rows_read), ("6;7", 5));
+}
+
+#[test]
+fn an_index_that_is_being_built_makes_no_statement_read_more() {
+    let statements = [
+        "UPDATE copied SET n = n WHERE port = 'SGSIN' AND id BETWEEN 5 AND 9 AND n = -7",
+        "DELETE FROM copied WHERE port = 'SGSIN' AND id < 3 AND n = 0",
+        "SELECT id FROM copied WHERE port = 'SGSIN' AND n < 0 LIMIT 1",
+        "SELECT count(*) FROM copied a JOIN copied b ON b.n = -a.id WHERE a.port = 'SGSIN' AND b.port = 'NLRTM'",
+        "SELECT near(7)",
+    ];
+    let mut database = loaded();
+    let near = "SELECT count(*) FROM copied WHERE port = 'SGSIN' AND id < i + 2 AND n = -i";
+    database.run(&format!("CREATE FUNCTION near(i int) RETURNS int LANGUAGE sql AS $$ {near} $$")).unwrap();
+    let measure = |database: &mut Database| {
+        statements.map(|text| (database.answer(text), database.memory.rows_read, database.memory.owners_read.clone()))
+    };
+    let before = measure(&mut database);
+    database.run("CREATE INDEX ON copied (n)").unwrap();
+    assert_eq!(measure(&mut database), before);
+    database.build_indexes(2);
+    assert_eq!(measure(&mut database), before);
+}
+
+#[test]
+fn a_plan_that_uses_an_index_is_right_at_a_position_before_the_index_was_built() {
+    let [mut older, mut newer] = [(); 2].map(|()| loaded());
+    for database in [&mut older, &mut newer] {
+        database.run("CREATE INDEX ON copied (n)").unwrap();
+    }
+    newer.build_indexes(usize::MAX);
+    let query = "SELECT id FROM copied WHERE port = 'NLRTM' AND n IN (-1, -999)";
+    assert_eq!(newer.answer(query), "999;1");
+    older.engine = newer.engine;
+    assert_eq!((older.answer(query).as_str(), older.memory.rows_read), ("999;1", 1003));
 }
 
 #[test]
@@ -48,7 +84,7 @@ fn building_ends_although_rows_are_appended_faster() {
 }
 
 #[test]
-fn an_older_value_that_is_too_long_leaves_scans_standing_in() {
+fn an_older_value_that_is_too_long_leaves_the_index_unused() {
     let mut database = Database::new("CREATE TABLE copied (port text, id int, t text, PRIMARY KEY (port, id))");
     database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 1, repeat('x', 9000)), ('NLRTM', 2, 'y')");
     database.run("CREATE INDEX ON copied (t)").unwrap();

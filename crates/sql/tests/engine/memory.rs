@@ -136,6 +136,10 @@ impl Access for Memory {
         Ok(page)
     }
 
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        Ok(self.rows.get(key).map(|row| row.value.clone()))
+    }
+
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
         let version = self.write(&key)? + 1;
         self.rows.insert(key, Row { value, version, position: Position::MAX });

@@ -29,13 +29,16 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("||", &[JSONB, JSONB], JSONB, |_, _| {
         Err(SqlError::unsupported("operator jsonb || jsonb", "Build the value in the client."))
     });
+    for key in [TEXT, INT4] {
+        catalog.add("->", &[JSON, key], JSON, |_, a| Ok(json::member(a[0].str()?, &a[1]).into()));
+        catalog.add("->", &[JSONB, key], JSONB, |_, a| Ok(json::jsonb_member(a[0].str()?, &a[1]).into()));
+        catalog
+            .add("->>", &[JSON, key], TEXT, |_, a| json::unquote(json::member(a[0].str()?, &a[1]).unwrap_or("null")));
+        catalog.add("->>", &[JSONB, key], TEXT, |_, a| {
+            json::unquote(json::jsonb_member(a[0].str()?, &a[1]).unwrap_or("null"))
+        });
+    }
     for (slot, type_of) in [(JSON, "json_typeof"), (JSONB, "jsonb_typeof")] {
-        for key in [TEXT, INT4] {
-            catalog.add("->", &[slot, key], slot, |_, a| Ok(json::member(a[0].str()?, &a[1]).into()));
-            catalog.add("->>", &[slot, key], TEXT, |_, a| {
-                json::unquote(json::member(a[0].str()?, &a[1]).unwrap_or("null"))
-            });
-        }
         catalog.add(type_of, &[slot], TEXT, |_, a| Ok(json::kind(a[0].str()?).into()));
     }
 }

@@ -7,9 +7,12 @@ use crate::{Cast, Context, Interval, Result, SqlError, Timestamp, Type, Value, V
 
 pub(super) fn register(catalog: &mut Catalog) {
     register_operators(catalog);
-    // A transaction may run more than once and must do the same each time, so even the clock's time stands still.
-    let clocks = "now transaction_timestamp statement_timestamp clock_timestamp";
-    catalog.add_impure(clocks, Volatility::Stable, TIMESTAMP, |context, _| Ok(context.now.into()));
+    catalog.add_impure("now transaction_timestamp", Volatility::Stable, TIMESTAMP, |context, _| Ok(context.now.into()));
+    catalog.add_impure("statement_timestamp", Volatility::Stable, TIMESTAMP, |context, _| {
+        Ok(context.statement_began.into())
+    });
+    catalog
+        .add_impure("clock_timestamp", Volatility::Volatile, TIMESTAMP, |context, _| Ok(context.read_clock().into()));
     for slot in [TIMESTAMP, INTERVAL] {
         catalog.add("extract", &[TEXT, slot], NUMERIC, extract);
         catalog.add("date_part", &[TEXT, slot], FLOAT, |context, a| {

@@ -20,6 +20,7 @@ pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
         Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes)?)),
         Type::Numeric => Value::Numeric(read_numeric(bytes)?),
         Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes)?)),
+        Type::Real => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
         Type::Text | Type::Unknown => read_utf8(bytes)?.into(),
         Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,
         Type::Jsonb => read_text(of, read_utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?)?,
@@ -60,7 +61,7 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
 pub(super) fn read(oid: u32, bytes: &[u8]) -> Result<Value> {
     Ok(match oid {
         oid::OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
-        oid::REAL => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
+
         _ => read_binary(parameter_type(oid)?, bytes)?,
     })
 }

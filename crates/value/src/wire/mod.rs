@@ -10,11 +10,18 @@ pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};
 pub use text_output::write_text;
 
-use crate::{Result, SqlError, Type, Value, sqlstate};
+use crate::{Result, SqlError, Type, Value, array, oid, sqlstate};
 
 /// A Bind parameter that the client declared as `oid` (or was told is `oid`). Gives a `Type::from_oid(oid)`.
 pub fn read_parameter(oid: u32, binary: bool, bytes: &[u8]) -> Result<Value> {
-    if binary { binary::read(oid, bytes) } else { read_text(parameter_type(oid)?, read_utf8(bytes)?) }
+    let value = if binary { binary::read(oid, bytes) } else { read_text(parameter_type(oid)?, read_utf8(bytes)?) }?;
+    // A char(n) loses its padding when it becomes text.
+    let unpadded = |value: &Value| value.as_str().map_or(Value::Null, |text| text.trim_end_matches(' ').into());
+    match oid {
+        oid::BPCHAR => Ok(unpadded(&value)),
+        oid::BPCHAR_ARRAY => array::collect(value.elements()?.iter().map(|element| Ok(unpadded(element)))),
+        _ => Ok(value),
+    }
 }
 
 /// Checks that bytes from a client are UTF-8 without a zero byte.

@@ -12,7 +12,8 @@ pub fn read_text(of: Type, text: &str) -> Result<Value> {
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(of, text),
         Type::Bool => read_bool(text).map(Value::Bool).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Numeric => text.parse().map(Value::Numeric),
-        Type::Float8 => read_float(text).map(Value::Float),
+        Type::Float8 => read_float::<f64>(of, text),
+        Type::Real => read_float::<f32>(of, text),
         Type::Uuid => read_uuid(text).map(Value::Uuid).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Timestamptz => text.parse().map(Value::Timestamp),
         Type::Timestamp => Timestamp::read(text, of).map(Value::WallTime),
@@ -34,14 +35,14 @@ pub fn read_number_literal(text: &str) -> Result<(Value, Type)> {
     })
 }
 
-fn read_float(text: &str) -> Result<f64> {
-    let number: f64 = trim(text).parse().map_err(|_| SqlError::invalid_input(Type::Float8, text))?;
+fn read_float<Float: std::str::FromStr + Into<f64>>(of: Type, text: &str) -> Result<Value> {
+    let number: f64 = trim(text).parse::<Float>().map_err(|_| SqlError::invalid_input(of, text))?.into();
     let has_digits = || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     if (number == 0.0 || number.is_infinite()) && has_digits() {
-        let message = format!("\"{text}\" is out of range for type double precision");
+        let message = format!("\"{text}\" is out of range for type {of}");
         return Err(SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message));
     }
-    Ok(number)
+    Ok(Value::Float(number))
 }
 
 pub(crate) fn read_hex(text: &str) -> Result<Vec<u8>> {

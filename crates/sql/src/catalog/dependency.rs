@@ -1,0 +1,60 @@
+//! What a plan was compiled from, and so must find again each time that it is used.
+
+use bytes::Bytes;
+use tidemark_base::{Access, Position, Row};
+
+use crate::error::Result;
+use crate::indexing;
+
+const BYTES_COMPARED_PER_UNIT: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dependency {
+    /// A key of the catalog, with its contents if it had a row.
+    ///
+    /// The row's position would not identify it. A leader runs transactions on rows that it has only proposed, and if
+    /// those are lost, the next leader may write other contents at the very same position.
+    Entry { key: Bytes, value: Option<Bytes>, is_uncommitted: bool },
+    /// The plan does without an index, because the part whose progress is at this key was not built.
+    UnbuiltIndex { progress_key: Bytes },
+}
+
+impl Dependency {
+    pub fn on_entry(key: Bytes, row: Option<&Row>) -> Self {
+        // A copy, since the row may share a large buffer that a cached plan would keep alive.
+        let value = row.map(|row| Bytes::copy_from_slice(&row.value));
+        Self::Entry { key, value, is_uncommitted: row.is_some_and(|row| row.position == Position::MAX) }
+    }
+
+    /// Whether all is as it was. Reading the catalog's keys also puts this run under any fence on them.
+    pub fn all_hold(dependencies: &[Self], access: &mut dyn Access) -> Result<bool> {
+        for dependency in dependencies {
+            let holds = match dependency {
+                Self::Entry { key, value, .. } => {
+                    if dependency.bytes() >= BYTES_COMPARED_PER_UNIT {
+                        access.spend((dependency.bytes() / BYTES_COMPARED_PER_UNIT) as u32)?;
+                    }
+                    access.get(key)?.map(|row| row.value) == *value
+                }
+                Self::UnbuiltIndex { progress_key } => !indexing::looks_built(progress_key, access)?,
+            };
+            if !holds {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether it was written by the transaction that read it.
+    pub fn is_uncommitted(&self) -> bool {
+        matches!(self, Self::Entry { is_uncommitted: true, .. })
+    }
+
+    /// Roughly the memory that it keeps alive.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Entry { key, value, .. } => key.len() + value.as_ref().map_or(0, Bytes::len),
+            Self::UnbuiltIndex { progress_key } => progress_key.len(),
+        }
+    }
+}

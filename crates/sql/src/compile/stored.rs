@@ -1,0 +1,31 @@
+//! Which users' functions the expressions in the catalog call, for the DDL that must not pull one from under them.
+
+use std::sync::Arc;
+
+use tidemark_base::Access;
+
+use super::Compiler;
+use crate::catalog::{Argument, Check, Signature, Table, TableColumn};
+use crate::error::Result;
+
+pub fn calls_in_default(column: &TableColumn, access: &mut dyn Access) -> Result<Vec<Signature>> {
+    calls(access, |compiler| compiler.default(column).map(drop))
+}
+
+pub fn calls_in_check(table: &Arc<Table>, check: &Check, access: &mut dyn Access) -> Result<Vec<Signature>> {
+    calls(access, |compiler| {
+        let relation = compiler.table_relation(table, None)?;
+        compiler.check(&relation, check).map(drop)
+    })
+}
+
+pub fn calls_in_argument_default(argument: &Argument, access: &mut dyn Access) -> Result<Vec<Signature>> {
+    calls(access, |compiler| compiler.argument_default(argument).map(drop))
+}
+
+fn calls(access: &mut dyn Access, compile: impl FnOnce(&mut Compiler) -> Result) -> Result<Vec<Signature>> {
+    let mut compiler = Compiler::new(access);
+    compile(&mut compiler)?;
+    let Compiler { unit, mut catalog, .. } = compiler;
+    unit.callees.iter().map(|callee| Ok(catalog.functions(&callee.name)?[callee.overload].signature())).collect()
+}
