@@ -7,6 +7,9 @@ use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
 /// The first bytes of COPY data in the binary format.
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
+const END_MARKER: &[u8] = b"\\.";
+const LINE_ENDS: [&[u8]; 3] = [b"\r\n", b"\n", b"\r"];
+
 /// Yields rows until the data ends. It must not be asked again after an error.
 pub struct CopyReader<'a> {
     table: &'a str,
@@ -14,13 +17,15 @@ pub struct CopyReader<'a> {
     types: &'a [Type],
     rest: &'a [u8],
     line: usize,
+    /// How the first line ended. Every other must end in the same way.
+    line_end: Option<&'static [u8]>,
     /// The field last read, without its quotes and escapes.
     field: Vec<u8>,
 }
 
 impl<'a> CopyReader<'a> {
     pub fn new(table: &'a str, options: &'a CopyOptions, types: &'a [Type], data: &'a [u8]) -> Self {
-        Self { table, options, types, rest: data, line: 0, field: Vec::new() }
+        Self { table, options, types, rest: data, line: 0, line_end: None, field: Vec::new() }
     }
 
     fn row(&mut self) -> Result<Option<Vec<Value>>> {
@@ -29,10 +34,10 @@ impl<'a> CopyReader<'a> {
             return self.binary_row();
         }
         if self.options.header && self.line == 1 {
-            while self.read_field().map(|_| self.take_delimiter())? {}
+            while self.read_field().and_then(|_| self.take_delimiter())? {}
             self.line += 1;
         }
-        if let [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..] = self.rest {
+        if self.rest.is_empty() || self.is_at_end_marker()? {
             return Ok(None);
         }
         let mut row = Vec::with_capacity(self.types.len());
@@ -43,7 +48,7 @@ impl<'a> CopyReader<'a> {
             }
             let is_null = self.read_field()?;
             row.push(if is_null { Value::Null } else { wire::read_text(of, wire::read_utf8(&self.field)?)? });
-            more = self.take_delimiter();
+            more = self.take_delimiter()?;
         }
         if more { Err(bad_format("extra data after last expected column")) } else { Ok(Some(row)) }
     }
@@ -56,6 +61,15 @@ impl<'a> CopyReader<'a> {
             if byte == self.options.delimiter || byte == b'\n' || byte == b'\r' {
                 break;
             }
+            if self.options.format == CopyFormat::Text && self.rest.starts_with(END_MARKER) {
+                // PostgreSQL 15 takes this for the end of the data, and so drops the lines that follow.
+                if self.is_at_end_marker()? {
+                    return Err(SqlError::unsupported(
+                        "an end-of-copy marker after data",
+                        "Put it on a line of its own.",
+                    ));
+                }
+            }
             self.rest = rest;
             match self.options.format {
                 CopyFormat::Text if byte == b'\\' => self.read_escape(),
@@ -67,13 +81,30 @@ impl<'a> CopyReader<'a> {
     }
 
     /// Passes what ended a field, and tells whether the line goes on.
-    fn take_delimiter(&mut self) -> bool {
-        let more = self.rest.first() == Some(&self.options.delimiter);
-        self.rest = match self.rest {
-            [b'\r', b'\n', rest @ ..] | [_, rest @ ..] => rest,
-            [] => &[],
-        };
-        more
+    fn take_delimiter(&mut self) -> Result<bool> {
+        if self.rest.first() == Some(&self.options.delimiter) {
+            self.rest.advance(1);
+            return Ok(true);
+        }
+        let Some(first) = LINE_ENDS.into_iter().find(|end| self.rest.starts_with(end)) else { return Ok(false) };
+        let expected = *self.line_end.get_or_insert(first);
+        self.rest = self.rest.strip_prefix(expected).ok_or_else(|| {
+            let how = if self.options.format == CopyFormat::Csv { "unquoted" } else { "literal" };
+            bad_format(format!("{how} {} found in data", if first == b"\n" { "newline" } else { "carriage return" }))
+        })?;
+        Ok(false)
+    }
+
+    /// Whether `\.` and a line end come next. In CSV anything else after those two characters makes them data.
+    fn is_at_end_marker(&self) -> Result<bool> {
+        let Some(after) = self.rest.strip_prefix(END_MARKER) else { return Ok(false) };
+        let ends_a_line = LINE_ENDS.iter().any(|end| after.starts_with(end));
+        match self.line_end.map_or(ends_a_line, |end| after.starts_with(end)) {
+            true => Ok(true),
+            false if ends_a_line => Err(bad_format("end-of-copy marker does not match previous newline style")),
+            false if self.options.format == CopyFormat::Csv => Ok(false),
+            false => Err(bad_format("end-of-copy marker corrupt")),
+        }
     }
 
     fn read_escape(&mut self) {

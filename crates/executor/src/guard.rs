@@ -144,6 +144,10 @@ impl Access for Guard<'_> {
         Ok(is_past)
     }
 
+    fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
+        in_storage(|| self.inner.peek(key))
+    }
+
     fn note_for_update(&mut self, key: &[u8]) {
         if let Some(Notes { for_update, .. }) = &mut self.notes
             && for_update.len() < READS_MAX

@@ -107,7 +107,10 @@ impl Settings {
         let mut settings = Self::default();
         let options = parameters.get("options").map_or(Ok(Vec::new()), |options| parse_options(options))?;
         let direct = parameters.iter().filter(|(name, _)| !matches!(name.as_str(), "user" | "database" | "options"));
-        for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(direct) {
+        for (name, value) in &options {
+            settings.set(&name.to_ascii_lowercase(), value)?;
+        }
+        for (name, value) in direct {
             match settings.set(&name.to_ascii_lowercase(), value) {
                 // Some drivers always send the machine's zone. They are told that it is UTC, and read offsets anyway.
                 Err(_) if name.eq_ignore_ascii_case("timezone") => {}

@@ -175,6 +175,16 @@ fn copy_goes_both_ways_and_is_all_or_nothing() {
     let done = (b'c', &b""[..]);
     assert_eq!(copy(&mut wire, "COPY t FROM STDIN", &[b"A\t1\ta\\t", b"b\nA\t2\t\\N\n"], done), "COPY 2; idle");
     assert_eq!(copy(&mut wire, "COPY t FROM STDIN", &[b"A\t3\tx\nA\t4\n"], done), "!22P04; idle");
+    // Lines that do not all end in the same way, and end markers that are not on a line of their own.
+    for (options, data, expected) in [
+        ("", &b"A\t3\tx\r\nA\t4\ty\n"[..], "!22P04; idle"),
+        ("(FORMAT csv)", b"A,3,x\nA,4,y\rA,5,z\n", "!22P04; idle"),
+        ("", b"A\t3\tC:\\.x\n", "!22P04; idle"),
+        ("", b"A\t3\tx\n\\.\r\n", "!22P04; idle"),
+        ("", b"A\t3\tx\\.\nA\t4\ty\n", "!0A000; idle"),
+    ] {
+        assert_eq!(copy(&mut wire, &format!("COPY t FROM STDIN {options}"), &[data], done), expected);
+    }
     assert_eq!(copy(&mut wire, "COPY t FROM STDIN", &[b"A\t3\tx\nA\t1\tx\n"], done), "!23505; idle");
     assert_eq!(copy(&mut wire, "COPY t FROM STDIN", &[b"A\t3\tx\n"], (b'f', b"no\0")), "!57014; idle");
     let csv = "BEGIN; COPY t (id, owner, body) FROM STDIN (FORMAT csv, HEADER)";
