@@ -117,3 +117,16 @@ fn the_demo_leaves_a_cluster_to_try() {
     cluster.run("down");
     assert_eq!(cluster.processes(), [""; 0]);
 }
+
+#[test]
+fn a_misspelt_table_is_named_by_status_and_a_time_zone_is_not_ignored() {
+    let file = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[copies.notes]\nA = ['B']\n[copies.stok]\nA = ['B']\n";
+    let cluster = Cluster::start(file, support::NOTES);
+    support::eventually(
+        || cluster.run("status"),
+        |shown| shown.contains("table stok") && !shown.contains("table notes"),
+    );
+    let mut login: postgres::Config = cluster.dsn("A").parse().unwrap();
+    let refusal = login.options("-c timezone=Asia/Singapore").connect(postgres::NoTls).map(drop).unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "0A000");
+}

@@ -1,6 +1,7 @@
 //! `tidemark status`
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::ensure;
 use serde::Serialize;
@@ -9,7 +10,7 @@ use tidemark_base::Mode;
 use tidemark_core::{FenceStatus, Role, Status, StreamStatus, TideStatus};
 use tidemark_server::{Faults, NodeStatus};
 
-use crate::local::{Condition, Processes};
+use crate::local::{Condition, Folder, Processes};
 use crate::output::say;
 use crate::survey::{Member, Roster, ask_each, leader};
 use crate::watched::{Watched, WatchedArguments};
@@ -61,7 +62,28 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         show_site(&site.name, &sites[&site.name]);
     }
     show_summary(&sites, &faults);
+    if let Some(folder) = &folder {
+        for table in unknown_tables(&roster, folder, &sites).await.unwrap_or_default() {
+            say!("Warning: the cluster file gives copies to table {table}, which does not exist. Is it misspelt?");
+        }
+    }
     Ok(())
+}
+
+/// The tables that the cluster file names and the schema lacks. `None` if no node tells its schema in time.
+async fn unknown_tables(roster: &Roster, folder: &Folder, sites: &BTreeMap<String, Site>) -> Option<BTreeSet<String>> {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let mut named: BTreeSet<_> =
+        roster.cluster.copies.keys().chain(roster.cluster.report_copies.keys()).cloned().collect();
+    let serves = |node: &Node| node.status.as_ref().is_some_and(|status| status.core.serving);
+    let (site, node) = sites.iter().find_map(|(name, site)| Some((name, site.nodes.iter().position(serves)?)))?;
+    if !named.is_empty() {
+        let target = folder.endpoints().ok()?.direct(site).ok()?;
+        let ask = async { target.connect(node).await?.query("SELECT table_name FROM information_schema.tables").await };
+        let tables = tokio::time::timeout(TIMEOUT, ask).await.ok()?.ok()?.outcomes.pop()?.rows;
+        named.retain(|name| !tables.iter().flatten().flatten().any(|table| table == name));
+    }
+    Some(named)
 }
 
 async fn survey(roster: &Roster, processes: Option<&Processes>) -> BTreeMap<String, Site> {
