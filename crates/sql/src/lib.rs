@@ -35,6 +35,7 @@ pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, Se
 pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
+pub use introspect::TableParts;
 pub use naming::{describe_key, table_name};
 pub use role::{Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split};

@@ -1,5 +1,7 @@
 //! A backup under load is one position of all sites, can be restored under another cluster file, and is refused if damaged.
 
+#[path = "backup/round_trip.rs"]
+mod round_trip;
 mod support;
 
 use std::fs;
@@ -108,6 +110,8 @@ fn a_backup_into_a_folder_that_was_made_for_it_is_private_all_the_same() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
     fs::create_dir(cluster.path("saved")).unwrap();
     fs::set_permissions(cluster.path("saved"), fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.check_fails("backup s3://bucket/nightly", "not a local folder");
+    assert!(!cluster.path("s3:").exists());
     cluster.run("backup saved");
     assert_eq!(cluster.path("saved").metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }

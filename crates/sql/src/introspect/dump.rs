@@ -3,23 +3,69 @@
 //! Each record is a kind, the name of its object, and a text:
 //!
 //! - `table`, `index`, `function`, `role`: the statement.
-//! - `declaration`: a function with a body that only fails. Whatever calls the function can be made once this exists.
 //! - `column`, `key`: a table's columns and its primary key's, in order and quoted.
+
+use std::collections::BTreeSet;
 
 use tidemark_base::Access;
 use tidemark_value::Type;
 
 use super::records::{Record, argument, quoted};
 use super::{Field, Introspection, topics};
-use crate::catalog::{Catalog, Check, Function, Index, Language, Table, TableColumn};
+use crate::catalog::{Catalog, Check, Function, Index, Language, Table, TableColumn, resolve_type};
 use crate::compile::Compiled;
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::plan::{Action, Unit};
 use crate::role::Role;
-use crate::syntax::schema_tree::IndexKind;
+use crate::syntax::parse_statement;
+use crate::syntax::schema_tree::{IndexKind, Schema};
+use crate::syntax::tree::Statement;
 use crate::{Column, Description};
 
 pub const QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+
+/// A dump's `CREATE TABLE` in two parts, for a restore to load the rows in between. Rows that were accepted once need
+/// not pass a check again: it may use `now()`, or a function that has been replaced or that reads another table.
+pub struct TableParts {
+    /// Without defaults and checks, so it depends on no function.
+    pub create: String,
+    /// Clauses of `ALTER TABLE` that add those.
+    pub alterations: Vec<String>,
+    pub column_types: Vec<Type>,
+}
+
+impl TableParts {
+    pub fn of(statement: &str) -> Checked<Self> {
+        let Statement::Schema(Schema::CreateTable(table)) = parse_statement(statement)? else {
+            return Err(syntax_error("expected CREATE TABLE"));
+        };
+        let (mut parts, mut alterations, mut column_types) = (Vec::new(), Vec::new(), Vec::new());
+        for column in &table.columns {
+            let (name, (of, modifier)) = (quoted(&column.name), resolve_type(&column.type_name)?);
+            parts.push(format!("{name} {}{}", modifier.describe(of), if column.not_null { " NOT NULL" } else { "" }));
+            alterations
+                .extend(column.default.as_ref().map(|source| format!("ALTER COLUMN {name} SET DEFAULT {source}")));
+            column_types.push(of);
+        }
+        let label = |name: &str| format!("CONSTRAINT {} ", quoted(name));
+        for (name, columns) in &table.primary_keys {
+            let columns: Vec<_> = columns.iter().map(|name| quoted(name)).collect();
+            parts.push(format!(
+                "{}PRIMARY KEY ({})",
+                name.as_deref().map(label).unwrap_or_default(),
+                columns.join(", ")
+            ));
+        }
+        // Older versions made up names that were too long, and two of those may be the same once they are cut short.
+        let mut names = BTreeSet::new();
+        for Check { name, source } in &table.checks {
+            let label = if names.insert(name) { label(name) } else { String::new() };
+            alterations.push(format!("ADD {label}CHECK ({source}) NOT VALID"));
+        }
+        let create = format!("CREATE TABLE {} ({})", quoted(&table.name.name), parts.join(", "));
+        Ok(Self { create, alterations, column_types })
+    }
+}
 
 pub fn compile() -> Compiled {
     let description = Description::of_query(["kind", "name", "text"].map(|name| Column::new(name, Type::Text)).into());
@@ -48,9 +94,8 @@ pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>> {
             .for_each(|index| add("index", &index.name, create_index(table, index)));
     }
     for function in Catalog::new(access).all_functions()? {
-        let (head, failure) = (function_head(&function), "BEGIN RAISE EXCEPTION 'not restored'; END");
+        let head = function_head(&function);
         let language = if function.language == Language::Sql { "sql" } else { "plpgsql" };
-        add("declaration", &function.name, format!("CREATE {head} LANGUAGE plpgsql AS {}", literal(failure)));
         let body = literal(&function.body);
         add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
     }

@@ -11,6 +11,7 @@ mod records;
 mod topics;
 
 use clauses::{Clauses, Output};
+pub use dump::TableParts;
 use regex_lite::{Regex, RegexBuilder};
 use tidemark_base::Access;
 use tidemark_value::{Type, Value};

@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 use ring::digest;
 use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
+use tidemark_sql::TableParts;
 
 const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
@@ -92,6 +93,23 @@ impl Manifest {
         manifest.files().skip(1).try_for_each(check)?;
         ensure!(lines.next().is_none(), "{SUMS} has lines too many");
         Ok(manifest)
+    }
+
+    pub fn definitions(&self, kind: &str) -> impl Iterator<Item = &Definition> {
+        self.schema.iter().filter(move |definition| definition.kind == kind)
+    }
+
+    /// Each table, with its definition in the form that a restore needs.
+    pub fn table_parts(&self) -> anyhow::Result<Vec<(&Table, TableParts)>> {
+        let parts = |table: &Table| {
+            let definition =
+                self.definitions("table").find(|one| one.name == table.name).context("it has no definition")?;
+            anyhow::Ok(TableParts::of(&definition.statement)?)
+        };
+        self.tables
+            .iter()
+            .map(|table| Ok((table, parts(table).with_context(|| format!("table {}", table.name))?)))
+            .collect()
     }
 
     pub fn summary(&self) -> String {

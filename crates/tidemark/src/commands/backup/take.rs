@@ -65,6 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         attempt += 1;
         tokio::time::sleep(RETRY_PAUSE).await;
     };
+    manifest.table_parts().context("the backup could not be restored")?;
     manifest.seal(out).with_context(|| format!("cannot finish {}", out.display()))?;
     say!("Saved {}, in {:.1} s.", manifest.summary(), began.elapsed().as_secs_f64());
     Ok(())

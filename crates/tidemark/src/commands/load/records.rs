@@ -5,9 +5,6 @@ use std::io::{BufRead, Read};
 
 use anyhow::ensure;
 
-/// A quote that is never closed must not take all memory.
-const RECORD_BYTES_MAX: usize = 32 << 20;
-
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
     /// Commas and double quotes
@@ -19,6 +16,7 @@ pub enum Format {
 pub struct Records<R> {
     input: R,
     format: Format,
+    record_bytes_max: usize,
     record: Vec<u8>,
     first_line: u64,
     lines: u64,
@@ -31,8 +29,8 @@ impl Format {
 }
 
 impl<R: BufRead> Records<R> {
-    pub fn new(input: R, format: Format) -> Self {
-        Self { input, format, record: Vec::new(), first_line: 0, lines: 0 }
+    pub fn new(input: R, format: Format, record_bytes_max: usize) -> Self {
+        Self { input, format, record_bytes_max, record: Vec::new(), first_line: 0, lines: 0 }
     }
 
     /// Moves to the next record, if there is one.
@@ -43,9 +41,12 @@ impl<R: BufRead> Records<R> {
         loop {
             let start = self.record.len();
             let read =
-                self.input.by_ref().take((RECORD_BYTES_MAX - start) as u64).read_until(b'\n', &mut self.record)?;
+                self.input.by_ref().take((self.record_bytes_max - start) as u64).read_until(b'\n', &mut self.record)?;
             let line = self.first_line;
-            ensure!(self.record.len() < RECORD_BYTES_MAX, "line {line}: the record is too long; is a quote left open?");
+            ensure!(
+                self.record.len() < self.record_bytes_max,
+                "line {line}: the record is too long; is a quote left open?"
+            );
             if read == 0 {
                 ensure!(!is_open, "line {line}: the file ends inside this record");
                 return Ok(false);
@@ -95,7 +96,7 @@ mod tests {
     use super::*;
 
     fn second_fields(format: Format, text: &str) -> anyhow::Result<Vec<String>> {
-        let (mut records, mut found) = (Records::new(text.as_bytes(), format), Vec::new());
+        let (mut records, mut found) = (Records::new(text.as_bytes(), format, 1000), Vec::new());
         while records.advance()? {
             found.push(format!("{}:{}", records.line(), String::from_utf8_lossy(records.field(1))));
         }

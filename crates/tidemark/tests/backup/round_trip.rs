@@ -1,0 +1,292 @@
+//! Whatever a cluster has accepted, a restore makes again. `BACKUP_SEEDS=0..50` tries more random schemas than CI does.
+
+use std::fs;
+use std::path::Path;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::{Cluster, eventually};
+use crate::write_once;
+
+const ONE_SITE: &str = "[sites]\nA = 1\n";
+const TWO_SITES: &str = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[groups]\nLANE = ['A', 'B']\n";
+const DUMP: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+const STEPS: usize = 250;
+
+/// Keywords of one dialect or another, and names that need quotes.
+const NAMES: [&str; 24] = [
+    "a",
+    "b",
+    "Mixed Case",
+    "select",
+    "key",
+    "value",
+    "top",
+    "user",
+    "default",
+    "check",
+    "it's",
+    "q\"q",
+    "é,(",
+    "time",
+    "interval",
+    "exclude",
+    "if",
+    "a;b",
+    "back\\slash",
+    "current_date",
+    "end",
+    "null",
+    "values",
+    "a_name_so_long_that_nothing_can_be_added_to_it_without_cutting",
+];
+
+/// Each type, with expressions that give its awkward values.
+const TYPES: [(&str, &[&str]); 19] = [
+    ("boolean", &["true", "false", "(1 IS NOT NULL)"]),
+    ("smallint", &["-32768", "0", "7"]),
+    ("integer", &["2147483647", "-1", "fee()", "total()"]),
+    ("bigint", &["-9223372036854775807 - 1", "1", "fee() + 1"]),
+    ("numeric", &["'NaN'", "'Infinity'", "'-Infinity'", "1.50", "1.5", "1e-40", "-1e90", "0.000"]),
+    ("numeric(6, 2)", &["1.005", "-9999.99", "'NaN'"]),
+    ("double precision", &["'NaN'", "'-0'", "'-Infinity'", "0.1", "5e-324", "1.7976931348623157e308", "random()"]),
+    ("text", &["''", "'\\N'", "'\\.'", "E'\\t\\n\\r\\\\'", "'it''s; -- é, )'", "' '", "chr(1)", "repeat('x', 9000)"]),
+    ("varchar(3)", &["'ab    '", "'é'", "''"]),
+    ("uuid", &["gen_random_uuid()", "'00000000-0000-0000-0000-000000000000'"]),
+    ("date", &["'infinity'", "'0001-01-01 BC'", "'2027-02-28'", "'12345-06-07'", "current_date"]),
+    ("timestamp(3)", &["'-infinity'", "'2027-01-01 23:59:59.9996'", "'4713-01-01 BC'"]),
+    ("timestamptz", &["now()", "clock_timestamp()", "'294276-12-31 23:59:59.999999+00'", "'0044-03-15 BC'"]),
+    (
+        "interval",
+        &["'1 mon'", "'30 days'", "'-1 year 2 days -00:00:00.000001'", "'2562047788 hours'", "'-178000000 years'"],
+    ),
+    ("bytea", &["''", "'\\x005c0a09'", "'\\xff'"]),
+    ("json", &["E' {\"a\":\\t1,\\n\"a\": \"\\\\u0000\"} '", "'null'"]),
+    ("jsonb", &["'{\"b\": [1.0, \"\\n\"], \"a\": null}'", "'\"\"'"]),
+    ("text[]", &["'{}'", "ARRAY['NULL', NULL, '', ' a', '{\"},\\']", "ARRAY[E'\\n']"]),
+    ("bytea[]", &["ARRAY['\\x00'::bytea, NULL]", "'{}'"]),
+];
+
+#[test]
+fn random_schemas_and_rows_come_back_as_they_were() {
+    let seeds = std::env::var("BACKUP_SEEDS").unwrap_or("0..1".into());
+    let (first, end) = seeds.split_once("..").expect("BACKUP_SEEDS is a range such as 0..50");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let (old, mut maker) =
+            (Cluster::start(TWO_SITES, ""), Maker { random: ChaCha8Rng::seed_from_u64(seed), tables: vec![] });
+        let mut accepted = 0;
+        for step in 0..STEPS {
+            let (site, statement) = maker.step();
+            let outcome = settled(&old, site, &format!("SET tidemark.request_id = 'step {step}'; {statement}"));
+            accepted += usize::from(outcome.is_ok());
+        }
+        let new = restored(&old, TWO_SITES);
+        let rows =
+            require_same(&old, &new, &["A", "B"], &maker.tables.iter().map(|table| &*table.name).collect::<Vec<_>>());
+        println!("seed {seed}: {accepted} of {STEPS} statements were accepted, and {rows} lines of rows compared");
+        assert!(accepted > STEPS / 3 && rows > 20, "too little was made to show anything");
+    }
+}
+
+#[test]
+fn rows_that_strain_a_limit_come_back() {
+    let old = Cluster::start(ONE_SITE, "");
+    let indexes: String = (0..64).map(|_| "CREATE INDEX ON indexed (note);").collect();
+    for statement in [
+        // As text, the second row is more than a transaction may be sent.
+        "CREATE TABLE documents (port text, id int, front bytea, back bytea, note text, PRIMARY KEY (port, id))",
+        "INSERT INTO documents VALUES ('A', 1), ('A', 3)",
+        "INSERT INTO documents SELECT 'A', 2, b, b, E'\\t\\\\N\\n' FROM convert_to(repeat('x', 22000000), 'utf8') b",
+        // One batch of these rows has more than 64 MiB of index entries.
+        &format!("CREATE TABLE indexed (port text, id int, note text, PRIMARY KEY (port, id)); {indexes}"),
+        "INSERT INTO indexed SELECT 'A', i, repeat('x', 8000) FROM generate_series(1, 70) i",
+        "INSERT INTO indexed SELECT 'A', i, repeat('x', 8000) FROM generate_series(71, 140) i",
+    ] {
+        write_once(&old, "A", statement);
+    }
+    let new = restored(&old, ONE_SITE);
+    for query in [
+        "SELECT id, md5(front), md5(back), note FROM documents",
+        "SELECT count(*), sum(length(note)) FROM indexed",
+        DUMP,
+    ] {
+        assert_eq!(settled(&new, "A", query).unwrap(), settled(&old, "A", query).unwrap());
+    }
+}
+
+/// `tests/backups/README.md` has the statements that made these.
+#[test]
+fn a_backup_from_the_first_release_restores() {
+    let new = Cluster::start(TWO_SITES, "");
+    new.run(&format!("restore {}", fixture("6632af8")));
+    let ask = |query: &str| settled(&new, "A", query).unwrap_or_else(|error| error[..5].to_owned());
+    assert_eq!(ask("SELECT * FROM kinds WHERE port = 'A'"), KINDS);
+    assert_eq!(ask("SELECT id, voyage, ref, fee, late FROM bookings WHERE port = 'A'"), "1|7|x|5|t\n2|8|y|5|t");
+    assert_eq!(ask("SELECT free FROM pools"), "90");
+    assert_eq!(settled(&new, "B", "SELECT count(*) FROM all_bookings()").unwrap(), "1");
+    assert_eq!(ask("SELECT book(3, 'x')"), "6");
+    assert_eq!(ask("INSERT INTO bookings VALUES ('A', 4, 7, 'z') RETURNING fee, late, made IS NULL"), "5|t|f");
+    assert_eq!(ask("INSERT INTO bookings VALUES ('A', 5, 8, 'w')"), "23514");
+    assert_eq!(ask("SELECT orphan()"), "42P01");
+    assert_eq!(ask("CREATE TABLE gone (port text PRIMARY KEY); SELECT orphan()"), "0");
+    let as_desk = format!("postgresql://desk:secret@{}", new.dsn("A").split_once('@').unwrap().1);
+    eventually(|| postgres::Client::connect(&as_desk, postgres::NoTls).map(drop), Result::is_ok).unwrap();
+}
+
+const KINDS: &str = "A|t|-1|1.50|NaN|a\tb\\N|00000000-0000-0000-0000-000000000001|2027-01-04|2027-01-04 10:00:00+00|1 mon -2 days|\\x005c|{\"a\": 1}|{x,NULL}";
+
+#[test]
+fn a_restore_that_cannot_make_something_loads_the_rest_and_fails() {
+    let new = Cluster::start(ONE_SITE, "");
+    new.check_fails(&format!("restore {}", fixture("6632af8-dropped-function")), "SET DEFAULT fee()");
+    assert_eq!(settled(&new, "A", "SELECT * FROM bookings, zones").unwrap(), "A|1|5|A");
+    assert!(settled(&new, "A", "INSERT INTO bookings VALUES ('A', -1, 1)").unwrap_err().starts_with("23514"));
+}
+
+fn fixture(name: &str) -> String {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/backups").join(name).display().to_string()
+}
+
+fn restored(old: &Cluster, cluster_file: &str) -> Cluster {
+    old.run("backup saved");
+    let new = Cluster::start(cluster_file, "");
+    new.run(&format!("restore {}", old.path("saved").display()));
+    assert!(!fs::exists(new.path("data/restore.progress")).unwrap());
+    new
+}
+
+/// Returns how many lines of rows it compared.
+fn require_same(old: &Cluster, new: &Cluster, sites: &[&str], tables: &[&str]) -> usize {
+    let calls =
+        ["SELECT fee()", "SELECT total()", "SELECT count(*) FROM rows_of()", "SELECT counted()"].map(String::from);
+    let mut lines = 0;
+    for site in sites {
+        assert_eq!(settled(new, site, DUMP).unwrap(), settled(old, site, DUMP).unwrap());
+        for query in tables.iter().map(|table| format!("SELECT * FROM {table}")).chain(calls.clone()) {
+            let expected = settled(old, site, &query);
+            assert_eq!(settled(new, site, &query), expected, "{query}");
+            lines += expected.map_or(0, |rows| rows.lines().count());
+        }
+    }
+    lines
+}
+
+/// The outcome at the present, once it is not a passing refusal.
+fn settled(cluster: &Cluster, site: &str, sql: &str) -> Result<String, String> {
+    let may_pass =
+        |error: &String| ["55T01", "55T02", "53T", "532", "57", "40"].iter().any(|class| error.starts_with(class));
+    let sql = format!("SET tidemark.max_lag = 0; {sql}");
+    eventually(|| cluster.try_sql(site, &sql), |answer| !answer.as_ref().is_err_and(may_pass))
+}
+
+/// Makes statements at random. Many are refused, which is of no concern here.
+struct Maker {
+    random: ChaCha8Rng,
+    tables: Vec<Table>,
+}
+
+/// Names are quoted. Each column has the expressions for its type.
+#[derive(Clone)]
+struct Table {
+    name: String,
+    owner: String,
+    columns: Vec<(String, &'static [&'static str])>,
+}
+
+impl Maker {
+    /// A statement, after the site to run it at.
+    fn step(&mut self) -> (&'static str, String) {
+        let (site, owner) = self.pick(&[("A", "A"), ("B", "B"), ("B", "LANE")]);
+        if self.tables.len() < 3 || self.random.random_ratio(1, 25) {
+            return (site, self.create_table());
+        }
+        let table = self.tables.choose(&mut self.random).unwrap().clone();
+        let (name, port, (column, values)) = (&table.name, &table.owner, self.pick(&table.columns));
+        let (value, number) = (self.pick(values), self.random.random_range(0..9));
+        let statement = match self.random.random_range(0..48) {
+            0 | 1 => format!("CREATE OR REPLACE FUNCTION fee() RETURNS int LANGUAGE sql AS 'SELECT {number}'"),
+            2 => "CREATE FUNCTION total(n int DEFAULT fee()) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + 1; END'"
+                .into(),
+            3 => format!("CREATE OR REPLACE FUNCTION ok(t text) RETURNS boolean LANGUAGE sql AS 'SELECT {number} > 1'"),
+            4 => format!(
+                "CREATE OR REPLACE FUNCTION rows_of() RETURNS SETOF {name} LANGUAGE sql AS $$ SELECT * FROM {name} $$"
+            ),
+            5 => format!(
+                "CREATE OR REPLACE FUNCTION counted() RETURNS bigint LANGUAGE sql AS $$ SELECT count(*) FROM {name} $$"
+            ),
+            6 => format!("DROP FUNCTION {} {}", self.pick(&["fee", "total", "ok"]), self.pick(&["", "", "CASCADE"])),
+            7 if number < 4 => format!("DROP TABLE {name} {}", self.pick(&["", "CASCADE"])),
+            8 | 9 => format!("ALTER TABLE {name} ALTER {column} SET DEFAULT {value}"),
+            10 => format!("ALTER TABLE {name} ADD CHECK (ok({column}::text)) NOT VALID"),
+            11 => format!("ALTER TABLE {name} ADD CHECK ({column} IS NOT NULL OR {port} <> 'B') NOT VALID"),
+            12 => format!("ALTER TABLE {name} ADD COLUMN {}", self.column().0),
+            13 => format!("CREATE INDEX CONCURRENTLY ON {name} ({column})"),
+            14 => format!("CREATE UNIQUE INDEX {} ON {name} ({column}, {port})", self.name()),
+            15 => format!(
+                "ALTER TABLE {name} ADD UNIQUE ({port}, {column});
+                 CREATE OR REPLACE FUNCTION upsert() RETURNS void LANGUAGE sql AS
+                 $$ INSERT INTO {name} ({port}) VALUES ('A') ON CONFLICT ({port}, {column}) DO NOTHING $$"
+            ),
+            16 => format!("CREATE ROLE {} LOGIN IN ROLE tidemark_reader", self.name()),
+            17 => format!("UPDATE {name} SET {column} = {value} WHERE {port} = '{owner}'"),
+            _ => {
+                let mut row = |_| {
+                    let mut value = |(_, values): &(String, &[&'static str])| {
+                        if self.random.random_ratio(1, 12) { "DEFAULT" } else { self.pick(values) }
+                    };
+                    format!("({}, '{owner}')", table.columns.iter().map(&mut value).collect::<Vec<_>>().join(", "))
+                };
+                let rows: Vec<_> = (0..3).map(&mut row).collect();
+                let columns: Vec<_> = table.columns.iter().map(|(name, _)| &**name).collect();
+                format!(
+                    "INSERT INTO {name} ({}, {port}) VALUES {} ON CONFLICT DO NOTHING",
+                    columns.join(", "),
+                    rows.join(", ")
+                )
+            }
+        };
+        (site, statement)
+    }
+
+    fn create_table(&mut self) -> String {
+        let mut table = Table { name: self.name(), owner: self.name(), columns: vec![] };
+        let mut parts = vec![format!("{} text", table.owner)];
+        let mut key = vec![table.owner.clone()];
+        while table.columns.len() < 5 {
+            let (definition, column) = self.column();
+            if column.0 == table.owner || table.columns.iter().any(|(name, _)| *name == column.0) {
+                continue;
+            }
+            if key.len() < 4 && !definition.contains(" json") && self.random.random_ratio(2, 3) {
+                key.push(column.0.clone());
+            }
+            parts.insert(self.random.random_range(0..=parts.len()), definition);
+            table.columns.push(column);
+        }
+        let statement = format!("CREATE TABLE {} ({}, PRIMARY KEY ({}))", table.name, parts.join(", "), key.join(", "));
+        self.tables.push(table);
+        statement
+    }
+
+    /// Its definition, and its entry in a [`Table`].
+    fn column(&mut self) -> (String, (String, &'static [&'static str])) {
+        let (name, (of, values)) = (self.name(), self.pick(&TYPES));
+        let rules = [
+            String::new(),
+            format!("DEFAULT {}", values[0]),
+            format!("NOT NULL DEFAULT {}", values[1]),
+            format!("CHECK ({name}::text <> '?')"),
+        ];
+        (format!("{name} {of} {}", self.pick(&rules)), (name, values))
+    }
+
+    fn name(&mut self) -> String {
+        format!("\"{}\"", self.pick(&NAMES).replace('"', "\"\""))
+    }
+
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.random).unwrap().clone()
+    }
+}
