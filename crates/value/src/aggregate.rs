@@ -7,7 +7,10 @@ use crate::builtin::slots::{
 use crate::overload::{Signature, Slot, choose};
 use crate::resolve::function_error;
 use crate::value::check_size;
-use crate::{Numeric, Result, Type, Value};
+use crate::{BuiltinForm, Numeric, Result, Type, Value};
+
+const NAMES: [&str; 10] =
+    ["count", "sum", "avg", "min", "max", "bool_and", "every", "bool_or", "array_agg", "string_agg"];
 
 /// A resolved aggregate.
 #[derive(Clone, Debug)]
@@ -138,7 +141,17 @@ impl Accumulator {
     }
 }
 
+pub(crate) fn forms() -> impl Iterator<Item = BuiltinForm> {
+    NAMES.into_iter().flat_map(|name| {
+        let examples: Vec<_> = signatures(name).iter().flat_map(Signature::examples).collect();
+        examples.into_iter().map(move |arguments| BuiltinForm { name, arguments })
+    })
+}
+
 fn signatures(name: &str) -> Vec<Signature<Kind>> {
+    if !NAMES.contains(&name) {
+        return Vec::new();
+    }
     let alike = |kind, slots: &[Slot]| slots.iter().map(|&slot| Signature::new(&[slot], slot, kind)).collect();
     let totals = |kind, of_small_integers| {
         let mut all: Vec<_> = alike(kind, &[NUMERIC, FLOAT, INTERVAL]);
@@ -157,6 +170,6 @@ fn signatures(name: &str) -> Vec<Signature<Kind>> {
         "bool_or" => alike(Kind::Greatest, &[BOOL]),
         "array_agg" => vec![Signature::new(&[Slot::CommonElement], Slot::CommonArray, Kind::Collect)],
         "string_agg" => [TEXT, BYTEA].map(|slot| Signature::new(&[slot, slot], slot, Kind::Join)).into(),
-        _ => Vec::new(),
+        _ => unreachable!("every name has signatures"),
     }
 }

@@ -1,6 +1,7 @@
 //! Conversions between types, and where each may happen unasked.
 
 use crate::value::check_size;
+use crate::work::{self, Rate};
 use crate::{Numeric, Result, SqlError, Type, Value, array, json, sqlstate, wire};
 
 /// Each context allows the casts of those before it.
@@ -53,14 +54,12 @@ impl Cast {
         self.convert.is_none()
     }
 
-    /// NULL stays NULL.
+    /// NULL stays NULL. Call it through [`work::metered`].
     #[inline]
     pub fn apply(&self, value: Value) -> Result<Value> {
-        match self.convert {
-            Some(convert) if !value.is_null() && self.each_element => self.apply_to_elements(convert, &value),
-            Some(convert) if !value.is_null() => convert(&value, self.to),
-            _ => Ok(value),
-        }
+        let Some(convert) = self.convert.filter(|_| !value.is_null()) else { return Ok(value) };
+        work::charge_for(&value, Rate::Parse)?;
+        if self.each_element { self.apply_to_elements(convert, &value) } else { convert(&value, self.to) }
     }
 
     fn apply_to_elements(&self, convert: Convert, value: &Value) -> Result<Value> {

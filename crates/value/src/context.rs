@@ -13,24 +13,11 @@ pub struct Context {
     computed_nanoseconds: u64,
     seed: u64,
     draws: u64,
-    /// Nanoseconds, roughly.
-    unreported_work: usize,
 }
 
 impl Context {
     pub fn new(now: Timestamp, seed: u64) -> Self {
-        Self { now, statement_began: now, computed_nanoseconds: 0, seed, draws: 0, unreported_work: 0 }
-    }
-
-    /// Roughly the nanoseconds that functions have taken since the last call, beyond what the sizes of their arguments
-    /// and results suggest.
-    #[inline]
-    pub fn take_extra_work(&mut self) -> usize {
-        std::mem::take(&mut self.unreported_work)
-    }
-
-    pub(crate) fn add_extra_work(&mut self, nanoseconds: usize) {
-        self.unreported_work += nanoseconds;
+        Self { now, statement_began: now, computed_nanoseconds: 0, seed, draws: 0 }
     }
 
     /// Moves `clock_timestamp()` on. The amount must be the same in every run that reads the same rows.

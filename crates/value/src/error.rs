@@ -9,6 +9,10 @@ use crate::{SqlState, Type, sqlstate};
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
+/// Each text in an error or a notice is cut to this. An error must be sent even when there is no memory for answers, so it
+/// must be small, whatever input it quotes.
+pub const ERROR_TEXT_BYTES_MAX: usize = 8 << 10;
+
 /// An error for a client. It is one pointer wide, so that a `Result` stays small; it derefs to its [`ErrorFields`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlError(Box<ErrorFields>);
@@ -34,7 +38,7 @@ impl SqlError {
     pub fn new(code: SqlState, message: impl Into<String>) -> Self {
         Self(Box::new(ErrorFields {
             code,
-            message: message.into(),
+            message: clip(message.into()),
             detail: None,
             hint: None,
             position: None,
@@ -52,37 +56,38 @@ impl SqlError {
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
-        self.detail = Some(detail.into());
+        self.detail = Some(clip(detail.into()));
         self
     }
 
     pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
-        self.hint = Some(hint.into());
+        self.hint = Some(clip(hint.into()));
         self
     }
 
     /// Adds an outer line to the context.
     pub fn with_context(mut self, line: impl fmt::Display) -> Self {
-        self.context = Some(self.context.take().map_or_else(|| line.to_string(), |inner| format!("{inner}\n{line}")));
+        let context = self.context.take().map_or_else(|| line.to_string(), |inner| format!("{inner}\n{line}"));
+        self.context = Some(clip(context));
         self
     }
 
     pub fn with_table(mut self, table: impl Into<String>) -> Self {
-        self.table = Some(table.into());
+        self.table = Some(clip(table.into()));
         self
     }
 
     pub fn with_column(mut self, column: impl Into<String>) -> Self {
-        self.column = Some(column.into());
+        self.column = Some(clip(column.into()));
         self
     }
 
     pub fn with_constraint(mut self, constraint: impl Into<String>) -> Self {
-        self.constraint = Some(constraint.into());
+        self.constraint = Some(clip(constraint.into()));
         self
     }
 
-    /// Roughly the memory that it takes. `RAISE`, or a quoted input, can make that large.
+    /// Roughly the memory that it takes.
     pub fn footprint(&self) -> usize {
         let longer = [&self.detail, &self.hint, &self.context].into_iter().flatten();
         size_of::<ErrorFields>() + self.message.len() + longer.map(String::len).sum::<usize>()
@@ -135,3 +140,11 @@ impl fmt::Display for SqlError {
 }
 
 impl std::error::Error for SqlError {}
+
+fn clip(text: String) -> String {
+    const ELLIPSIS: &str = "...";
+    if text.len() <= ERROR_TEXT_BYTES_MAX {
+        return text;
+    }
+    [&text[..text.floor_char_boundary(ERROR_TEXT_BYTES_MAX - ELLIPSIS.len())], ELLIPSIS].concat()
+}

@@ -5,13 +5,18 @@
 
 use std::collections::BTreeMap;
 
+use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::value::check_size;
+use crate::work::{self, Rate};
 use crate::{Cast, Numeric, Result, SqlError, Type, Value, sqlstate};
 
 /// Each level of nesting reads its text once more, so this bounds time as well as stack.
 const DEPTH_MAX: usize = 32;
+const NORMALIZED_VALUE_NANOSECONDS: usize = 200;
+/// What a member of an object takes while the members are being sorted, at least.
+const MEMBER_BYTES: usize = 32;
 
 /// A row as an object by column name. `of` is `Type::Json` or `Type::Jsonb`, which differ in spacing and key order.
 pub fn object<'a>(of: Type, columns: impl IntoIterator<Item = (&'a str, Type, &'a Value)>) -> Value {
@@ -38,14 +43,54 @@ pub(crate) fn normalize(text: &str) -> Result<String> {
 
 /// `json -> key`, where the key is text or an index from 0 (or from the end, if negative).
 pub(crate) fn member<'a>(json: &'a str, key: &Value) -> Option<&'a str> {
-    let found = match key {
-        Value::Int(index) => {
-            let elements: Vec<&RawValue> = serde_json::from_str(json).ok()?;
-            *elements.get(usize::try_from(if *index < 0 { index + elements.len() as i64 } else { *index }).ok()?)?
+    let (mut found, mut count) = (None, 0);
+    match (key, kind(json)) {
+        (&Value::Int(index), "array") => {
+            if index < 0 {
+                for_each_member(json, |_, _| count -= 1).ok()?;
+            }
+            for_each_member(json, |_, element| {
+                found = if count == index { Some(element) } else { found };
+                count += 1;
+            })
         }
-        _ => *serde_json::from_str::<BTreeMap<String, &RawValue>>(json).ok()?.get(key.as_str()?)?,
-    };
-    Some(found.get())
+        (Value::Text(key), "object") => {
+            for_each_member(json, |name, member| found = if name == **key { Some(member) } else { found })
+        }
+        _ => return None,
+    }
+    .ok()?;
+    found.map(RawValue::get)
+}
+
+/// Visits the members of an object, or the elements of an array, which have empty names. Collecting them instead would take
+/// eight times the memory of their text.
+fn for_each_member<'a>(json: &'a str, visit: impl FnMut(String, &'a RawValue)) -> Result<()> {
+    struct Members<F>(F);
+
+    impl<'a, F: FnMut(String, &'a RawValue)> Visitor<'a> for Members<F> {
+        type Value = ();
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("an object or an array")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(mut self, mut elements: A) -> Result<(), A::Error> {
+            while let Some(element) = elements.next_element()? {
+                self.0(String::new(), element);
+            }
+            Ok(())
+        }
+
+        fn visit_map<A: MapAccess<'a>>(mut self, mut members: A) -> Result<(), A::Error> {
+            while let Some((name, member)) = members.next_entry()? {
+                self.0(name, member);
+            }
+            Ok(())
+        }
+    }
+
+    serde_json::Deserializer::from_str(json).deserialize_any(Members(visit)).map_err(invalid)
 }
 
 /// The same for jsonb, in which PostgreSQL takes a lone scalar for an array of one.
@@ -117,9 +162,18 @@ fn write_normal(json: &RawValue, depth: usize, out: &mut String) -> Result<()> {
         return Err(SqlError::new(sqlstate::STATEMENT_TOO_COMPLEX, "jsonb value is nested too deeply"));
     }
     let json = json.get();
+    work::charge(NORMALIZED_VALUE_NANOSECONDS + json.len() * Rate::Copy as usize)?;
+    let mut outcome = Ok(());
     match kind(json) {
         "object" => {
-            let members: BTreeMap<String, &RawValue> = serde_json::from_str(json).map_err(invalid)?;
+            let mut members = BTreeMap::new();
+            for_each_member(json, |name, member| {
+                if outcome.is_ok() {
+                    members.insert(name, member);
+                    outcome = work::charge(NORMALIZED_VALUE_NANOSECONDS).and(check_size(members.len() * MEMBER_BYTES));
+                }
+            })?;
+            outcome?;
             let mut members: Vec<_> = members.into_iter().collect();
             members.sort_by_key(|(name, _)| name.len());
             out.push('{');
@@ -131,10 +185,14 @@ fn write_normal(json: &RawValue, depth: usize, out: &mut String) -> Result<()> {
         }
         "array" => {
             out.push('[');
-            for (index, element) in serde_json::from_str::<Vec<&RawValue>>(json).map_err(invalid)?.iter().enumerate() {
-                out.push_str(if index > 0 { ", " } else { "" });
-                write_normal(element, depth + 1, out)?;
-            }
+            let mut separator = "";
+            for_each_member(json, |_, element| {
+                if outcome.is_ok() {
+                    out.push_str(std::mem::replace(&mut separator, ", "));
+                    outcome = write_normal(element, depth + 1, out);
+                }
+            })?;
+            outcome?;
             out.push(']');
         }
         "string" => out.push_str(&quote(&read_string(json)?)),

@@ -100,6 +100,7 @@ pub fn round_trips(of: Type) -> bool {
 }
 
 fn escape(bytes: &[u8], out: &mut Vec<u8>) {
+    crate::work::note_bytes(4 * bytes.len());
     if bytes.iter().all(|&byte| byte > ESCAPE) {
         return out.extend_from_slice(bytes);
     }

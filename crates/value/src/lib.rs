@@ -5,8 +5,8 @@
 //!
 //! Names and types are resolved once, when a statement is compiled: [`resolve_operator`], [`resolve_function`],
 //! [`resolve_aggregate`] and [`Cast::resolve`] return plain function pointers. Those trust that each argument is NULL
-//! or of the type that resolution asked for. Nothing here reads a clock or a random source, and no single call can take
-//! more than a bounded amount of time or memory.
+//! or of the type that resolution asked for. Nothing here reads a clock or a random source, no value is larger than
+//! [`VALUE_BYTES_MAX`], and every call is metered by [`work`] before it is made.
 //!
 //! A [`Value`] has three encodings: [`key`] sorts as bytes, [`row`] is compact, and [`wire`] is PostgreSQL's own. The
 //! first two are disk formats. To add a function, register it in one of the files of `builtin`; to check it, add a line
@@ -31,15 +31,16 @@ mod time;
 mod types;
 mod value;
 pub mod wire;
+pub mod work;
 
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use builtin::quote_identifier;
 pub use cast::{Cast, CastContext, common_type};
 pub use context::Context;
-pub use error::{ErrorFields, Result, SqlError};
+pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
 pub use modifier::Modifier;
 pub use numeric::Numeric;
-pub use resolve::{Body, Function, Volatility, is_function, parameter_names, resolve_function, resolve_operator};
+pub use resolve::{BuiltinForm, builtin_forms, Body, Function, Volatility, is_function, parameter_names, resolve_function, resolve_operator};
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};

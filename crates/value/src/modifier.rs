@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::Rounding;
+use crate::work::{self, Rate};
 use crate::{CastContext, Numeric, Result, SqlError, Timestamp, Type, Value, sqlstate};
 
 /// The catalog stores these, so add variants only at the end.
@@ -23,6 +24,7 @@ pub enum Modifier {
 impl Modifier {
     /// Fits a value (or each element) that already has the right type. Only an explicit cast truncates text.
     pub fn apply(self, value: Value, context: CastContext) -> Result<Value> {
+        work::charge_for(&value, Rate::Copy)?;
         match (self, &value) {
             (Self::None, _) => Ok(value),
             (_, Value::Array(elements)) => {

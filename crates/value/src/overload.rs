@@ -2,7 +2,7 @@
 
 use crate::cast::is_implicit;
 use crate::types::Category;
-use crate::{Result, SqlError, Type, common_type, sqlstate};
+use crate::{Element, Result, SqlError, Type, common_type, sqlstate};
 
 /// A parameter's or result's declared type.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +51,31 @@ impl<T> Signature<T> {
         };
         let arguments = self.pairs(types).map(|(slot, given)| concrete(slot, given)).collect::<Result<_>>()?;
         Ok((arguments, concrete(self.result, Type::Unknown)?))
+    }
+
+    /// Some lists of argument types that it accepts.
+    pub fn examples(&self) -> Vec<Vec<Type>> {
+        let mut examples = Vec::new();
+        for element in [Element::Text, Element::Numeric, Element::Int4] {
+            let array = Type::Array(element);
+            let scalar = array.element().expect("it is an array");
+            for any in [scalar, array] {
+                let concrete = |slot: &Slot| match *slot {
+                    Slot::Is(declared) => declared,
+                    Slot::Any => any,
+                    Slot::NonArray | Slot::CommonElement => scalar,
+                    Slot::SameArray | Slot::CommonArray => array,
+                };
+                let types: Vec<_> = self.parameters.iter().map(concrete).collect();
+                let repeated = types.last().filter(|_| self.variadic).map(|&last| [&types[..], &[last; 2]].concat());
+                for example in [types].into_iter().chain(repeated) {
+                    if !examples.contains(&example) {
+                        examples.push(example);
+                    }
+                }
+            }
+        }
+        examples
     }
 
     fn accepts(&self, types: &[Type]) -> bool {

@@ -2,6 +2,7 @@
 
 use crate::builtin::{CATALOG, Definition, is_known_to_be_missing};
 use crate::overload::{Miss, Signature, Slot, choose};
+use crate::work::{self, Rate};
 use crate::{Context, Result, SqlError, Type, Value, sqlstate};
 
 pub type Body = fn(&mut Context, &[Value]) -> Result<Value>;
@@ -22,22 +23,42 @@ pub struct Function {
     /// What to cast each argument to, with `CastContext::Implicit`, which always resolves. Never `Unknown`.
     pub arguments: Vec<Type>,
     pub result: Type,
-    /// If so, a NULL argument makes the result NULL, and `body` must not be called.
+    /// If so, a NULL argument makes the result NULL, without a call.
     pub strict: bool,
     pub volatility: Volatility,
-    pub body: Body,
+    body: Body,
+    rate: Rate,
 }
 
 impl Function {
-    /// Checks strictness, then runs the body.
+    /// Checks strictness, charges for the arguments, then runs the body. Call it through [`work::metered`].
     #[inline]
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
         if self.strict && arguments.iter().any(Value::is_null) {
-            Ok(Value::Null)
-        } else {
-            (self.body)(context, arguments)
+            return Ok(Value::Null);
         }
+        arguments.iter().try_for_each(|argument| work::charge_for(argument, self.rate))?;
+        (self.body)(context, arguments)
     }
+}
+
+/// One way to call a built-in operator, function or aggregate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BuiltinForm {
+    pub name: &'static str,
+    pub arguments: Vec<Type>,
+}
+
+/// Every built-in, by name, so that tests can cover those that are added later. A polymorphic one is listed for text, for
+/// numeric and for integer values; a variadic one with its last argument once and three times.
+pub fn builtin_forms() -> Vec<BuiltinForm> {
+    let mut forms = Vec::new();
+    for (name, signatures) in CATALOG.iter() {
+        forms.extend(signatures.iter().flat_map(Signature::examples).map(|arguments| BuiltinForm { name, arguments }));
+    }
+    forms.extend(crate::aggregate::forms());
+    forms.sort_by_key(|form| form.name);
+    forms
 }
 
 /// Takes one type for a prefix operator, two for an infix one. Names are PostgreSQL's: `=`, `<>`, `+`, `||`, `~~`
@@ -115,8 +136,8 @@ pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError
 
 fn bind(signature: &Signature<Definition>, types: &[Type]) -> Result<Function> {
     let (arguments, result) = signature.bind(types)?;
-    let Definition { strict, volatility, body } = signature.payload;
-    Ok(Function { arguments, result, strict, volatility, body })
+    let Definition { strict, volatility, body, rate } = signature.payload;
+    Ok(Function { arguments, result, strict, volatility, body, rate })
 }
 
 fn list(types: &[Type]) -> String {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, sqlstate};
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, sqlstate, work};
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -140,7 +140,7 @@ impl Ord for Value {
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Int(left), Self::Int(right)) => left.cmp(right),
-            (Self::Text(left), Self::Text(right)) => left.cmp(right),
+            (Self::Text(left), Self::Text(right)) => compare_bytes(left.as_bytes(), right.as_bytes()),
             (Self::Bool(left), Self::Bool(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
             (Self::Float(left), Self::Float(right)) => ordered_bits(*left).cmp(&ordered_bits(*right)),
@@ -149,11 +149,20 @@ impl Ord for Value {
             | (Self::Date(left), Self::Date(right))
             | (Self::WallTime(left), Self::WallTime(right)) => left.cmp(right),
             (Self::Interval(left), Self::Interval(right)) => left.cmp(right),
-            (Self::Bytea(left), Self::Bytea(right)) => left.cmp(right),
-            (Self::Array(left), Self::Array(right)) => left.cmp(right),
+            (Self::Bytea(left), Self::Bytea(right)) => compare_bytes(left, right),
+            (Self::Array(left), Self::Array(right)) => {
+                work::note_bytes(size_of::<Self>() * left.len().min(right.len()));
+                left.cmp(right)
+            }
             _ => self.rank().cmp(&other.rank()),
         }
     }
+}
+
+#[inline]
+fn compare_bytes(left: &[u8], right: &[u8]) -> Ordering {
+    work::note_bytes(left.len().min(right.len()));
+    left.cmp(right)
 }
 
 impl PartialOrd for Value {
@@ -174,6 +183,7 @@ impl Eq for Value {}
 
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        work::note_bytes(self.footprint());
         self.rank().hash(state);
         match self {
             Self::Null => {}
@@ -253,11 +263,11 @@ pub(crate) fn ordered_bits(value: f64) -> u64 {
     if bits >> 63 == 0 { bits | 1 << 63 } else { !bits }
 }
 
-/// Refuses to make a value of `bytes` bytes if that is too many.
+/// Refuses to make a value of `bytes` bytes if that is too many, or more than the current [`work`] allowance pays for.
 #[inline]
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
     if bytes <= VALUE_BYTES_MAX {
-        return Ok(());
+        return work::require(bytes);
     }
     Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "requested length too large")
         .with_detail(format!("A value may take at most {VALUE_BYTES_MAX} bytes.")))

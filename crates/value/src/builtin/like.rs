@@ -6,11 +6,12 @@
 use super::Catalog;
 use super::slots::{BOOL, BYTEA, TEXT};
 use crate::value::check_size;
-use crate::{Context, Result, SqlError, Value, sqlstate};
+use crate::{Context, Result, SqlError, Value, sqlstate, work};
 
 /// Allowed beyond a few steps for each byte of input.
 const SPARE_STEPS: usize = 1_000_000;
-const STEP_NANOSECONDS: usize = 2;
+const STEP_NANOSECONDS: usize = 4;
+const STEPS_PER_CHARGE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -20,16 +21,16 @@ enum Mode {
 }
 
 pub(super) fn register(catalog: &mut Catalog) {
-    catalog.add("~~", &[TEXT, TEXT], BOOL, |context, a| Ok(like(context, a, Mode::Text)?.into()));
-    catalog.add("!~~", &[TEXT, TEXT], BOOL, |context, a| Ok((!like(context, a, Mode::Text)?).into()));
-    catalog.add("~~*", &[TEXT, TEXT], BOOL, |context, a| Ok(like(context, a, Mode::IgnoreCase)?.into()));
-    catalog.add("!~~*", &[TEXT, TEXT], BOOL, |context, a| Ok((!like(context, a, Mode::IgnoreCase)?).into()));
-    catalog.add("~~", &[BYTEA, BYTEA], BOOL, |context, a| Ok(like(context, a, Mode::Bytes)?.into()));
-    catalog.add("!~~", &[BYTEA, BYTEA], BOOL, |context, a| Ok((!like(context, a, Mode::Bytes)?).into()));
+    catalog.add("~~", &[TEXT, TEXT], BOOL, |_, a| Ok(like(a, Mode::Text)?.into()));
+    catalog.add("!~~", &[TEXT, TEXT], BOOL, |_, a| Ok((!like(a, Mode::Text)?).into()));
+    catalog.add("~~*", &[TEXT, TEXT], BOOL, |_, a| Ok(like(a, Mode::IgnoreCase)?.into()));
+    catalog.add("!~~*", &[TEXT, TEXT], BOOL, |_, a| Ok((!like(a, Mode::IgnoreCase)?).into()));
+    catalog.add("~~", &[BYTEA, BYTEA], BOOL, |_, a| Ok(like(a, Mode::Bytes)?.into()));
+    catalog.add("!~~", &[BYTEA, BYTEA], BOOL, |_, a| Ok((!like(a, Mode::Bytes)?).into()));
     catalog.add("like_escape", &[TEXT, TEXT], TEXT, like_escape);
 }
 
-fn like(context: &mut Context, a: &[Value], mode: Mode) -> Result<bool> {
+fn like(a: &[Value], mode: Mode) -> Result<bool> {
     let (text, pattern) = match mode {
         Mode::Bytes => (a[0].bytes()?, a[1].bytes()?),
         _ => (a[0].str()?.as_bytes(), a[1].str()?.as_bytes()),
@@ -38,8 +39,10 @@ fn like(context: &mut Context, a: &[Value], mode: Mode) -> Result<bool> {
     // The first byte of a UTF-8 character gives its length.
     let width = |first: u8| if mode == Mode::Bytes { 1 } else { first.leading_ones().max(1) as usize };
     let (mut text_left, mut pattern_left, mut last_percent) = (text, pattern, None);
-    for _ in 0..SPARE_STEPS + 4 * (text.len() + pattern.len()) {
-        context.add_extra_work(STEP_NANOSECONDS);
+    for step in 1..=SPARE_STEPS + 4 * (text.len() + pattern.len()) {
+        if step % STEPS_PER_CHARGE == 0 {
+            work::charge(STEPS_PER_CHARGE * STEP_NANOSECONDS)?;
+        }
         (text_left, pattern_left) = match (text_left, pattern_left) {
             (_, [b'%']) | ([], []) => return Ok(true),
             (_, [b'%', after @ ..]) => *last_percent.insert((text_left, after)),

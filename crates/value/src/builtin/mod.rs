@@ -1,6 +1,7 @@
 //! The built-in operators and functions. Each module registers its own; `a` is always a call's arguments.
 //!
-//! Whatever can make a value larger than its arguments checks the size before it allocates.
+//! Whatever can make a value larger than its arguments checks the size before it allocates. That, and the charge
+//! for its arguments, pay for a built-in whose time is linear in both. Any other must charge as it goes: see [`crate::work`].
 
 mod arrays;
 mod bytes;
@@ -21,6 +22,7 @@ pub(crate) use floats::add_floats;
 pub use text_format::quote_identifier;
 
 use crate::overload::{Signature, Slot};
+use crate::work::Rate;
 use crate::{Body, Volatility};
 
 pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
@@ -71,11 +73,16 @@ pub(crate) struct Definition {
     pub strict: bool,
     pub volatility: Volatility,
     pub body: Body,
+    pub rate: Rate,
 }
 
 impl Catalog {
     pub fn get(&self, name: &str) -> &[Signature<Definition>] {
         self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &[Signature<Definition>])> {
+        self.0.iter().map(|(&name, signatures)| (name, &signatures[..]))
     }
 
     /// Adds a strict, immutable function under each of `names`, which spaces separate.
@@ -109,11 +116,27 @@ impl Catalog {
         adjust: impl Fn(&mut Signature<Definition>),
     ) {
         for name in names.split(' ') {
-            let definition = Definition { strict: true, volatility: Volatility::Immutable, body };
+            let definition = Definition { strict: true, volatility: Volatility::Immutable, body, rate: rate_of(name, parameters) };
             let mut signature = Signature::new(parameters, result, definition);
             adjust(&mut signature);
             self.0.entry(name).or_default().push(signature);
         }
+    }
+}
+
+/// Too high a rate only moves a transaction to a background thread sooner, so only common, cheap built-ins need listing.
+fn rate_of(name: &str, parameters: &[Slot]) -> Rate {
+    match name {
+        _ if parameters.contains(&slots::NUMERIC) => Rate::Parse,
+        "=" | "<>" | "<" | "<=" | ">" | ">=" | "octet_length" | "bit_length" | "get_byte" | "num_nulls"
+        | "num_nonnulls" | "cardinality" | "array_length" | "array_upper" | "array_lower" | "array_ndims" => {
+            Rate::Constant
+        }
+        "||" | "array_append" | "array_prepend" | "array_cat" | "length" | "char_length" | "character_length"
+        | "lower" | "upper" | "left" | "right" | "substr" | "substring" | "repeat" | "md5" | "sha256" | "^@"
+        | "starts_with" => Rate::Copy,
+        "to_char" => Rate::Keywords,
+        _ => Rate::Parse,
     }
 }
 

@@ -9,6 +9,7 @@ use super::slots::{BOOL, INT4, TEXT};
 use crate::cast::to_text;
 use crate::overload::Slot;
 use crate::value::check_size;
+use crate::work::{self, Rate};
 use crate::{Context, Result, SqlError, Value, sqlstate};
 
 pub(super) fn register(catalog: &mut Catalog) {
@@ -105,6 +106,7 @@ fn trimmed(a: &[Value]) -> Result<impl Fn(char) -> bool> {
 fn pad(a: &[Value]) -> Result<(&str, String)> {
     let (width, fill) = (a[1].int()?.max(0), a.get(2).map_or(Ok(" "), Value::str)?);
     check_size(width as usize)?;
+    work::charge(width as usize * Rate::Parse as usize)?;
     let text = characters(a[0].str()?, 0, width);
     Ok((text, fill.chars().cycle().take((width - length(text)) as usize).collect()))
 }

@@ -5,7 +5,11 @@ use super::slots::TEXT;
 use crate::cast::to_text;
 use crate::overload::Slot;
 use crate::value::check_size;
+use crate::work::{self, Rate};
 use crate::{Context, Result, SqlError, Type, Value, sqlstate, wire};
+
+const SPECIFIER_NANOSECONDS: usize = 200;
+const KEYWORD_SEARCH_NANOSECONDS: usize = 2000;
 
 /// The keywords that PostgreSQL does not allow everywhere as a bare name.
 const KEYWORDS: &str = "\
@@ -53,7 +57,10 @@ fn format(_: &mut Context, a: &[Value]) -> Result<Value> {
     let mut argument = |position: Option<usize>| {
         let index = position.unwrap_or(next);
         next = index + 1;
-        a.get(index).ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
+        let value = a.get(index).ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))?;
+        // One argument may be used any number of times.
+        work::charge(SPECIFIER_NANOSECONDS)?;
+        work::charge_for(value, Rate::Parse).map(|()| value)
     };
     while let Some((plain, after)) = rest.split_once('%') {
         out += plain;
@@ -135,6 +142,7 @@ fn quote_literal(value: &Value) -> Result<String> {
 
 /// A name as it must be written: bare if it can be.
 pub fn quote_identifier(name: &str) -> Result<String> {
+    work::charge(KEYWORD_SEARCH_NANOSECONDS)?;
     let bare = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);

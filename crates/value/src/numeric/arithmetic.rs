@@ -5,7 +5,7 @@ use num_integer::Integer;
 use num_traits::Signed;
 
 use super::{DIGITS_MAX, Numeric, power_of_ten};
-use crate::{Result, SqlError};
+use crate::{Result, SqlError, work};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Rounding {
@@ -87,6 +87,8 @@ impl Numeric {
             return Ok(Self::special(f64::NAN));
         }
         let (left, right) = self.aligned(other);
+        // The binary algorithm for gcd makes a pass over the numbers for each of their bits.
+        work::charge(left.bits().max(right.bits()).pow(2) as usize / 64)?;
         Self::new(function(&left, &right), self.scale().max(other.scale()))
     }
 

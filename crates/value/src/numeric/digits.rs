@@ -7,7 +7,7 @@ use num_bigint::BigInt;
 
 use super::{DIGITS_MAX, Numeric, Rounding, overflow, power_of_ten};
 use crate::wire::trim;
-use crate::{Result, SqlError, Type, sqlstate};
+use crate::{Result, SqlError, Type, sqlstate, work};
 
 /// The number `0.significant × 10^exponent`, which is the same for equal numerics of any scale.
 #[derive(Debug, Hash)]
@@ -69,7 +69,9 @@ impl Numeric {
     fn magnitude(&self) -> String {
         match self.small_coefficient() {
             Some(small) => itoa::Buffer::new().format(small.unsigned_abs()).to_owned(),
-            None => self.coefficient().magnitude().to_string(),
+            None => {
+work::note(10 * self.extra_bytes());
+self.coefficient().magnitude().to_string()}
         }
     }
 }

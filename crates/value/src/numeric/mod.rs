@@ -19,7 +19,7 @@ pub(crate) use arithmetic::Rounding;
 pub(crate) use transcendental::{check_logarithm, check_power, check_root};
 
 use crate::value::ordered_bits;
-use crate::{Result, SqlError, sqlstate};
+use crate::{Result, SqlError, sqlstate, work};
 
 pub(crate) const DIGITS_MAX: u32 = 2000;
 
@@ -171,6 +171,7 @@ impl Hash for Numeric {
 }
 
 fn power_of_ten(exponent: u32) -> BigInt {
+    work::note(100 + 2 * exponent as usize);
     BigInt::from(10).pow(exponent)
 }
 
