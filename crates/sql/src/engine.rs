@@ -17,15 +17,13 @@ use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
-use crate::{Answer, Description, Error, run, syntax};
+use crate::{Answer, Description, Error, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
 /// Few, because an entry that is larger than a shard is never kept.
 const CACHE_SHARDS: usize = 4;
 /// What an entry costs besides its expressions and its text.
 const ENTRY_BYTES: usize = 2048;
-/// A shorter text takes little memory to compile, whatever is in it.
-const LONG_TEXT_BYTES: usize = 8 << 10;
 
 /// Compiles and runs statements, and keeps a bounded cache of their plans. One serves a whole node, from any thread.
 pub struct Engine {
@@ -92,9 +90,6 @@ impl Engine {
             && Dependency::all_hold(&plan.dependencies, access)?
         {
             return Ok(plan);
-        }
-        if text.len() >= LONG_TEXT_BYTES {
-            access.hold(syntax::bytes_to_compile(text))?;
         }
         let compiled = compile_statement(text, types, access)?;
         let plan = Arc::new(self.link(compiled, access)?);

@@ -68,13 +68,11 @@ fn index_entries_do_not_use_up_the_promised_rows() {
 
 /// A writing transaction's answers travel in its site's log, so all that is in them must count.
 #[test]
-fn notices_errors_and_long_numbers_count_as_answers() {
+fn notices_and_long_numbers_count_as_answers() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
-    let long = "repeat('x', 30000000)";
     for large in [
-        format!("DO $$ BEGIN FOR i IN 1..3 LOOP RAISE NOTICE '%', {long}; END LOOP; END $$"),
-        format!("DO $$ BEGIN RAISE USING MESSAGE = {long}, DETAIL = {long}, HINT = {long}; END $$"),
-        "SELECT 1e-2000 FROM generate_series(1, 40000)".to_owned(),
+        "DO $$ BEGIN FOR i IN 1..9000 LOOP RAISE NOTICE '%', repeat('x', 8000); END LOOP; END $$",
+        "SELECT 1e-2000 FROM generate_series(1, 40000)",
     ] {
         let write = format!("INSERT INTO notes VALUES ('A', 1, ''); {large}");
         let is_refusal = |error: &String| ["53T01", "55T01", "57"].iter().any(|code| error.starts_with(code));

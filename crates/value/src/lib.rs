@@ -40,7 +40,10 @@ pub use context::Context;
 pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
 pub use modifier::Modifier;
 pub use numeric::Numeric;
-pub use resolve::{BuiltinForm, builtin_forms, Body, Function, Volatility, is_function, parameter_names, resolve_function, resolve_operator};
+pub use resolve::{
+    Body, BuiltinForm, Function, Volatility, builtin_forms, is_function, parameter_names, resolve_function,
+    resolve_operator,
+};
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};

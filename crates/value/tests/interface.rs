@@ -1,5 +1,8 @@
 //! What the SQL layer uses that no expression reaches.
 
+#[path = "support/extremes.rs"]
+mod extremes;
+
 use tidemark_value::{
     Cast, CastContext, Context, Modifier, Result, Timestamp, Type, Value, array, json, resolve_function, sqlstate, wire,
 };
@@ -75,4 +78,21 @@ fn parameters_of_types_that_we_lack_widen() {
     assert_eq!(read(700, &1.5_f32.to_be_bytes()), "1.5");
     assert_eq!(read(26, &[0xff; 4]), "4294967295");
     assert_eq!(read(1043, b"abc"), "abc");
+}
+
+#[test]
+fn no_built_in_makes_a_large_value_or_a_large_error_without_paying_first() {
+    let (mut calls, mut asked) = (0, 0);
+    extremes::for_each_call(100_000, 40, |(name, call)| {
+        let refuse = |_| {
+            asked += 1;
+            Err(tidemark_value::SqlError::invalid_parameter("it cannot pay"))
+        };
+        match tidemark_value::work::metered(call, refuse) {
+            Ok(value) => assert!(value.footprint() < 500_000, "{}", name()),
+            Err(error) => assert!(error.footprint() < 4 * tidemark_value::ERROR_TEXT_BYTES_MAX, "{}", name()),
+        }
+        calls += 1;
+    });
+    assert!(calls > 4000 && asked > 1000, "{calls} calls, of which {asked} asked to pay");
 }

@@ -267,7 +267,7 @@ impl<'a> Run<'a> {
         let Context { tuning, memory, .. } = &*self.view.context;
         let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory_to_commit());
         let counted = if self.writes.table_rows() > tuning.promised_rows { for_reads + for_writes } else { for_reads };
-        if counted > tuning.transaction_memory_max || self.held_bytes > tuning.statement_memory_max {
+        if counted > tuning.transaction_memory_max || self.held_bytes > tuning.statement_memory_max[self.workload] {
             return Err(Stop::TooLarge);
         }
         let for_writes = if self.discipline == Discipline::Snapshot { self.writes.memory() } else { for_writes };

@@ -34,7 +34,7 @@ impl Compiler<'_> {
         Ok((Combination { operator, all, branches }, columns))
     }
 
-    fn branch(&mut self, mut select: Select, given: &[Column], wanted: &[Column]) -> Checked<Branch> {
+    fn branch(&mut self, mut select: Select, given: &[Column], wanted: &[Column]) -> Result<Branch> {
         let mut casts = Vec::new();
         for (index, (given, wanted)) in given.iter().zip(wanted).enumerate() {
             if given.of == Type::Unknown {

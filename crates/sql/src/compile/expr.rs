@@ -4,16 +4,23 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
-use super::{Compiler, Typed, types_of};
+use super::{Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Subquery, SubqueryKind};
+use crate::run::pay;
 use crate::syntax::tree::{self, Expr as Written, TypeName};
+
+const CANDIDATE_NANOSECONDS: usize = 8;
 
 impl Compiler<'_> {
     pub fn expr(&mut self, written: &Written) -> Result<Typed> {
-        self.count_nodes(1)?;
+        let literal = if let Written::String(text) | Written::Number(text) = written { text.len() } else { 0 };
+        self.count_nodes(1 + literal / NODE_BYTES)?;
+        // Both are searched from end to end.
+        let candidates = self.variables.len() + self.scopes.last().map_or(0, |scope| scope.grouped_exprs.len());
+        pay(self.catalog.access, candidates * CANDIDATE_NANOSECONDS)?;
         if let Some(scope) = self.scopes.last().filter(|scope| scope.clause.is_none())
             && let Some(&(_, slot, of)) = scope.grouped_exprs.iter().find(|(grouped, ..)| grouped == written)
         {
@@ -25,7 +32,7 @@ impl Compiler<'_> {
     /// An expression whose context gives it no type.
     pub fn settled(&mut self, written: &Written) -> Result<Typed> {
         let typed = self.expr(written)?;
-        Ok(self.settle(typed, None)?)
+        self.settle(typed, None)
     }
 
     pub fn exprs<'tree>(&mut self, written: impl IntoIterator<Item = &'tree Written>) -> Result<Vec<Typed>> {
@@ -46,7 +53,7 @@ impl Compiler<'_> {
     }
 
     /// Casts the branches of `construct` to the type that they have in common.
-    pub fn unify(&mut self, construct: &str, branches: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
+    pub fn unify(&mut self, construct: &str, branches: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let of = common_type(construct, &types_of(&branches))?;
         let to = vec![of; branches.len()];
         Ok((self.convert_all(branches, &to)?, of))
@@ -134,7 +141,7 @@ impl Compiler<'_> {
             Written::Element { array, index } => {
                 let (array, element) = self.subscripted(array)?;
                 let operands = Box::new([array.expr, self.subscript(index)?]);
-                Typed { expr: self.fold(Expr::Element(operands)), of: element, modifier: array.modifier }
+                Typed { expr: self.fold(Expr::Element(operands))?, of: element, modifier: array.modifier }
             }
             Written::Slice { array, low, high } => self.slice(array, low.as_deref(), high.as_deref())?,
             Written::Exists(select) => self.subquery_value(select, SubqueryKind::Exists)?,
@@ -166,16 +173,16 @@ impl Compiler<'_> {
         let convert = |compiler: &mut Self, operand, to| {
             let typed = compiler.expr(operand)?;
             Cast::explicit(typed.of, to)?;
-            Result::<_>::Ok(compiler.convert(typed, to, CastContext::Explicit)?)
+            compiler.convert(typed, to, CastContext::Explicit)
         };
         let expr = match (operand, of.element()) {
             (Written::Array(elements), Some(element)) => {
                 let elements = elements.iter().map(|one| convert(self, one, element)).collect::<Result<_>>()?;
-                self.fold(Expr::Array(elements))
+                self.fold(Expr::Array(elements))?
             }
             _ => convert(self, operand, of)?,
         };
-        Ok(Typed { expr: self.fit(expr, modifier, CastContext::Explicit), of, modifier })
+        Ok(Typed { expr: self.fit(expr, modifier, CastContext::Explicit)?, of, modifier })
     }
 
     fn case(
@@ -216,7 +223,7 @@ impl Compiler<'_> {
         }
         let elements = self.exprs(elements)?;
         let (elements, of) = self.unify("ARRAY", elements)?;
-        Ok(Typed::new(self.fold(Expr::Array(elements)), of.array()?))
+        Ok(Typed::new(self.fold(Expr::Array(elements))?, of.array()?))
     }
 
     fn subscripted(&mut self, array: &Written) -> Result<(Typed, Type)> {

@@ -122,7 +122,7 @@ impl Compiler<'_> {
         let rows = written.iter().map(|row| self.exprs(row)).collect::<Result<Vec<_>>>()?;
         let common = |index: usize| common_type("VALUES", &rows.iter().map(|row| row[index].of).collect::<Vec<_>>());
         let types = (0..written[0].len()).map(common).collect::<Checked<Vec<_>>>()?;
-        let rows = rows.into_iter().map(|row| self.convert_all(row, &types)).collect::<Checked<_>>()?;
+        let rows = rows.into_iter().map(|row| self.convert_all(row, &types)).collect::<Result<_>>()?;
         let columns = types.iter().zip(1..).map(|(&of, number)| Column::new(format!("column{number}"), of)).collect();
         Ok((Source::Values(rows), self.relation("", columns)))
     }
@@ -168,11 +168,11 @@ impl Compiler<'_> {
         }
     }
 
-    fn series(&mut self, label: &str, mut arguments: Vec<Typed>, missing: impl Fn() -> SqlError) -> Checked<Generated> {
+    fn series(&mut self, label: &str, mut arguments: Vec<Typed>, missing: impl Fn() -> SqlError) -> Result<Generated> {
         let types = types_of(&arguments);
         if types.iter().all(|&of| of == Type::Unknown) {
             let message = format!("function {} is not unique", signature("generate_series", &types));
-            return Err(fail(sqlstate::AMBIGUOUS_FUNCTION, message));
+            return Err(fail(sqlstate::AMBIGUOUS_FUNCTION, message).into());
         }
         let of =
             [Type::Timestamptz, Type::Timestamp, Type::Numeric, Type::Int8].into_iter().find(|of| types.contains(of));
@@ -195,10 +195,10 @@ impl Compiler<'_> {
         arguments: Vec<Typed>,
         to: &[Type],
         missing: impl Fn() -> SqlError,
-    ) -> Checked<Vec<Expr>> {
+    ) -> Result<Vec<Expr>> {
         let fits = |(argument, &to): (&Typed, &Type)| Cast::resolve(argument.of, to, CastContext::Implicit).is_some();
         if arguments.len() != to.len() || !arguments.iter().zip(to).all(fits) {
-            return Err(missing());
+            return Err(missing().into());
         }
         self.convert_all(arguments, to)
     }

@@ -37,7 +37,7 @@ mod with;
 mod write;
 
 use tidemark_base::Access;
-use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, VALUE_BYTES_MAX, Value};
+use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Value, work};
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
@@ -46,9 +46,9 @@ use variable::Variable;
 pub use write::{check_table, compile_added_column, writable_column};
 
 use crate::catalog::Catalog;
-use crate::error::{Checked, Result, fail, sqlstate, too_complex};
+use crate::error::{Error, Result, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
-use crate::run::evaluate_constant;
+use crate::run::{evaluate_constant, pay};
 use crate::stack;
 use crate::syntax::scan::{self, Piece};
 use crate::syntax::tree::{self, InsertRows, Statement};
@@ -57,8 +57,14 @@ use crate::{Column, Description, syntax};
 /// Some forms repeat an operand, so a plan can be far larger than its text.
 const NODES_MAX: usize = 2_000_000;
 const NODE_BYTES: usize = 128;
-/// Folding cannot be interrupted. Once it has cost this much, in bytes made and nanoseconds of extra work alike, constants
-/// are left to be computed when they are needed.
+const NODES_PER_RESERVATION: usize = (1 << 20) / NODE_BYTES;
+/// What compiling costs, in units of [`Access::spend`]. Both are measured.
+const NODE_UNITS: u32 = 2;
+const TOKEN_UNITS: usize = 8;
+/// A shorter text takes little memory to parse, whatever is in it.
+const LONG_TEXT_BYTES: usize = 8 << 10;
+/// Once folding has cost this much, in bytes made and nanoseconds alike, constants are left to be computed when they are
+/// needed. That keeps large values out of cached plans.
 const FOLDING_COST_MAX: usize = 16 << 20;
 
 /// A compiled statement, before its callees are linked in.
@@ -245,41 +251,47 @@ impl<'run> Compiler<'run> {
         if self.nodes > NODES_MAX {
             return Err(too_complex().into());
         }
-        Ok(self.catalog.access.spend(count as u32)?)
+        if self.nodes / NODES_PER_RESERVATION > (self.nodes - count) / NODES_PER_RESERVATION {
+            self.catalog.access.hold(self.nodes * NODE_BYTES + self.unit.bytes)?;
+        }
+        Ok(self.catalog.access.spend(count as u32 * NODE_UNITS)?)
     }
 
     /// None if there is no such cast in this context.
-    fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Checked<Option<Expr>> {
+    fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
         Ok(Some(match (typed.of, typed.expr) {
-            (Type::Unknown, Expr::Constant(literal)) => Expr::Constant(cast.apply(literal)?),
+            (Type::Unknown, Expr::Constant(literal)) => {
+                let access = &mut *self.catalog.access;
+                Expr::Constant(work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?)
+            }
             (Type::Unknown, Expr::Slot(index)) => {
                 let inferred = &mut self.parameters[index].1;
                 if *inferred != Type::Unknown && *inferred != to {
                     let message = format!("inconsistent types deduced for parameter ${}", index + 1);
-                    return Err(fail(sqlstate::AMBIGUOUS_PARAMETER, message));
+                    return Err(fail(sqlstate::AMBIGUOUS_PARAMETER, message).into());
                 }
                 *inferred = to;
                 Expr::Slot(index)
             }
             (_, expr) if cast.is_identity() => expr,
-            (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr))),
+            (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr)))?,
         }))
     }
 
     /// A cast that resolution has already found to exist, or that exists between any two types.
-    fn convert(&mut self, typed: Typed, to: Type, context: CastContext) -> Checked<Expr> {
+    fn convert(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Expr> {
         let from = typed.of;
         self.cast(typed, to, context)?
-            .ok_or_else(|| fail(sqlstate::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+            .ok_or_else(|| fail(sqlstate::CANNOT_COERCE, format!("cannot cast type {from} to {to}")).into())
     }
 
-    fn convert_all(&mut self, all: Vec<Typed>, to: &[Type]) -> Checked<Vec<Expr>> {
+    fn convert_all(&mut self, all: Vec<Typed>, to: &[Type]) -> Result<Vec<Expr>> {
         all.into_iter().zip(to).map(|(typed, &to)| self.convert(typed, to, CastContext::Implicit)).collect()
     }
 
     /// Gives a type to an expression whose context did not: `wanted`, or else text.
-    fn settle(&mut self, typed: Typed, wanted: Option<Type>) -> Checked<Typed> {
+    fn settle(&mut self, typed: Typed, wanted: Option<Type>) -> Result<Typed> {
         if typed.of != Type::Unknown {
             return Ok(typed);
         }
@@ -287,28 +299,30 @@ impl<'run> Compiler<'run> {
         Ok(Typed::new(self.convert(typed, of, CastContext::Implicit)?, of))
     }
 
-    fn fit(&mut self, expr: Expr, modifier: Modifier, context: CastContext) -> Expr {
-        if modifier == Modifier::None { expr } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
+    fn fit(&mut self, expr: Expr, modifier: Modifier, context: CastContext) -> Result<Expr> {
+        if modifier == Modifier::None { Ok(expr) } else { self.fold(Expr::Fit(modifier, context, Box::new(expr))) }
     }
 
     /// An operation that fails is left for run time, which may never reach it.
-    fn fold(&mut self, expr: Expr) -> Expr {
-        if self.folding_cost >= FOLDING_COST_MAX {
-            return expr;
+    fn fold(&mut self, expr: Expr) -> Result<Expr> {
+        let (access, cost) = (&mut *self.catalog.access, &mut self.folding_cost);
+        if *cost >= FOLDING_COST_MAX {
+            return Ok(expr);
         }
-        let mut context = Context::new(Timestamp(0), 0);
-        let outcome = evaluate_constant(&expr, &mut context);
-        self.folding_cost += context.take_extra_work();
-        match outcome {
-            Some(Ok(value)) => {
-                self.folding_cost += value.footprint();
-                self.unit.bytes += value.footprint();
-                return Expr::Constant(value);
-            }
-            Some(Err(error)) if error.code == sqlstate::PROGRAM_LIMIT_EXCEEDED => self.folding_cost += VALUE_BYTES_MAX,
-            Some(Err(_)) | None => {}
-        }
-        expr
+        work::take();
+        let outcome = work::metered(
+            || evaluate_constant(&expr, &mut Context::new(Timestamp(0), 0)).transpose(),
+            |nanoseconds| {
+                *cost += nanoseconds;
+                if *cost >= FOLDING_COST_MAX { Err(too_complex().into()) } else { pay(access, nanoseconds) }
+            },
+        );
+        let bytes = outcome.iter().flatten().map(Value::footprint).sum::<usize>();
+        let nanoseconds = work::take() + bytes;
+        *cost += nanoseconds;
+        self.unit.bytes += bytes;
+        pay(access, nanoseconds)?;
+        Ok(Error::apart(outcome)?.ok().flatten().map_or(expr, Expr::Constant))
     }
 }
 
@@ -326,9 +340,14 @@ impl Typed {
     }
 }
 
-/// Parsing cannot be interrupted, so it is paid for first: a long text then leaves the site's serial thread in time.
+/// Parsing cannot be interrupted, so its time and memory are paid for first: a long text then leaves the site's serial thread in time.
 fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
-    Ok(access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?)
+    access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?;
+    if text.len() >= LONG_TEXT_BYTES {
+        access.hold(syntax::bytes_to_compile(text))?;
+    }
+    let tokens = scan::pieces(text).filter(|(piece, _)| *piece != Piece::Blank).count();
+    Ok(access.spend(u32::try_from(tokens * TOKEN_UNITS).unwrap_or(u32::MAX))?)
 }
 
 fn types_of(all: &[Typed]) -> Vec<Type> {

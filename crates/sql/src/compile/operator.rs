@@ -10,7 +10,7 @@ use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
 use crate::syntax::tree::{Expr as Written, Set};
 
 impl Compiler<'_> {
-    pub fn operator(&mut self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
+    pub fn operator(&mut self, name: &str, operands: Vec<Typed>) -> Result<Typed> {
         let function = resolve_operator(name, &types_of(&operands))?;
         let Some(comparison) = Comparison::named(name) else { return self.builtin(name, function, operands) };
         if operands.iter().any(|operand| operand.of == Type::Unknown) {
@@ -19,20 +19,20 @@ impl Compiler<'_> {
         Ok(Typed::boolean(Expr::Compare(comparison, self.pair(operands, &function)?)))
     }
 
-    pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Checked<Typed> {
+    pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
         if function.arguments.contains(&Type::Real) {
-            return Err(Type::real_unsupported());
+            return Err(Type::real_unsupported().into());
         }
         if matches!(name, "+" | "-" | "*" | "/" | "@" | "abs") {
             refuse_real_only(&arguments)?;
         }
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
-        Ok(Typed::new(self.fold(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))), of))
+        Ok(Typed::new(self.fold(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments })))?, of))
     }
 
     /// Two operands, cast so that they can be tested for equality, and the type that the first then has.
-    pub fn comparable(&mut self, left: Typed, right: Typed) -> Checked<(Box<[Expr; 2]>, Type)> {
+    pub fn comparable(&mut self, left: Typed, right: Typed) -> Result<(Box<[Expr; 2]>, Type)> {
         let function = resolve_operator("=", &[left.of, right.of])?;
         Ok((self.pair(vec![left, right], &function)?, function.arguments[0]))
     }
@@ -42,7 +42,7 @@ impl Compiler<'_> {
             return self.compare_rows(operator, left, right).map(Typed::boolean);
         }
         let operands = self.exprs([left, right])?;
-        Ok(self.operator(operator, operands)?)
+        self.operator(operator, operands)
     }
 
     pub fn quantified(&mut self, operator: &str, all: bool, left: &Written, set: &Set) -> Result<Typed> {
@@ -96,7 +96,7 @@ impl Compiler<'_> {
                 })?;
                 let function = resolve_operator(operator, &[left, common])?;
                 let members = self.convert_all(members, &vec![function.arguments[1]; list.len()])?;
-                Ok((function, self.fold(Expr::Array(members))))
+                Ok((function, self.fold(Expr::Array(members))?))
             }
             Set::Select(select) => {
                 let (mut subquery, column) = self.subquery(select, SubqueryKind::SortedArray)?;
@@ -131,9 +131,9 @@ impl Compiler<'_> {
         })
     }
 
-    fn pair(&mut self, operands: Vec<Typed>, function: &Function) -> Checked<Box<[Expr; 2]>> {
+    fn pair(&mut self, operands: Vec<Typed>, function: &Function) -> Result<Box<[Expr; 2]>> {
         let operands = self.convert_all(operands, &function.arguments)?;
-        operands.try_into().map_err(|_| syntax_error("a comparison takes two operands"))
+        operands.try_into().map_err(|_| syntax_error("a comparison takes two operands").into())
     }
 }
 

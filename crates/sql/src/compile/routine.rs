@@ -58,6 +58,8 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
 }
 
 pub(super) fn anonymous_block(compiler: &mut Compiler, source: &str) -> Result<Vec<Step>> {
+    // To the statement around it, the body was a single token.
+    spend_on_parsing(source, compiler.catalog.access)?;
     Body::compile(compiler, &parse_block(source)?, Returns::Nothing, &[], false)
 }
 

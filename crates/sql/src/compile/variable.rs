@@ -115,9 +115,10 @@ impl Compiler<'_> {
             [only] if self.is_record(only) => self.known_variable(only)?.0,
             _ => return Ok((targets.iter().map(|name| self.assignable(name)).collect::<Checked<_>>()?, None)),
         };
-        let Kind::Record { slot, mut shapes, .. } = self.variables[record].kind.clone() else {
+        let Kind::Record { slot, shapes, .. } = &mut self.variables[record].kind else {
             return Ok((self.fields(record)?.to_vec(), None));
         };
+        let (slot, mut shapes) = (*slot, std::mem::take(shapes));
         let known = shapes.iter().position(|shape| shape.iter().map(|place| &place.column).eq(columns));
         let shape = known.unwrap_or_else(|| {
             shapes.push(columns.iter().map(|column| self.place(&column.name, column.of, column.modifier)).collect());

@@ -176,7 +176,7 @@ impl Compiler<'_> {
             .zip(&given)
             .zip(targets)
             .map(|((slot, &of), column)| self.store(Typed::new(Expr::Slot(slot), of), column));
-        insert.rows.push(row.collect::<Checked<_>>()?);
+        insert.rows.push(row.collect::<Result<_>>()?);
         Ok(given.len())
     }
 
@@ -242,7 +242,7 @@ impl Compiler<'_> {
             return self.default(column);
         }
         let typed = self.expr(written)?;
-        Ok(self.store(typed, column)?)
+        self.store(typed, column)
     }
 
     pub fn default(&mut self, column: &TableColumn) -> Result<Expr> {
@@ -250,7 +250,7 @@ impl Compiler<'_> {
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
             let typed = compiler.expr(&written)?;
-            Ok(compiler.store(typed, column)?)
+            compiler.store(typed, column)
         })
     }
 
@@ -262,7 +262,7 @@ impl Compiler<'_> {
     }
 
     /// Converts a value for a column.
-    fn store(&mut self, typed: Typed, column: &TableColumn) -> Checked<Expr> {
+    fn store(&mut self, typed: Typed, column: &TableColumn) -> Result<Expr> {
         let (from, TableColumn { name, of, .. }) = (typed.of, column);
         let expr = self.cast(typed, *of, CastContext::Assignment)?.ok_or_else(|| {
             fail(
@@ -271,7 +271,7 @@ impl Compiler<'_> {
             )
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        Ok(self.fit(expr, column.modifier, CastContext::Assignment))
+        self.fit(expr, column.modifier, CastContext::Assignment)
     }
 }
 

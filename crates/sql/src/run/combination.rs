@@ -40,7 +40,7 @@ impl<'run> Machine<'run> {
         let mut convert = |machine: &mut Self, row: &mut [Value]| {
             machine.spend(16 + row.len())?;
             for (index, cast) in &branch.casts {
-                row[*index] = cast.apply(std::mem::take(&mut row[*index]))?;
+                row[*index] = machine.cast(cast, &row[*index])?;
             }
             sink(machine, row)
         };

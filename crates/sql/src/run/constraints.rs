@@ -1,8 +1,9 @@
 //! `NOT NULL` and `CHECK`, and the errors for a row that breaks a constraint. The row is the one in the write's slots.
 
-use tidemark_value::SqlError;
+use tidemark_value::{SqlError, Value};
 
-use super::Machine;
+use super::scan::LARGE_ROW_BYTES;
+use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::catalog::Check;
 use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::Write;
@@ -10,6 +11,13 @@ use crate::plan::Write;
 impl Machine<'_> {
     pub fn check(&mut self, write: &Write) -> Result {
         let table = &write.table;
+        // Many columns can share one large value, which is about to be copied for each of them and for each index.
+        let bytes = self.row(write).iter().map(Value::footprint).sum::<usize>();
+        if bytes > LARGE_ROW_BYTES {
+            let mut held = Held::new(self.memory);
+            held.add(bytes)?;
+            self.spend((1 + table.indexes.len()) * bytes / BYTES_PER_EIGHTH)?;
+        }
         if let Some((column, _)) =
             table.columns.iter().zip(self.row(write)).find(|(column, value)| column.not_null && value.is_null())
         {

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tidemark_value::{Context, Value, Volatility, array};
 
-use super::{ALL, Held, Machine, NANOSECONDS_PER_EIGHTH, effort};
+use super::{ALL, Held, Machine};
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::plan::{Builtin, Expr, Slot, Subquery, SubqueryKind};
 
@@ -104,12 +104,11 @@ impl Machine<'_> {
             Expr::Call { callee, arguments, .. } => self.call_for_value(*callee, arguments),
             Expr::Cast(cast, operand) => {
                 let value = self.value(operand)?;
-                self.spend(effort(&value))?;
-                self.made(cast.apply(value)?)
+                self.cast(cast, &value)
             }
             Expr::Fit(modifier, context, operand) => {
                 let value = self.value(operand)?;
-                self.made(modifier.apply(value, *context)?)
+                self.fit(*modifier, *context, &value)
             }
             Expr::Let(slot, operands) => {
                 let value = self.value(&operands[0])?;
@@ -129,6 +128,7 @@ impl Machine<'_> {
             }
             Expr::Extreme(wins, operands) => operands.iter().try_fold(Value::Null, |best, operand| {
                 let value = self.value(operand)?;
+                self.spend(1)?;
                 Ok(if best.is_null() || !value.is_null() && value.cmp(&best) == *wins { value } else { best })
             }),
             Expr::Array(elements) => self.array(elements),
@@ -148,7 +148,7 @@ impl Machine<'_> {
     fn with_both<T>(&mut self, [left, right]: &[Expr; 2], then: impl FnOnce(&Value, &Value) -> T) -> Result<T> {
         if let (Some(left), Some(right)) = (self.in_place(left), self.in_place(right)) {
             let result = then(left, right);
-            self.spend(1 + left.as_str().map_or(0, |text| text.len() / 64))?;
+            self.spend(1)?;
             return Ok(result);
         }
         Ok(then(&self.value(left)?, &self.value(right)?))
@@ -184,17 +184,13 @@ impl Machine<'_> {
 
     #[inline(never)]
     fn builtin(&mut self, Builtin { function, arguments, .. }: &Builtin) -> Result<Value> {
-        let (result, read) = if let [left, right] = &arguments[..] {
+        if let [left, right] = &arguments[..] {
             let values = [self.value(left)?, self.value(right)?];
-            (function.call(self.context, &values)?, effort(&values[0]) + effort(&values[1]))
-        } else {
-            let mut values = Values::new();
-            self.values(arguments, &mut values)?;
-            (function.call(self.context, &values)?, values.iter().map(effort).sum())
-        };
-        let extra = self.context.take_extra_work() / NANOSECONDS_PER_EIGHTH;
-        self.spend(read + extra)?;
-        self.made(result)
+            return self.metered(|context| function.call(context, &values));
+        }
+        let mut values = Values::new();
+        self.values(arguments, &mut values)?;
+        self.metered(|context| function.call(context, &values))
     }
 
     #[inline(never)]
@@ -237,14 +233,14 @@ impl Machine<'_> {
             }
             SubqueryKind::Array | SubqueryKind::SortedArray => {
                 let (mut elements, mut held) = (Vec::new(), Held::new(self.memory));
-                self.select(select, ALL, &mut |_, row| {
+                self.select(select, ALL, &mut |machine, row| {
                     let value = std::mem::take(&mut row[0]);
                     held.add(value.footprint())?;
-                    elements.push(if let Some(cast) = cast { cast.apply(value)? } else { value });
+                    elements.push(if let Some(cast) = cast { machine.cast(cast, &value)? } else { value });
                     Ok(())
                 })?;
                 if *kind == SubqueryKind::SortedArray {
-                    self.spend(elements.len() * 16)?;
+                    self.pay_for_sort(elements.len(), elements.iter())?;
                     elements.sort_unstable();
                 }
                 self.made(array::build(elements)?)

@@ -2,18 +2,19 @@
 //!
 //! What it collects (its result, sorts, groups and pending writes) is counted by whoever collects it, with a [`Held`].
 //! Values in variables and half-evaluated expressions have no such keeper, so [`LargeValues`] watches those.
+//! The total is reported to [`tidemark_base::Access::hold`], which reserves it from the node's memory pool.
 
 use std::cell::Cell;
 use std::collections::HashSet;
 
-use tidemark_value::Value;
+use tidemark_value::{VALUE_BYTES_MAX, Value};
 
 use crate::error::{Checked, Result, fail, sqlstate};
 
 const STATEMENT_BYTES_MAX: usize = 256 << 20;
-/// Twice that, as a collected array is counted along with its elements.
-const LARGE_VALUES_BYTES_MAX: usize = 2 * STATEMENT_BYTES_MAX;
-/// Smaller values are bounded well enough by the number of slots and expressions.
+/// A little more, as a collected array is counted along with its elements.
+const LARGE_VALUES_BYTES_MAX: usize = STATEMENT_BYTES_MAX + 2 * VALUE_BYTES_MAX;
+/// Smaller values are not watched. Each slot counts for this much instead.
 pub const LARGE_VALUE_BYTES: usize = 512;
 const SWEEP_BYTES_MIN: usize = 1 << 20;
 
@@ -86,6 +87,11 @@ impl<'run> Buffer<'run> {
 }
 
 impl LargeValues {
+    /// As of the last sweep, so it may be a fifth too low.
+    pub fn bytes_in_use(&self) -> usize {
+        self.bytes_after_sweep
+    }
+
     #[inline(never)]
     pub fn add(&mut self, value: &Value) -> Checked<()> {
         self.values.push(value.clone());

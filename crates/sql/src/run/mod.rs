@@ -1,7 +1,8 @@
 //! Runs plans.
 //!
 //! A run may be given any data, and is bounded all the same: every loop spends time through [`Machine::spend`], all
-//! that is collected is counted by a [`Held`], new values pass through [`Machine::made`], and calls go only so deep.
+//! that is collected is counted by a [`Held`], built-ins are called through [`Machine::metered`], other new values
+//! pass through [`Machine::made`], and calls go only so deep.
 //!
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
@@ -35,13 +36,13 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use tidemark_base::{Access, Stop};
-use tidemark_value::{Context, Value};
+use tidemark_value::{Cast, CastContext, Context, Modifier, Value, work};
 
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use snapshot::Snapshots;
 
-use crate::error::{Error, Result, fail, sqlstate};
+use crate::error::{Checked, Error, Result, fail, sqlstate};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::{Answer, Description, Notice, RowVersion, Tag, Trial, ddl, role};
@@ -60,6 +61,8 @@ const ALL: u64 = u64::MAX;
 /// How much of a value can be made or gone through in an eighth of a unit of time.
 const BYTES_PER_EIGHTH: usize = 8;
 const NANOSECONDS_PER_EIGHTH: usize = 12;
+/// Work is reported to [`Access`] in batches of this much, which is about 12 microseconds.
+const OWED_EIGHTHS_MAX: usize = 1024;
 
 struct Machine<'run> {
     plan: &'run Plan,
@@ -146,6 +149,8 @@ impl<'run> Machine<'run> {
         access: &'run mut dyn Access,
         memory: &'run Cell<usize>,
     ) -> Self {
+        // Whatever this thread did before is not this statement's work.
+        work::take();
         let mut slots =
             Vec::with_capacity(plan.frame_slots + plan.routines.first().map_or(0, |(first, _)| first.unit.frame_slots));
         slots.resize(plan.frame_slots, Value::Null);
@@ -232,7 +237,27 @@ impl<'run> Machine<'run> {
     #[inline]
     fn spend(&mut self, eighths: usize) -> Result<(), Stop> {
         self.owed += eighths;
-        if self.owed < 1024 { Ok(()) } else { self.settle() }
+        if self.owed < OWED_EIGHTHS_MAX && work::unpaid() < OWED_EIGHTHS_MAX * NANOSECONDS_PER_EIGHTH {
+            Ok(())
+        } else {
+            self.settle()
+        }
+    }
+
+    /// Makes a value by a built-in, which is paid for before it does any large amount of work.
+    #[inline]
+    fn metered(&mut self, mut operation: impl FnMut(&mut Context) -> Checked<Value>) -> Result<Value> {
+        let Self { context, access, .. } = self;
+        let value = work::metered(|| operation(context), |nanoseconds| pay(*access, nanoseconds))?;
+        self.made(value)
+    }
+
+    fn cast(&mut self, cast: &Cast, value: &Value) -> Result<Value> {
+        self.metered(|_| cast.apply(value.clone()))
+    }
+
+    fn fit(&mut self, modifier: Modifier, context: CastContext, value: &Value) -> Result<Value> {
+        self.metered(|_| modifier.apply(value.clone(), context))
     }
 
     /// Accounts for the time and the memory of a value that has just been made.
@@ -247,13 +272,21 @@ impl<'run> Machine<'run> {
     }
 
     fn settle(&mut self) -> Result<(), Stop> {
-        if self.memory.get() >= 1 << 20 {
-            self.access.hold(self.memory.get())?;
+        // Large values are mostly in collected rows or in variables, and seldom in both.
+        let bytes = self.memory.get().max(self.large_values.bytes_in_use()) + self.slots.len() * LARGE_VALUE_BYTES;
+        if bytes >= 1 << 20 {
+            self.access.hold(bytes)?;
         }
+        self.owed += work::take() / NANOSECONDS_PER_EIGHTH;
         self.context.advance_clock((self.owed * NANOSECONDS_PER_EIGHTH) as u64);
         let units = std::mem::take(&mut self.owed) / 8;
         self.access.spend(u32::try_from(units).unwrap_or(u32::MAX))
     }
+}
+
+/// Spends `nanoseconds` of a transaction's time.
+pub fn pay(access: &mut dyn Access, nanoseconds: usize) -> Result {
+    Ok(access.spend(u32::try_from(nanoseconds / (8 * NANOSECONDS_PER_EIGHTH)).unwrap_or(u32::MAX))?)
 }
 
 /// Roughly the time, in eighths of a unit, that it takes to make or to go through a value.

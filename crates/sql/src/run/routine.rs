@@ -1,8 +1,6 @@
 //! Calls functions, and runs their steps.
 
-use std::fmt::Write;
-
-use tidemark_value::{CastContext, Modifier, SqlError, SqlState, VALUE_BYTES_MAX, Value, array};
+use tidemark_value::{CastContext, ERROR_TEXT_BYTES_MAX, Modifier, SqlError, SqlState, Value, array};
 
 use super::expr::Values;
 use super::{ALL, Buffer, Machine, effort};
@@ -12,7 +10,9 @@ use crate::stack;
 use crate::{Notice, Severity};
 
 const CALL_DEPTH_MAX: usize = 1000;
-const SLOTS_MAX: usize = 4 << 20;
+const SLOTS_MAX: usize = 400_000;
+/// Printing a value may take this many times as long as copying it.
+const PRINTING_EFFORTS: usize = 10;
 /// An error names only the innermost calls.
 const CONTEXT_BYTES_MAX: usize = 1000;
 
@@ -106,8 +106,8 @@ impl<'run> Machine<'run> {
             }
             Step::AssignElement(slot, [index, element]) => {
                 let (index, element) = (self.value(index)?, self.value(element)?);
-                let array = array::assign(self.slot(*slot), &index, element)?;
-                let array = self.made(array)?;
+                let before = self.slot(*slot).clone();
+                let array = self.metered(|_| array::assign(&before, &index, element.clone()))?;
                 self.set(*slot, array);
             }
             Step::Run(rows, allowed) => self.run_into(rows, *allowed)?,
@@ -138,11 +138,10 @@ impl<'run> Machine<'run> {
     #[inline]
     fn assign(&mut self, target: &Target, mut value: Value) -> Result {
         if let Some(cast) = &target.cast {
-            self.spend(effort(&value))?;
-            value = self.made(cast.apply(value)?)?;
+            value = self.cast(cast, &value)?;
         }
         if target.modifier != Modifier::None {
-            value = self.made(target.modifier.apply(value, CastContext::Assignment)?)?;
+            value = self.fit(target.modifier, CastContext::Assignment, &value)?;
         }
         if let (Some(name), Value::Null) = (&target.not_null, &value) {
             let message = format!("null value cannot be assigned to variable \"{name}\" declared NOT NULL");
@@ -254,21 +253,27 @@ impl<'run> Machine<'run> {
         Ok(numbers.take_while(move |&number| if reverse { number >= last } else { number <= last }))
     }
 
+    fn error_text(&mut self, value: &Value) -> Result<String> {
+        self.spend(PRINTING_EFFORTS * effort(value))?;
+        Ok(value.to_string())
+    }
+
     #[inline(never)]
     fn raise(&mut self, raise: &Raise) -> Result {
         let mut message = raise.format.first().cloned();
         for (argument, literal) in raise.arguments.iter().zip(raise.format.iter().skip(1)) {
             let (value, text) = (self.value(argument)?, message.get_or_insert_default());
-            let value = if value.is_null() { Value::text("<NULL>") } else { value };
-            if write!(text, "{value}{literal}").is_err() || text.len() > VALUE_BYTES_MAX {
-                return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "the message of RAISE is too long").into());
+            // The rest would be cut off, but its arguments are still evaluated.
+            if text.len() <= ERROR_TEXT_BYTES_MAX {
+                text.push_str(&if value.is_null() { "<NULL>".to_owned() } else { self.error_text(&value)? });
+                text.push_str(literal);
             }
         }
         let mut option = |option: &Option<Expr>| match option.as_ref().map(|expr| self.value(expr)).transpose()? {
             Some(Value::Null) => {
                 Err(Error::from(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null")))
             }
-            value => Ok(value.map(|value| value.to_string())),
+            value => value.map(|value| self.error_text(&value)).transpose(),
         };
         let condition = option(&raise.code)?;
         let code = match (&condition, raise.severity) {
@@ -286,7 +291,12 @@ impl<'run> Machine<'run> {
         };
         let message = message.or(option(&raise.message)?).or(condition).unwrap_or_else(|| code.to_string());
         let mut fields = fail(code, message);
-        (fields.detail, fields.hint) = (option(&raise.detail)?, option(&raise.hint)?);
+        if let Some(detail) = option(&raise.detail)? {
+            fields = fields.with_detail(detail);
+        }
+        if let Some(hint) = option(&raise.hint)? {
+            fields = fields.with_hint(hint);
+        }
         let Some(severity) = raise.severity else { return Err(fields.into()) };
         let bytes = fields.detail.iter().chain(&fields.hint).map(String::len).sum::<usize>() + fields.message.len();
         self.spend(16 + bytes / 8)?;

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use tidemark_base::{Direction, Row, Span, Stop};
 
 use super::seek::Pieces;
-use super::{Held, Machine};
+use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::RowVersion;
 use crate::error::{Error, Result};
 use crate::plan::{Expr, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
 /// The columns of a larger row count as large values.
-const LARGE_ROW_BYTES: usize = 16 << 10;
+pub const LARGE_ROW_BYTES: usize = 16 << 10;
 
 /// One run of a scan.
 pub struct Reading<'plan> {
@@ -104,6 +104,9 @@ impl<'run> Machine<'run> {
             let page =
                 self.visible_page(&span, reading.direction, limit).map_err(|error| refused(error, reading.writing))?;
             read += page.rows.len() as u64;
+            // Each scan that is under way has a page, and recursion can nest a thousand of them.
+            let mut held = Held::new(self.memory);
+            held.add(page.rows.iter().map(|(key, row)| key.len() + row.value.len()).sum())?;
             for (key, row) in &page.rows {
                 visited += match reading.scan.index {
                     None => self.offer(reading, key, row, visit)?,
@@ -122,7 +125,7 @@ impl<'run> Machine<'run> {
     #[inline]
     fn offer(&mut self, reading: &Reading, key: &[u8], row: &Row, visit: VisitKey<'_, 'run>) -> Result<u64> {
         let Scan { table, decodes_key, decodes, .. } = reading.scan;
-        self.spend(2 + decodes.len())?;
+        self.spend(2 + decodes.len() + row.value.len() / BYTES_PER_EIGHTH)?;
         let slots = &mut self.slots[self.frame + reading.scan.row..];
         if *decodes_key {
             table.decode_key(key, self.access.placement(), slots)?;

@@ -13,7 +13,7 @@ use tidemark_value::{SqlState, Value};
 use super::expr::Values;
 use super::generator::Offer;
 use super::scan::Reading;
-use super::{ALL, Buffer, Follow, Held, Machine, Sink, Visit};
+use super::{ALL, Buffer, Follow, Held, Machine, Sink, Visit, effort};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Expr, LateOutputs, Select, Slot, SortKey, Source};
 
@@ -45,12 +45,18 @@ impl<'run> Machine<'run> {
     }
 
     pub fn sort(&mut self, rows: &mut [Vec<Value>], keys: &[SortKey]) -> Result {
-        self.spend(rows.len() * rows.len().max(1).ilog2() as usize * 2)?;
+        self.pay_for_sort(rows.len(), rows.iter().flat_map(|row| keys.iter().map(|key| &row[key.index])))?;
         rows.sort_by(|left, right| {
             let mut orderings = keys.iter().map(|key| compare(&left[key.index], &right[key.index], key));
             orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
         });
         Ok(())
+    }
+
+    /// A sort cannot be interrupted, so it is paid for first, as if every comparison went through all of a row's `keys`.
+    pub fn pay_for_sort<'value>(&mut self, rows: usize, keys: impl Iterator<Item = &'value Value>) -> Result {
+        let comparisons = rows.max(1).ilog2() as usize;
+        Ok(self.spend(comparisons * keys.map(|key| 2 + effort(key)).sum::<usize>())?)
     }
 
     /// Fills in the outputs that have waited for the sort and the limit.
@@ -116,7 +122,8 @@ impl<'run> Machine<'run> {
         })?;
         self.sort(&mut buffer.rows, &select.sort)?;
         if !select.distinct_on.is_empty() {
-            self.spend(16 * buffer.rows.len())?;
+            let keys = buffer.rows.iter().flat_map(|row| select.distinct_on.iter().map(|&at| &row[at]));
+            self.pay_for_sort(buffer.rows.len(), keys)?;
             buffer.rows.retain(|row| distinct.insert(select.distinct_on.iter().map(|&at| row[at].clone()).collect()));
         }
         buffer.rows.iter_mut().take(keep).try_for_each(|row| sink(self, row))

@@ -105,6 +105,42 @@ fn slow_functions_on_small_values_spend_their_time() {
     }
 }
 
+/// Each would compute for minutes or longer within one call, sort or comparison, if it were charged only afterwards.
+#[test]
+fn long_work_is_paid_for_before_it_is_done() {
+    let text = "(SELECT repeat('x', 400000))";
+    for query in [
+        "SELECT format((SELECT repeat('%2$*1$s', 60000)), (SELECT repeat(' ', 400000) || '0'), '')".to_owned(),
+        format!("SELECT i FROM generate_series(1, 500) i ORDER BY {text}, i"),
+        format!("SELECT count(DISTINCT {text}) FROM generate_series(1, 2000)"),
+        "DO $$ DECLARE a int[] := array_fill(1, ARRAY[20000]); BEGIN
+         FOR i IN 1..1000 LOOP CONTINUE WHEN a = a; END LOOP; END $$"
+            .to_owned(),
+    ] {
+        let mut database = Database::new("");
+        database.memory.time_left = 200_000;
+        assert_eq!(database.answer(&query), "57014", "{query:.60}");
+    }
+}
+
+#[test]
+fn each_use_of_a_named_query_pays_for_its_literals() {
+    let uses = ", EXISTS (SELECT FROM q)".repeat(1000);
+    let query = format!("WITH q AS (SELECT '{}') SELECT 1{uses}", "x".repeat(1_000_000));
+    assert_eq!(Database::new("").answer(&query), "54001");
+}
+
+#[test]
+fn the_text_of_an_error_is_cut_short() {
+    for query in [
+        "DO $$ DECLARE x text := repeat('é', 100000); BEGIN RAISE USING message = x, detail = x, hint = x; END $$",
+        "SELECT repeat('x', 100000)::integer",
+    ] {
+        let error = Database::new("").run(query).unwrap_err();
+        assert!(error.message.ends_with("...") && error.footprint() < 30_000, "{query}");
+    }
+}
+
 #[test]
 fn memory_is_bounded() {
     let rows = "FROM (SELECT i, repeat('x', 1000000) AS big FROM generate_series(1, 1000) i) t";

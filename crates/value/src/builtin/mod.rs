@@ -116,7 +116,8 @@ impl Catalog {
         adjust: impl Fn(&mut Signature<Definition>),
     ) {
         for name in names.split(' ') {
-            let definition = Definition { strict: true, volatility: Volatility::Immutable, body, rate: rate_of(name, parameters) };
+            let definition =
+                Definition { strict: true, volatility: Volatility::Immutable, body, rate: rate_of(name, parameters) };
             let mut signature = Signature::new(parameters, result, definition);
             adjust(&mut signature);
             self.0.entry(name).or_default().push(signature);

@@ -70,8 +70,9 @@ impl Numeric {
         match self.small_coefficient() {
             Some(small) => itoa::Buffer::new().format(small.unsigned_abs()).to_owned(),
             None => {
-work::note(10 * self.extra_bytes());
-self.coefficient().magnitude().to_string()}
+                work::note(10 * self.extra_bytes());
+                self.coefficient().magnitude().to_string()
+            }
         }
     }
 }

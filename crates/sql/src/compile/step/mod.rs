@@ -132,7 +132,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let (index, element) = (self.lazy_expr(|body| body.compiler.subscript(index))?, self.value(value, element)?);
         Ok(Step::AssignElement(
             place.slot,
-            [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)],
+            [index, self.compiler.fit(element, place.column.modifier, CastContext::Assignment)?],
         ))
     }
 
@@ -249,7 +249,7 @@ impl<'body, 'run> Body<'body, 'run> {
     fn value(&mut self, written: &Written, to: Type) -> Result<Expr> {
         self.lazy_expr(|body| {
             let typed = body.compiler.expr(written)?;
-            Ok(body.compiler.convert(typed, to, CastContext::Procedural)?)
+            body.compiler.convert(typed, to, CastContext::Procedural)
         })
     }
 
