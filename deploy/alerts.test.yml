@@ -13,6 +13,12 @@ tests:
       - { series: 'tidemark_transactions_total{site="H"}', values: 0+10000x80 }
       - { series: 'tidemark_refusals_blamed_total{site="H",blamed="A"}', values: 0+1x80 }
       - { series: 'tidemark_disk_free_bytes{site="H"}', values: 1e11x80 }
+      - { series: 'tidemark_clock_offset_seconds{site="H",peer_site="Fast"}', values: -0.09x80 }
+      - { series: 'tidemark_clock_offset_seconds{site="H",peer_site="A"}', values: 0.002x80 }
+      - { series: 'tidemark_clock_offset_seconds{site="H",peer_site="B"}', values: -0.001x80 }
+      - { series: 'tidemark_wall_clock_behind_seconds{site="H",node="H-1"}', values: 0.015x80 }
+      - { series: 'tidemark_clock_offset_seconds{site="Fast",peer_site="H"}', values: 0.09x80 }
+      - { series: 'tidemark_wall_clock_behind_seconds{site="Slow",node="Slow-2"}', values: 0.05x80 }
       - { series: 'tidemark_leader{site="Minority",node="Minority-1"}', values: 0x80 }
       - { series: 'tidemark_leader{site="Gone",node="Gone-1"}', values: 1 1 stale }
       - { series: 'tidemark_site_nodes{site="Gone",node="Gone-1"}', values: 3 3 stale }
@@ -35,5 +41,7 @@ tests:
           - { labels: '{alertname="TidemarkCopyLagging",owner="Gone"}', value: 1 }
           - { labels: '{alertname="TidemarkRefusingWrites",blamed="Gone"}', value: 1 }
           - { labels: '{alertname="TidemarkOverloaded",site="B"}', value: 1 }
+          - { labels: '{alertname="TidemarkClockOffset",site="Fast"}', value: 1 }
+          - { labels: '{alertname="TidemarkClockOffset",site="Slow"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFilling",site="B"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFull",site="C"}', value: 1 }

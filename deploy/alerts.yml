@@ -61,6 +61,17 @@ groups:
           summary: "{{ $labels.site }} sheds or times out {{ $value | humanizePercentage }} of transactions"
           runbook: A site is overloaded
 
+      # The median over a site's neighbours blames the site whose clock is wrong, and not each of its neighbours.
+      - alert: TidemarkClockOffset
+        expr: >
+          abs(quantile by (site) (0.5, tidemark_clock_offset_seconds)) > 0.02
+          or max by (site) (tidemark_wall_clock_behind_seconds) > 0.02
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A clock at {{ $labels.site }} is {{ $value | humanizeDuration }} off, so lags may be understated"
+          runbook: A clock is wrong
+
       - alert: TidemarkDiskFilling
         expr: tidemark_disk_free_bytes < 2 * 2^30 or predict_linear(tidemark_disk_free_bytes[1h], 4 * 3600) < 0
         for: 10m

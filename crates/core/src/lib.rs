@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod gateway;
 mod leader;
+mod link_survey;
 mod memory;
 mod message;
 #[cfg(debug_assertions)]
@@ -45,6 +46,6 @@ pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{CopyStatus, FenceStatus, Role, Status, StorageStatus, StreamStatus, TideStatus};
+pub use status::{ClockOffset, CopyStatus, FenceStatus, Role, Status, StorageStatus, StreamStatus, TideStatus};
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tuning::Tuning;

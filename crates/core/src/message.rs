@@ -7,6 +7,7 @@ use tidemark_base::{Fragment, Moment, NodeId, Tick};
 
 use crate::consensus::{Addressed, Incarnation};
 use crate::leader::{StrainWarning, TimetableNews};
+use crate::link_survey::SurveyMessage;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
 use crate::{Output, Request, Term};
 
@@ -18,6 +19,8 @@ pub struct Message(pub(crate) Body);
 pub(crate) enum Body {
     /// Between the members of a site.
     Member(Addressed),
+    /// Between any two nodes, while a leader's links to other sites are in doubt.
+    Survey(SurveyMessage),
     /// The rest go between the leaders of different sites.
     Ping(Ping),
     Packet(Packet),
@@ -37,6 +40,9 @@ pub(crate) struct Ping {
     pub lineage: Lineage,
     pub sent: Moment,
     pub time: Tick,
+    /// The sender's wall clock. It serves only to report offsets.
+    pub wall: Tick,
+    pub acquaintance: Acquaintance,
     pub timetable: TimetableNews,
     pub strain: StrainWarning,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
@@ -45,6 +51,15 @@ pub(crate) struct Ping {
     pub wants_reply: bool,
     /// Absent until the sender has heard from the receiver's leader.
     pub reply: Option<Reply>,
+}
+
+/// What the sender of a ping durably remembers of its receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acquaintance {
+    /// The lineage that the receiver's stream came with.
+    pub lineage: Option<Lineage>,
+    /// Whether the receiver has ever confirmed part of the sender's stream.
+    pub has_confirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

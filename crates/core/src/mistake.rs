@@ -34,6 +34,10 @@ pub enum Mistake {
     TrustAnyDiskAfterStop,
     /// A member vouches for a graceful stop to every later incarnation, and not only to the next.
     VouchTwice,
+    /// A site whose disks are all empty starts to serve without asking the others whether it once had data.
+    StartAfreshUnasked,
+    /// A leader that cannot reach another site hands over, although its followers cannot either.
+    HandOverWhenCutOff,
     /// A holder acts on a lift at once, and takes the updates that it covered later.
     LiftBeforeUpdate,
     /// A writer goes on using a fence for a little of the time by which it has postponed it.

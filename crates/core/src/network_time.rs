@@ -3,7 +3,7 @@
 //! It starts from the wall clock and then runs on the monotonic one, so a wall clock that jumps back or far changes
 //! nothing. Sites pass it on, and whoever is behind jumps forward: otherwise a site whose clock is an hour ahead would
 //! grant fences that start an hour from now. No site's clock passes it, so lag measured against it is never too small.
-//! Between jumps it eases back toward a plausible wall clock.
+//! Between jumps it runs slow until it is back at a plausible wall clock, so it follows a correction without going back.
 
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ const STEP_MAX: Duration = Duration::from_secs(1);
 const SETTLING_READINGS: u16 = 512;
 /// How long after its start a node may wait for another's reading, rather than lead by a wall clock that is in doubt.
 const DOUBT_MAX: Duration = Duration::from_secs(1);
-/// While it is ahead of a plausible wall clock, it loses one part in this many. That is more than a crystal's error.
-const EASING: u64 = 5_000;
+/// While it is ahead of a plausible wall clock, it loses one part in this many. Distant sites hear of a lead late, and
+/// understate their lag for as long as it lasts. So once a clock that was 100 ms fast is set right, that ends in 0.8 s.
+const EASING: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NetworkTime {
@@ -47,6 +48,11 @@ impl NetworkTime {
         Tick(moment.0.wrapping_add(self.offset))
     }
 
+    /// What this machine's wall clock shows.
+    pub fn wall(self, moment: Moment) -> Tick {
+        Tick(moment.0.wrapping_add(self.wall_offset))
+    }
+
     /// The moment at which the time will be `tick`, or `now` if that has passed.
     pub fn when(self, now: Moment, tick: Tick) -> Moment {
         now + tick.since(self.at(now))
@@ -62,7 +68,7 @@ impl NetworkTime {
     ///
     /// When no wall clock can stand, the reading's `journey` is allowed for instead.
     pub fn hear(&mut self, now: Moment, time: Tick, journey: Duration) {
-        let (own, wall) = (self.at(now), Tick(now.0.wrapping_add(self.wall_offset)));
+        let (own, wall) = (self.at(now), self.wall(now));
         if time.since(own) > LEAP_MAX {
             return;
         }

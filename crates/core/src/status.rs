@@ -26,6 +26,8 @@ pub struct Status {
     pub applied: u64,
     pub position: String,
     pub clock_lag_ms: u64,
+    /// How far this machine's wall clock is behind the time that the cluster keeps, which follows the fastest clock.
+    pub wall_clock_behind_ms: f64,
     pub copies: Vec<CopyStatus>,
     /// The fences that this site has granted and that are not lifted.
     pub fences: Vec<FenceStatus>,
@@ -38,6 +40,7 @@ pub struct Status {
     pub storage: StorageStatus,
     /// From here on, known only to the leader.
     pub streams: Vec<StreamStatus>,
+    pub clock_offsets: Vec<ClockOffset>,
     pub left_behind: Vec<String>,
     pub transactions_waiting: usize,
     pub fences_asked: usize,
@@ -59,6 +62,13 @@ pub struct StorageStatus {
     pub set_aside: bool,
     /// How often it has found damage since it started.
     pub damage_found: u64,
+}
+
+/// How far this leader's wall clock is ahead of another site's leader's. It is negative if it is behind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClockOffset {
+    pub site: String,
+    pub ahead_ms: f64,
 }
 
 /// How hot rows are taking turns. The counts are since the leader took office.

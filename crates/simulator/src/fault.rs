@@ -30,6 +30,8 @@ pub enum Fault {
     Mend(Vec<NodeId>, Vec<NodeId>),
     /// Adds to all that a site sends to others; zero ends it.
     SlowSite(SiteId, Duration),
+    /// The same for what one node sends to other sites.
+    SlowUplink(NodeId, Duration),
     SlowDisk(NodeId, Duration),
     /// Leaves the node less free space than its reserve.
     DiskFull(NodeId, bool),
@@ -95,6 +97,7 @@ impl Simulation {
             }
             Fault::Cut(from, to) => self.network.cut(&from, &to, self.now),
             Fault::Mend(from, to) => self.network.mend(&from, &to),
+            Fault::SlowUplink(node, delay) => drop(self.network.slow_nodes.insert(node, delay)),
             Fault::SlowSite(site, delay) => drop(self.network.slow_sites.insert(site, delay)),
             Fault::SlowDisk(node, delay) => self.machine_mut(node).disk_delay = delay,
             Fault::DiskFull(node, is_full) => {
@@ -252,6 +255,7 @@ impl Simulation {
             Fault::Resume(node) => format!("{} resumes", self.name(*node)),
             Fault::Cut(from, to) => format!("cut from {} to {}", names(from), names(to)),
             Fault::Mend(from, to) => format!("mended from {} to {}", names(from), names(to)),
+            Fault::SlowUplink(node, delay) => format!("{} sends to other sites {delay:?} late", self.name(*node)),
             Fault::SlowSite(site, delay) => format!("{} sends {delay:?} late", self.placement().site_name(*site)),
             Fault::SlowDisk(node, delay) => format!("the disk of {} takes {delay:?} more", self.name(*node)),
             Fault::DiskFull(node, is_full) => format!("the disk of {} is full: {is_full}", self.name(*node)),

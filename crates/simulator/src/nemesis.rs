@@ -49,6 +49,8 @@ pub enum Kind {
     Outage,
     Flapping,
     SlowSite,
+    /// One node's links to other sites are cut or slow, while those within its site are sound.
+    Uplink,
     SlowDisk,
     DiskFull,
     Quota,
@@ -81,6 +83,7 @@ impl Kind {
         Self::Outage,
         Self::Flapping,
         Self::SlowSite,
+        Self::Uplink,
         Self::SlowDisk,
         Self::DiskFull,
         Self::Quota,
@@ -133,6 +136,14 @@ impl Simulation {
                 for round in 0..self.dice.within(2..=8) as u32 {
                     cuts.iter().for_each(|cut| self.cut(cut.clone(), 2 * period * round, period));
                 }
+            }
+            Kind::Uplink if self.dice.chance(0.3) => {
+                let delay = self.dice.millis(100..=1000);
+                self.during(length, Fault::SlowUplink(node, delay), Fault::SlowUplink(node, Duration::ZERO));
+            }
+            Kind::Uplink => {
+                let far = self.nodes().into_iter().filter(|other| other.site != node.site).collect();
+                self.directions(vec![node], far).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length));
             }
             Kind::SlowSite => {
                 let delay = Duration::from_millis(self.dice.pick(&[30, 100, 300, 1000, 2500]));

@@ -28,6 +28,8 @@ pub struct Network {
     cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// What is added to all that a site sends to others.
     pub slow_sites: BTreeMap<SiteId, Duration>,
+    /// What is added to all that one node sends to other sites.
+    pub slow_nodes: BTreeMap<NodeId, Duration>,
     tap: Option<Tap>,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
@@ -74,6 +76,7 @@ impl Network {
         self.weather = Weather::default();
         self.cuts.clear();
         self.slow_sites.clear();
+        self.slow_nodes.clear();
     }
 }
 
@@ -123,6 +126,7 @@ impl Simulation {
             at += self.mix.plan.round_trip(from.site, to.site) / 2 + self.dice.up_to(jitter);
         }
         at += self.network.slow_sites.get(&from.site).filter(|_| from.site != to.site).copied().unwrap_or_default();
+        at += self.network.slow_nodes.get(&from).filter(|_| from.site != to.site).copied().unwrap_or_default();
         if reorders {
             return at;
         }

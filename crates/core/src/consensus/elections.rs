@@ -13,6 +13,10 @@ use crate::DiskError;
 use crate::leader::longest_strain;
 use crate::network_time::NetworkTime;
 
+/// A leader proposes nothing while its successor catches up, so by choice it hands over only to one that lacks at most
+/// this many entries.
+const SUCCESSOR_LAG_MAX: u64 = 64;
+
 impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
     pub fn tick(&mut self, now: Moment, time: NetworkTime) -> Result<(), DiskError> {
@@ -95,17 +99,31 @@ impl Consensus {
     fn seek_successor(&mut self, now: Moment) {
         let is_stuck = self.is_disk_stuck(now, 2 * self.tuning.election);
         let must_go = self.is_leaving || !self.store.is_usable;
-        if !(must_go || self.is_disk_full || is_stuck) || !self.can_propose() {
-            return;
+        if must_go || self.is_disk_full || is_stuck {
+            self.transfer_to_best(now, self.members.others(), must_go);
         }
-        let matched = |&member: &u8| self.raft.raft.prs().get(raft_id(member)).map(|progress| progress.matched);
+    }
+
+    /// Hands over to one of `members`, if one is fit to lead and close enough behind to take over at once.
+    pub fn offer_leadership(&mut self, now: Moment, members: &[u8]) -> bool {
+        let least = self.raft.raft.raft_log.committed.saturating_sub(SUCCESSOR_LAG_MAX);
+        let close: Vec<_> = members.iter().copied().filter(|&member| self.matched(member) >= least).collect();
+        self.transfer_to_best(now, close.into_iter(), false)
+    }
+
+    /// Says whether a transfer has begun. A leader that `must_go` takes even a successor whose disk is full.
+    fn transfer_to_best(&mut self, now: Moment, members: impl Iterator<Item = u8>, must_go: bool) -> bool {
         let fit = |&member: &u8| {
             let has_store = |it: Condition| it.store.is_usable && it.store.stalled_for < self.tuning.election;
             let is_better = |it: Condition| it.report.is_voter && has_store(it) && (must_go || !it.is_disk_full);
-            self.members.is_reachable(now, member) && self.members.condition(member).is_some_and(is_better)
+            self.members.is_reachable(now, member)
+                && self.members.condition(member).is_some_and(|it| is_better(it) && !it.is_leaving)
         };
-        if let Some(successor) = self.members.others().filter(fit).max_by_key(matched) {
-            self.raft.transfer_leader(raft_id(successor));
-        }
+        let successor = members.filter(fit).max_by_key(|&member| self.matched(member)).filter(|_| self.can_propose());
+        successor.inspect(|&successor| self.raft.transfer_leader(raft_id(successor))).is_some()
+    }
+
+    fn matched(&self, member: u8) -> u64 {
+        self.raft.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched)
     }
 }

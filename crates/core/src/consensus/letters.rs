@@ -62,7 +62,12 @@ impl Consensus {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        Condition { report: self.report(), is_disk_full: self.is_disk_full, store: self.store }
+        Condition {
+            report: self.report(),
+            is_leaving: self.is_leaving,
+            is_disk_full: self.is_disk_full,
+            store: self.store,
+        }
     }
 
     fn handle_hello(

@@ -58,6 +58,8 @@ pub(super) struct Hello {
 pub(super) struct Condition {
     pub report: Report,
     pub is_disk_full: bool,
+    /// It is about to stop, and will not lead.
+    pub is_leaving: bool,
     pub store: StoreCondition,
 }
 

@@ -1,6 +1,7 @@
 //! Keeps in touch with the leaders of the sites that this one has business with, and only those, so that a site's
 //! costs do not grow with the size of the network. This file says what is known of each; [`pings`] finds it out.
 
+mod clock_offset;
 mod pings;
 
 use std::collections::BTreeMap;
@@ -9,9 +10,11 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
 
+use self::clock_offset::ClockOffset;
 use super::interest::Interest;
 use crate::Term;
 use crate::context::Context;
+use crate::link_survey::is_far_slower;
 use crate::site::SiteState;
 
 /// One for TCP, one for TLS and two for the nodes' own handshake.
@@ -39,6 +42,7 @@ struct Contact {
     /// When an echo last ended a silence.
     returned_at: Moment,
     round_trip: Option<Duration>,
+    clock_offset: ClockOffset,
     visible_through: Tick,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
@@ -74,14 +78,20 @@ impl Contacts {
 
     /// Makes sure that `site` is being pinged, for a while at least.
     pub fn need(&mut self, now: Moment, site: SiteId) {
-        let until = now + 2 * self.context.tuning.wait_max;
+        self.need_until(now, site, now + 2 * self.context.tuning.wait_max);
+    }
+
+    /// Makes sure that `site` is being pinged until then.
+    pub fn need_until(&mut self, now: Moment, site: SiteId, until: Moment) {
         let round_trip = self.context.plan.round_trip(self.context.site, site);
         // A change of schema calls every site at once, so the handshakes also wait for each other.
         let time_to_connect = CONNECTING_ROUND_TRIPS * round_trip + self.context.tuning.silence;
+        let silence = self.context.tuning.silence;
         let contact = self.contact(site);
         if now >= contact.needed_until {
             // It has had no chance to answer yet.
-            let connected_at = if contact.heard.is_some() { now } else { now + time_to_connect };
+            let is_connected = contact.heard.as_ref().is_some_and(|heard| now.since(heard.at) < silence);
+            let connected_at = if is_connected { now } else { now + time_to_connect };
             (contact.answered_at, contact.is_ping_due) = (connected_at + round_trip, true);
         }
         (contact.needed_until, contact.busy_until) = (contact.needed_until.max(until), until);
@@ -117,6 +127,29 @@ impl Contacts {
 
     pub fn ping_all_soon(&mut self, now: Moment) {
         self.sites.values_mut().for_each(|contact| contact.is_ping_due |= contact.is_active(now));
+    }
+
+    /// Pings `site` for a while, without waiting for any answer.
+    pub fn keep_pinging(&mut self, now: Moment, site: SiteId) {
+        self.contact(site).wanted_until = now + 2 * self.context.tuning.silence;
+    }
+
+    /// The sites that are silent, or take far longer to answer than the plan says.
+    pub fn troubled(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        let Context { plan, site: own, tuning, .. } = &*self.context;
+        let is_troubled = move |(site, contact): &(&SiteId, &Contact)| {
+            let is_slow = contact.round_trip.is_some_and(|it| is_far_slower(it, plan.round_trip(*own, **site)));
+            contact.is_silent(now, tuning.silence) || is_slow && now < contact.needed_until
+        };
+        self.sites.iter().filter(is_troubled).map(|(&site, _)| site)
+    }
+
+    pub fn clock_offsets(&self, now: Moment) -> Vec<crate::ClockOffset> {
+        let describe = |(&site, contact): (_, &Contact)| {
+            let ahead_ms = contact.clock_offset.ahead_ms(now)?;
+            Some(crate::ClockOffset { site: self.context.name(site).to_owned(), ahead_ms })
+        };
+        self.sites.iter().filter_map(describe).collect()
     }
 
     pub fn is_active(&self, now: Moment, site: SiteId) -> bool {

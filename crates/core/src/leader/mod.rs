@@ -19,6 +19,7 @@ mod long;
 mod needs;
 mod prefetch;
 mod receive;
+mod recognition;
 mod refusals;
 mod reseed;
 mod route;
@@ -33,16 +34,17 @@ mod transaction;
 mod transactions;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, Position, Tick};
+use tidemark_base::{Moment, NodeId, Position, SiteId, Tick};
 
 use self::ahead::Ahead;
 use self::clock::Clock;
 use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
+use self::recognition::Recognition;
 use self::scheduler::{Environment, Scheduler};
 use self::sender::Sender;
 use self::strain::Strain;
@@ -66,6 +68,7 @@ pub(crate) struct Leader {
     clock: Clock,
     tides: Tides,
     contacts: Contacts,
+    recognition: Recognition,
     strain: Strain,
     sender: Sender,
     scheduler: Scheduler,
@@ -109,6 +112,7 @@ impl Leader {
         Self {
             term,
             clock: Clock::new(context.clone(), now, &ahead.frontier),
+            recognition: Recognition::new(context.clone(), now, &ahead.frontier),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
             strain: Strain::new(context.clone()),
@@ -200,22 +204,20 @@ impl Leader {
     }
 
     pub fn handle_ping(&mut self, around: &mut Surroundings, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
-        let known_as = ping.reply.as_ref().and_then(|reply| reply.progress.lineage);
-        if known_as.is_some_and(|lineage| Some(lineage) != self.ahead.frontier.lineage) {
-            // Until its own lineage is committed, this may be a first leader that has been replaced.
-            if around.replica.state.frontier.lineage.is_none() {
-                return Ok(());
-            }
-            return Err(DiskError::Failed(format!(
-                "{} has data from this site that none of this site's nodes has; restore their disks",
-                self.context.name(from.site)
-            )));
+        let is_genuine = self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage);
+        self.recognition.hear(around.now, from.site, ping.acquaintance, &around.replica.state.frontier)?;
+        if !is_genuine {
+            // Our pings tell it what is wrong, though they echo none of its own.
+            self.contacts.keep_pinging(around.now, from.site);
+            self.recognition.note_impostor(from.site);
+            return Ok(());
         }
         if self.tides.timetable.hear(around.time.at(around.now), &ping.timetable) {
             self.contacts.ping_all_soon(around.now);
         }
-        let is_genuine = self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage);
-        if is_genuine && let Some(progress) = self.contacts.hear(around.now, from, ping, &mut self.strain) {
+        if let Some(progress) =
+            self.contacts.hear(around.now, around.time.wall(around.now), from, ping, &mut self.strain)
+        {
             self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
         }
         Ok(())
@@ -243,7 +245,14 @@ impl Leader {
             return Ok(None);
         }
         self.with_scheduler(around, Scheduler::begin_poll);
-        self.run_and_advance(around)?;
+        if self.recognition.is_waiting() {
+            let until = now + 2 * self.context.tuning.heartbeat;
+            self.recognition.awaited().for_each(|site| self.contacts.need_until(now, site, until));
+            // Upstream sites are not late for a clock that has not started.
+            self.clock = Clock::new(self.context.clone(), now, &self.ahead.frontier);
+        } else {
+            self.run_and_advance(around)?;
+        }
         self.follow_schema_changes(now);
         self.tidy(now);
 
@@ -297,9 +306,19 @@ impl Leader {
         Ok(())
     }
 
+    /// The sites that do not answer this leader, or take far longer to than the plan says.
+    pub fn troubled_sites(&self, now: Moment) -> BTreeSet<SiteId> {
+        self.contacts.troubled(now).collect()
+    }
+
+    pub fn advice(&self) -> Option<String> {
+        self.recognition.advice()
+    }
+
     pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
         status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
         status.left_behind = self.clock.upstream.left_behind().map(|site| self.context.name(site).to_owned()).collect();
+        status.clock_offsets = self.contacts.clock_offsets(now);
         self.scheduler.describe(status);
         self.tides.describe(time, &mut status.tides);
     }

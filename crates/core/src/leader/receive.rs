@@ -20,6 +20,9 @@ impl Leader {
             return;
         }
         self.relay(around, &packet);
+        if self.recognition.is_waiting() {
+            return;
+        }
         let Some(destination) = packet.destinations.iter().find(|destination| destination.site == own) else { return };
         if from != writer {
             self.contacts.note_relayed(writer, packet.sent);
@@ -62,7 +65,12 @@ impl Leader {
         };
         let is_genuine =
             inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
-        if !follows_on || !is_genuine || progress.base <= inbox.received || self.takes_no_rows(around) {
+        if self.recognition.is_waiting()
+            || !follows_on
+            || !is_genuine
+            || progress.base <= inbox.received
+            || self.takes_no_rows(around)
+        {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.

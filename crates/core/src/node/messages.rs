@@ -12,8 +12,12 @@ impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
         let placement = self.context.placement();
         let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
-        let is_member = matches!(body, Body::Member(_));
-        if !exists || from == self.id || is_member != (from.site == self.id.site) {
+        let is_misdirected = match body {
+            Body::Survey(_) => false,
+            Body::Member(_) => from.site != self.id.site,
+            _ => from.site == self.id.site,
+        };
+        if !exists || from == self.id || is_misdirected {
             return Ok(());
         }
         match body {
@@ -27,6 +31,7 @@ impl Node {
                     None => {}
                 }
             }
+            Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
             Body::Ping(ping) => {
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
                 self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;

@@ -15,6 +15,7 @@ use crate::consensus::{Consensus, Incarnation};
 use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::Leader;
+use crate::link_survey::LinkSurvey;
 use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
@@ -35,6 +36,7 @@ pub struct Node {
     replica: Replica,
     storage: Storage,
     gateway: Gateway,
+    survey: LinkSurvey,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it took office. It does so once a term, since only that leader knows which requests it ran.
@@ -73,6 +75,7 @@ impl Node {
             consensus,
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
+            survey: LinkSurvey::new(context.clone(), setup.node),
             context,
             time,
             replica,
@@ -152,6 +155,7 @@ impl Node {
         self.consensus.tick(now, self.time)?;
         self.resign_if_deposed(now);
         self.take_office(now);
+        self.hand_over_if_cut_off(now);
         for (_, result) in self.announced.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
             self.finish_aside(now, result)?;
         }
@@ -191,7 +195,7 @@ impl Node {
             role: self.consensus.role(),
             voter: self.consensus.is_voter(),
             serving: self.is_serving(),
-            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)),
+            advice: self.consensus.advice(now).or_else(|| self.storage_advice(now)).or_else(|| self.founding_advice()),
             has_stopped: self.consensus.has_stopped(),
             leader: self.consensus.leader().map(|member| placement.node_name(NodeId { member, ..self.id })),
             term: self.consensus.term().0,
@@ -200,6 +204,8 @@ impl Node {
             applied: self.replica.state.applied.index.0,
             position: self.replica.view.position().to_string(),
             clock_lag_ms: self.time.at(now).since(self.replica.view.position().tick).as_millis() as u64,
+            wall_clock_behind_ms: self.time.at(now).since(self.time.wall(now)).as_secs_f64() * 1e3,
+            clock_offsets: Vec::new(),
             copies: self.replica.view.copies(now),
             fences: self.replica.view.fences(now),
             pins: self.replica.view.retention.pins.len(),

@@ -3,7 +3,7 @@
 //! Winning an election is not enough. A leader reads the store, so it takes office only once that holds all that earlier
 //! leaders committed.
 
-use tidemark_base::Moment;
+use tidemark_base::{Moment, Tick};
 
 use super::{Node, backlog_bytes};
 use crate::codec::encode;
@@ -45,6 +45,25 @@ impl Node {
             self.return_requests(now);
             self.leader = None;
         }
+    }
+
+    /// A leader whose links to other sites are clearly worse than a follower's lets that follower lead.
+    pub(super) fn hand_over_if_cut_off(&mut self, now: Moment) {
+        let Some(leader) = &self.leader else { return };
+        let better = self.survey.lead(now, || leader.troubled_sites(now), &mut self.outbox);
+        if !better.is_empty() && self.consensus.offer_leadership(now, &better) {
+            tracing::warn!("another node of this site has better links to the other sites; handing over");
+        }
+    }
+
+    /// Why a site that has a leader has not begun to serve.
+    pub(super) fn founding_advice(&self) -> Option<String> {
+        if let Some(leader) = &self.leader {
+            return leader.advice();
+        }
+        let frontier = &self.replica.state.frontier;
+        let is_waiting = frontier.clock() == Tick(0) && self.consensus.is_caught_up(self.replica.state.applied.index);
+        is_waiting.then(|| "the site has no data, and waits for the other sites; its leader says for which".into())
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {

@@ -79,6 +79,15 @@ impl Reading {
     fn copies(&self, out: &mut Metrics) -> Result {
         let core = &self.status.core;
         out.gauge("tidemark_clock_lag_seconds", "How far the site's clock trails.", seconds(core.clock_lag_ms))?;
+        let behind = core.wall_clock_behind_ms / 1e3;
+        out.gauge("tidemark_wall_clock_behind_seconds", "How far this machine trails the cluster's time.", behind)?;
+        let offsets =
+            core.clock_offsets.iter().map(|offset| ([("peer_site", &offset.site[..])], offset.ahead_ms / 1e3));
+        out.gauges(
+            "tidemark_clock_offset_seconds",
+            "How far this leader's wall clock is ahead of another's.",
+            offsets,
+        )?;
         let lags = core.copies.iter().map(|copy| {
             let table = copy.table.as_deref().unwrap_or("*");
             ([("table", table), ("owner", &copy.owner[..]), ("mode", copy.mode.as_str())], seconds(copy.lag_ms))

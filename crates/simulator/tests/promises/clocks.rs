@@ -78,3 +78,32 @@ fn a_site_that_has_run_years_ahead_alone_takes_the_others_along_and_lags_stay_tr
     assert!(check_well(&mut cluster)? > EPOCH + 200 * YEAR);
     cluster.finish().map(drop)
 }
+
+#[test]
+fn lags_are_true_again_two_seconds_after_a_fast_clock_is_set_right() -> Script {
+    let mut cluster = start()?;
+    let berths = cluster.place("berths", "TOP");
+    let set_top = |cluster: &mut Simulation, error| {
+        let wall = EPOCH + cluster.now() + error;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))
+    };
+    let offsets = |cluster: &Simulation, site| -> Vec<i64> {
+        let status = cluster.status(cluster.roles(site)[0]).unwrap();
+        status.clock_offsets.iter().map(|offset| offset.ahead_ms.round() as i64).collect()
+    };
+    set_top(&mut cluster, millis(99))?;
+    cluster.run_for(millis(4000))?;
+    assert_eq!([TOP, LOW].map(|site| offsets(&cluster, site)), [[99, 99], [-99, 0]]);
+
+    set_top(&mut cluster, millis(0))?;
+    cluster.run_for(millis(2000))?;
+    for _ in 0..100 {
+        cluster.run_for(millis(23))?;
+        // TOP stamps no later than its time, and that is now the true one.
+        assert!(cluster.commit(members(TOP)[0], berths, 0)?.tick <= EPOCH + cluster.now());
+        let lag = cluster.scan(members(LOW)[0], berths).lag;
+        assert!(lag >= millis(75), "the lag is given as {lag:?}, less than the journey from TOP");
+    }
+    assert_eq!([TOP, LOW].map(|site| offsets(&cluster, site)), [[0, 0], [0, 0]]);
+    cluster.finish().map(drop)
+}

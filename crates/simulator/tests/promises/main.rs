@@ -6,6 +6,7 @@ mod bugs;
 mod clocks;
 mod cluster;
 mod hot_rows;
+mod leaders_links;
 mod neighbours_load;
 mod reseeds;
 mod restarts;

@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, SiteId};
+use tidemark_base::{Moment, NodeId, SiteId, Tick};
 
 use super::{Contact, Contacts, Heard};
 use crate::Term;
 use crate::leader::Surroundings;
 use crate::leader::strain::{Strain, Warning};
 use crate::leader::timetable::News;
-use crate::message::{Body, Ping, Progress, Reply};
+use crate::message::{Acquaintance, Body, Ping, Progress, Reply};
 use crate::site::Frontier;
 
 impl Contacts {
@@ -25,7 +25,14 @@ impl Contacts {
     }
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
-    pub fn hear<'a>(&mut self, now: Moment, from: NodeId, ping: &'a Ping, strain: &mut Strain) -> Option<&'a Progress> {
+    pub fn hear<'a>(
+        &mut self,
+        now: Moment,
+        wall: Tick,
+        from: NodeId,
+        ping: &'a Ping,
+        strain: &mut Strain,
+    ) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.silence);
         strain.expect_updates(now, ping.strain);
         let contact = self.contact(from.site);
@@ -50,7 +57,9 @@ impl Contacts {
                 contact.returned_at = now;
             }
             (contact.echo, contact.answered_at) = (echo, now);
-            contact.round_trip = Some(now.since(echo).saturating_sub(held));
+            let round_trip = now.since(echo).saturating_sub(held);
+            contact.round_trip = Some(round_trip);
+            contact.clock_offset.note(now, round_trip, wall, ping.wall);
         }
         contact.visible_through = reply.progress.visible_through;
         Some(&reply.progress)
@@ -76,11 +85,18 @@ impl Contacts {
                 continue;
             }
             contact.pinged_at = now;
+            let state = &around.replica.state;
+            let acquaintance = Acquaintance {
+                lineage: state.frontier.inbox(site).lineage,
+                has_confirmed: state.outbox.holders.get(&site).is_some_and(|holder| holder.confirmed.0 > 0),
+            };
             let ping = Ping {
                 term: self.term,
                 lineage,
                 sent: now,
                 time: around.time.at(now),
+                wall: around.time.wall(now),
+                acquaintance,
                 timetable: timetable.clone(),
                 strain,
                 interest: self.interest.in_writer(&self.context, site),

@@ -1,0 +1,109 @@
+//! Checks that this site is the one that the other sites remember.
+//!
+//! A site whose nodes all start with empty disks cannot tell whether it is new or has lost everything. The others can:
+//! they remember its lineage, or that it once confirmed part of their streams. So a site that has no data does nothing
+//! until every other site has said that it remembers neither. That costs a new cluster nothing, because its first
+//! CREATE TABLE needs every site anyway.
+//!
+//! A site that has data may have been started on the disks of an earlier cluster. It stops if another site knows it by
+//! a later lineage, and none knows it by its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_base::{Moment, SiteId, Tick};
+
+use crate::DiskError;
+use crate::context::Context;
+use crate::message::Acquaintance;
+use crate::site::Frontier;
+
+pub(super) struct Recognition {
+    context: Arc<Context>,
+    took_office: Moment,
+    /// If this site has no data, the sites that have yet to say that they know of none.
+    awaited: BTreeSet<SiteId>,
+    /// A site that remembers data of this one's which it does not have.
+    objector: Option<SiteId>,
+    is_recognized: bool,
+    /// The sites that have been reported for using another lineage than the one that is known here.
+    impostors: BTreeSet<SiteId>,
+}
+
+impl Recognition {
+    pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
+        let is_new = frontier.clock() == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
+        #[cfg(debug_assertions)]
+        let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
+        let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();
+        Self { context, took_office: now, awaited, objector: None, is_recognized: false, impostors: BTreeSet::new() }
+    }
+
+    /// While this holds, the site neither moves its clock nor takes in other sites' streams, and so serves no client.
+    pub fn is_waiting(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = SiteId> {
+        self.awaited.iter().copied()
+    }
+
+    /// Takes in what `site` remembers of this one. `committed` is this site's committed frontier.
+    pub fn hear(
+        &mut self,
+        now: Moment,
+        site: SiteId,
+        known: Acquaintance,
+        committed: &Frontier,
+    ) -> Result<(), DiskError> {
+        // Until its own lineage is committed, this may be a first leader that has been replaced.
+        let Some(own) = committed.lineage else { return Ok(()) };
+        self.is_recognized |= known.lineage == Some(own);
+        if self.is_waiting() {
+            if known.lineage == Some(own) || known.lineage.is_none() && !known.has_confirmed {
+                self.awaited.remove(&site);
+            } else if self.objector.replace(site).is_none() {
+                tracing::error!("{}", self.objection(site));
+            }
+        } else if known.lineage > Some(own)
+            && !self.is_recognized
+            && now.since(self.took_office) > self.context.tuning.wait_max
+        {
+            return Err(DiskError::Failed(format!(
+                "{} has data from this site that none of this site's nodes has; restore their disks",
+                self.context.name(site)
+            )));
+        }
+        Ok(())
+    }
+
+    /// `site` has sent a ping under another lineage than its rows here came with.
+    pub fn note_impostor(&mut self, site: SiteId) {
+        if self.impostors.insert(site) {
+            let site = self.context.name(site);
+            tracing::error!(
+                site,
+                "another site has lost its data, or has another cluster's; it is treated as unreachable"
+            );
+        }
+    }
+
+    pub fn advice(&self) -> Option<String> {
+        if let Some(site) = self.objector.filter(|_| self.is_waiting()) {
+            return Some(self.objection(site));
+        }
+        let site = self.context.name(*self.awaited.first()?);
+        Some(format!(
+            "the site has no data, and serves once every other site has confirmed that it never had any. Start {site}, or \
+             mend the link to it"
+        ))
+    }
+
+    fn objection(&self, site: SiteId) -> String {
+        format!(
+            "the site waits for an operator: its disks are empty, but {} remembers that it had data. Stop all its nodes \
+             and put their disks back. If those are gone, restore a backup into a new cluster",
+            self.context.name(site)
+        )
+    }
+}
