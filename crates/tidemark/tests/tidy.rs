@@ -26,7 +26,7 @@ fn no_test_is_switched_off() {
 /// What ARCHITECTURE.md says that each crate must not know.
 #[test]
 fn the_layers_stay_apart() {
-    let layers: [(&str, &[&str]); 8] = [
+    let layers: [(&str, &[&str]); _] = [
         ("base", &[]),
         ("plan", &["base"]),
         ("core", &["base"]),
@@ -35,6 +35,7 @@ fn the_layers_stay_apart() {
         ("harness", &[]),
         ("bench", &["harness"]),
         ("verify", &["harness"]),
+        ("replay", &["harness"]),
     ];
     for (name, allowed) in layers {
         for used in dependencies_of(name).iter().filter_map(|used| used.strip_prefix("tidemark-")) {

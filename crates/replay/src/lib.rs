@@ -1,0 +1,271 @@
+//! The replay test: random SQL on a real cluster under faults, checked against PostgreSQL 15.
+//!
+//! Clients at every site send random transactions (`workload`, `client`) while nodes are killed, paused and cut off
+//! (`faults`). Afterwards every node's rows are read, and the change feeds collected (`feed`). The `judge` then sends the
+//! transactions that committed to PostgreSQL, one at a time in the order of `tidemark.position`, and compares every answer.
+//! The last reads are replayed like any other, so a refused transaction that left a trace makes them differ.
+//!
+//! It sees the cluster only as a user does, so it can be run on any build. docs/replay.md says how.
+
+mod client;
+mod cluster;
+mod faults;
+mod feed;
+mod history;
+mod judge;
+mod layout;
+mod report;
+mod script;
+mod wire;
+mod workload;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use clap::builder::PossibleValuesParser;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::client::Client;
+use crate::cluster::{Cluster, Node};
+use crate::faults::Fault;
+use crate::history::Record;
+use crate::judge::Anomalies;
+use crate::layout::{Holdings, TABLES};
+use crate::script::{Position, Statement};
+use crate::workload::{Dice, Mix, SCHEMA, Workload};
+
+/// However busy the machine, each site must commit this many random requests before the run ends.
+const COMMITS_PER_SITE_MIN: usize = 100;
+
+/// Runs random SQL on a real cluster under faults, and replays what committed on PostgreSQL
+#[derive(clap::Parser)]
+pub struct Options {
+    /// The `tidemark` to test
+    #[arg(long, value_name = "FILE")]
+    program: PathBuf,
+
+    /// For how long clients send and faults strike
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+
+    /// Fixes the faults and each client's choices, but not how the processes interleave
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    seed: u64,
+
+    /// A cluster file [default: crates/replay/cluster.toml]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+
+    /// TOML to merge into the cluster file, such as 'settings.fences = "own"'. It may be given several times
+    #[arg(long, value_name = "TOML")]
+    set: Vec<String>,
+
+    #[arg(long, value_enum, default_value_t = Mix::Everything)]
+    mix: Mix,
+
+    /// Kinds of statement, or features, to leave out
+    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(workload::skippable_names()))]
+    skip: Vec<String>,
+
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Fault::value_variants().to_vec())]
+    faults: Vec<Fault>,
+
+    /// Clients at each site
+    #[arg(long, default_value_t = 4)]
+    clients: usize,
+
+    /// Each node's memory budget
+    #[arg(long, value_name = "MIB", default_value_t = 64)]
+    memory: u64,
+
+    /// The size of the largest value. The largest statement writes four rows for each KiB of it
+    #[arg(long, value_name = "KIB", default_value_t = 1024)]
+    value_size: usize,
+
+    /// How many cases of each kind of anomaly to print
+    #[arg(long, default_value_t = 3)]
+    show: usize,
+}
+
+/// What all clients share.
+struct Run<'a> {
+    options: &'a Options,
+    cluster: &'a Cluster,
+    numbers: AtomicI64,
+    latest: Mutex<Position>,
+    records: Mutex<Vec<Record>>,
+}
+
+/// Prints its progress and findings to stderr. Fails if there is any anomaly, and then keeps the nodes' logs and data.
+pub fn run(options: &Options) -> Result<()> {
+    eprintln!("seed {}", options.seed);
+    let mut cluster = Cluster::start(&options.program, &cluster_file(options)?, SCHEMA, options.memory)?;
+    let verdict = record_and_judge(options, &cluster);
+    verdict.with_context(|| format!("seed {} failed; see {}", options.seed, cluster.keep_folder().display()))
+}
+
+fn record_and_judge(options: &Options, cluster: &Cluster) -> Result<()> {
+    let run = Run { options, cluster, numbers: 1.into(), latest: Mutex::default(), records: Mutex::default() };
+    run.at_each_site(|client| {
+        let request = client.workload.first_rows();
+        client.insist(request)
+    })?;
+    run.load_under_faults()?;
+    run.read_final_state()?;
+    // After the last read, so that the feeds have every write that any read can have seen.
+    let feeds = feed::collect(cluster, &run.latest.lock())?;
+
+    let (records, mut anomalies) = (run.records.into_inner(), Anomalies::default());
+    cluster.panics()?.iter().for_each(|panic| anomalies.add("a node panicked", panic));
+    cluster.run("down")?;
+    let commits = judge::judge(&records, &feeds, &mut anomalies)?;
+    report::print_coverage(&records, &commits);
+    report::print_anomalies(&anomalies, options.show);
+    if !anomalies.0.is_empty() {
+        bail!("{}", Vec::from_iter(anomalies.0.into_keys()).join("; "));
+    }
+    eprintln!("no anomaly");
+    Ok(())
+}
+
+impl Run<'_> {
+    fn load_under_faults(&self) -> Result<()> {
+        let (options, sites, is_over) = (self.options, &self.cluster.topology.sites, &AtomicBool::new(false));
+        let end = Instant::now() + Duration::from_secs(options.seconds);
+        thread::scope(|scope| {
+            for (site, stream) in sites.iter().cycle().zip(1..).take(sites.len() * (options.clients + 1)) {
+                // The first client of each site changes the schema.
+                let changes_schema = stream <= sites.len() as u64;
+                scope.spawn(move || {
+                    let mut client = self.client(self.cluster.nodes_of(site), stream);
+                    while !is_over.load(Ordering::Relaxed) {
+                        if changes_schema { self.change_schema_sometimes(&mut client) } else { client.send_random() }
+                    }
+                    self.records.lock().append(&mut client.records);
+                });
+            }
+            let struck = faults::strike_until(self.cluster, &options.faults, end, self.random(0));
+            is_over.store(true, Ordering::Relaxed);
+            struck
+        })?;
+        self.at_each_site(|client| {
+            let (site, began) = (client.workload.dice.holdings.site, Instant::now());
+            let commits = |records: &[Record]| {
+                let attempts =
+                    records.iter().filter(|record| record.request.site == site).flat_map(|one| &one.attempts);
+                attempts.filter(|attempt| attempt.outcome.position().is_some()).count()
+            };
+            let earlier = commits(&self.records.lock());
+            while earlier + commits(&client.records) < COMMITS_PER_SITE_MIN {
+                ensure!(began.elapsed() < 3 * cluster::RECOVERY_TIME_MAX, "{site} commits next to nothing");
+                client.send_random();
+            }
+            Ok(())
+        })
+    }
+
+    /// All sites together make about two changes a second, or in the bookings mix one in five seconds.
+    fn change_schema_sometimes(&self, client: &mut Client) {
+        thread::sleep(Duration::from_millis(100));
+        let share = if self.options.mix == Mix::Bookings { 0.02 } else { 0.2 };
+        if client.workload.uses("ddl", share / self.cluster.topology.sites.len() as f64) {
+            let request = client.workload.schema_change();
+            client.send(request);
+        }
+    }
+
+    /// Has each site commit one more write, and then reads all that each node holds, after all of those.
+    fn read_final_state(&self) -> Result<()> {
+        self.at_each_site(|client| {
+            let request = client.workload.stamp();
+            client.insist(request)
+        })?;
+        let end = self.latest.lock().clone();
+        self.in_parallel(self.cluster.nodes.iter().map(|node| vec![node]), |client| {
+            for table in &TABLES {
+                let text = format!(
+                    "SELECT {} FROM {} WHERE {{held}} ORDER BY {}",
+                    table.columns,
+                    table.name,
+                    table.key.join(", ")
+                );
+                let statement = client.workload.dice.over_held_rows(table.name, Statement::plain(text));
+                let request = client.workload.read_after(&end, statement);
+                client.insist(request)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn at_each_site(&self, work: impl Fn(&mut Client) -> Result<()> + Sync) -> Result<()> {
+        self.in_parallel(self.cluster.topology.sites.iter().map(|site| self.cluster.nodes_of(site)), work)
+    }
+
+    /// Runs `work` with one client for each list of nodes.
+    fn in_parallel<'a>(
+        &'a self,
+        lists: impl Iterator<Item = Vec<&'a Node>>,
+        work: impl Fn(&mut Client) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let one = |nodes| {
+            let mut client = self.client(nodes, u64::MAX);
+            work(&mut client)?;
+            self.records.lock().append(&mut client.records);
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let threads: Vec<ScopedJoinHandle<_>> = lists.map(|nodes| scope.spawn(|| one(nodes))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a client does not panic"))
+        })
+    }
+
+    fn client<'a>(&'a self, nodes: Vec<&'a Node>, stream: u64) -> Client<'a> {
+        let dice = Dice {
+            random: self.random(stream),
+            holdings: Holdings { topology: &self.cluster.topology, site: &nodes[0].site },
+            request: 0,
+            remembered: HashMap::new(),
+            value_bytes_max: self.options.value_size << 10,
+            numbers: &self.numbers,
+        };
+        let workload = Workload { dice, mix: self.options.mix, skipped: &self.options.skip };
+        Client::new(self.cluster, nodes, workload, &self.latest)
+    }
+
+    fn random(&self, stream: u64) -> ChaCha8Rng {
+        let mut random = ChaCha8Rng::seed_from_u64(self.options.seed);
+        random.set_stream(stream);
+        random
+    }
+}
+
+fn cluster_file(options: &Options) -> Result<String> {
+    let text = match &options.cluster {
+        Some(path) => std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?,
+        None => include_str!("../cluster.toml").into(),
+    };
+    if options.set.is_empty() {
+        return Ok(text);
+    }
+    let mut file: toml::Table = text.parse()?;
+    for addition in &options.set {
+        merge(&mut file, addition.parse().with_context(|| format!("--set {addition}"))?);
+    }
+    Ok(toml::to_string(&file)?)
+}
+
+fn merge(table: &mut toml::Table, addition: toml::Table) {
+    for (key, value) in addition {
+        match (table.get_mut(&key), value) {
+            (Some(toml::Value::Table(inner)), toml::Value::Table(addition)) => merge(inner, addition),
+            (_, value) => drop(table.insert(key, value)),
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Makes random requests: it picks some statements, a way to send them, and settings.
+
+mod dice;
+mod statements;
+
+pub use dice::Dice;
+use rand::seq::IndexedRandom;
+use statements::KINDS;
+
+use crate::script::{Action, Bound, Effect, Position, Request, Statement};
+
+pub const SCHEMA: &str = include_str!("schema.sql");
+
+/// What `--skip` can name, beside the kinds of statement.
+const FEATURES: [&str; 8] =
+    ["ddl", "portal", "row-limit-on-writes", "after", "late-after", "at", "reused-id", "write-under-at"];
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Mix {
+    /// Every kind of statement, sent in every way
+    Everything = 0,
+    /// Mostly single bookings, cancellations and quotes, as in the freight workload, with a little of the rest
+    Bookings = 1,
+}
+
+pub struct Workload<'a> {
+    pub dice: Dice<'a>,
+    pub mix: Mix,
+    pub skipped: &'a [String],
+}
+
+type Exchanges = Vec<Vec<Action>>;
+
+pub fn skippable_names() -> Vec<&'static str> {
+    KINDS.iter().map(|kind| kind.name).chain(FEATURES).collect()
+}
+
+impl Workload<'_> {
+    /// `latest` is the position of some recent commit, at any site.
+    pub fn random_request(&mut self, latest: &Position) -> Request {
+        self.begin_request();
+        let is_lone = self.dice.chance(if self.mix == Mix::Bookings { 0.9 } else { 0.35 });
+        let (count, only_reads) = if is_lone { (1, false) } else { (self.dice.between(2, 4), self.dice.chance(0.3)) };
+        let mut statements = Vec::from_iter((0..count).map(|_| self.statement(only_reads)));
+        let bound = self.add_settings(&mut statements, latest);
+        self.frame(statements, bound)
+    }
+
+    pub fn schema_change(&mut self) -> Request {
+        self.begin_request();
+        let statement = statements::schema_change(&mut self.dice);
+        self.frame(vec![statement], Bound::None)
+    }
+
+    pub fn first_rows(&mut self) -> Request {
+        self.begin_request();
+        let statements = statements::first_rows(&mut self.dice);
+        Request { has_id: true, always_stamps: true, ..self.request("string", vec![vec![Action::Query(statements)]]) }
+    }
+
+    /// Writes nothing but a row with its `tx`.
+    pub fn stamp(&mut self) -> Request {
+        self.begin_request();
+        let query = Action::Query(vec![statements::stamp(&mut self.dice)]);
+        Request { has_id: true, always_stamps: true, ..self.request("string", vec![vec![query]]) }
+    }
+
+    pub fn read_after(&mut self, position: &Position, statement: Statement) -> Request {
+        self.begin_request();
+        let query = Action::Query(vec![set("after", position), Statement { kind: "final-state", ..statement }]);
+        Request { bound: Bound::AtLeast(position.clone()), ..self.request("string", vec![vec![query]]) }
+    }
+
+    /// Whether to use a feature this time.
+    pub fn uses(&mut self, feature: &str, probability: f64) -> bool {
+        assert!(FEATURES.contains(&feature), "{feature} is not listed");
+        self.dice.chance(probability) && !self.is_skipped(feature)
+    }
+
+    fn is_skipped(&self, name: &str) -> bool {
+        self.skipped.iter().any(|skipped| skipped == name)
+    }
+
+    fn begin_request(&mut self) {
+        self.dice.request = self.dice.fresh_numbers(1);
+    }
+
+    fn request(&self, style: &'static str, exchanges: Exchanges) -> Request {
+        let (number, site) = (self.dice.request, self.dice.holdings.site.into());
+        Request { number, site, style, exchanges, has_id: false, always_stamps: false, bound: Bound::None }
+    }
+
+    fn statement(&mut self, only_reads: bool) -> Statement {
+        loop {
+            let kind = KINDS.choose_weighted(&mut self.dice.random, |kind| kind.weights[self.mix as usize]);
+            let kind = kind.expect("the weights are valid");
+            let statement = (kind.make)(&mut self.dice).filter(|_| !self.is_skipped(kind.name));
+            if let Some(statement) = statement.filter(|statement| !only_reads || statement.effect == Effect::Reads) {
+                return Statement { kind: kind.name, ..statement };
+            }
+        }
+    }
+
+    fn add_settings(&mut self, statements: &mut Vec<Statement>, latest: &Position) -> Bound {
+        if self.dice.chance(0.03) {
+            // Short enough to race with the commit.
+            let text = format!("SET statement_timeout = {}", self.dice.between(1, 40));
+            let reference_text = Some("SET statement_timeout = 0".into());
+            statements.insert(0, Statement { kind: "timeout", reference_text, ..Statement::plain(text) });
+        }
+        if self.dice.chance(0.03) {
+            statements.insert(0, set("max_lag", self.dice.pick(&["0", "100ms"]).unwrap_or_default()));
+        }
+        let last = statements.len() - 1;
+        if self.uses("after", 0.04) {
+            statements.insert(0, set("after", latest));
+        } else if self.uses("late-after", 0.03) {
+            // It is in force for one statement, which need be neither the first nor the last.
+            statements.insert(last, set("after", latest));
+            statements.extend([Statement::plain("RESET tidemark.after"), Statement::plain("SELECT 1")]);
+        } else if statements.iter().all(|statement| statement.effect == Effect::Reads) && self.uses("at", 0.04) {
+            statements.insert(0, set("at", latest));
+            return Bound::Exactly(latest.clone());
+        } else {
+            return Bound::None;
+        }
+        Bound::AtLeast(latest.clone())
+    }
+
+    fn frame(&mut self, mut statements: Vec<Statement>, bound: Bound) -> Request {
+        let effect = statements.iter().map(|statement| statement.effect).max();
+        let always_stamps = effect == Some(Effect::Writes);
+        if always_stamps {
+            statements.push(statements::stamp(&mut self.dice));
+        }
+        let is_read_only = effect == Some(Effect::Reads) && self.dice.chance(0.5);
+        let begin = Statement::plain(if is_read_only { "BEGIN READ ONLY" } else { "BEGIN" });
+        let (style, exchanges) = self.choose_style(statements, begin, bound == Bound::None);
+        let has_id = self.dice.chance(0.3);
+        Request { has_id, always_stamps, bound, ..self.request(style, exchanges) }
+    }
+
+    fn choose_style(
+        &mut self,
+        statements: Vec<Statement>,
+        begin: Statement,
+        may_add_portal: bool,
+    ) -> (&'static str, Exchanges) {
+        let end = Statement::plain(if self.dice.chance(0.05) { "ROLLBACK" } else { "COMMIT" });
+        let in_block = |statements| [vec![begin.clone()], statements, vec![end.clone()]].concat();
+        let is_mostly_one_piece = self.mix == Mix::Bookings && self.dice.chance(0.8);
+        let style = self.dice.between(0, if is_mostly_one_piece { 4 } else { 11 });
+        let may_add_portal = may_add_portal && !begin.text.ends_with("ONLY");
+        match style {
+            10 if may_add_portal && self.uses("portal", 1.0) => ("portal", self.beside_portal(statements)),
+            7..=10 => ("block", in_block(statements).into_iter().map(|one| self.alone(one)).collect()),
+            5 => ("block-in-string", vec![vec![Action::Query(in_block(statements))]]),
+            _ if style < 2 || statements.iter().any(is_copy) => ("string", vec![vec![Action::Query(statements)]]),
+            6 => ("flushes", self.with_flushes(statements)),
+            11 if may_add_portal && self.uses("row-limit-on-writes", 0.3) => ("row-limit", self.cut_short(statements)),
+            11 => ("block-in-pipeline", vec![self.pipeline(in_block(statements))]),
+            _ => ("pipeline", vec![self.pipeline(statements)]),
+        }
+    }
+
+    fn bind(&mut self, portal: &'static str, statement: Statement) -> Action {
+        // A statement that has its values written into it is not worth keeping.
+        let is_prepared = self.dice.chance(0.7) && statement.kind != "ddl" && !statement.text.starts_with("SET");
+        let wants_binary = self.dice.chance(0.3) && statement.remember_as.is_none();
+        Action::Bind { portal, statement, is_prepared, wants_binary }
+    }
+
+    fn extended(&mut self, statement: Statement) -> Vec<Action> {
+        vec![self.bind("", statement), Action::Execute { portal: "", row_limit: 0 }]
+    }
+
+    fn pipeline(&mut self, statements: Vec<Statement>) -> Vec<Action> {
+        statements.into_iter().flat_map(|statement| self.extended(statement)).chain([Action::Sync]).collect()
+    }
+
+    fn alone(&mut self, statement: Statement) -> Vec<Action> {
+        match is_copy(&statement) || self.dice.chance(0.5) {
+            true => vec![Action::Query(vec![statement])],
+            false => self.pipeline(vec![statement]),
+        }
+    }
+
+    /// No BEGIN, but the client reads each answer before it sends the Sync that commits.
+    fn with_flushes(&mut self, statements: Vec<Statement>) -> Exchanges {
+        let flushed = statements.into_iter().map(|statement| [self.extended(statement), vec![Action::Flush]].concat());
+        flushed.chain([vec![Action::Sync]]).collect()
+    }
+
+    /// A block that fetches a few more rows from one portal after each of its other statements.
+    fn beside_portal(&mut self, statements: Vec<Statement>) -> Exchanges {
+        let listing = statements::listing(&mut self.dice);
+        let mut exchanges = vec![self.alone(Statement::plain("BEGIN")), vec![self.bind("p", listing), Action::Sync]];
+        for statement in statements {
+            exchanges.push(self.alone(statement));
+            let row_limit = self.dice.between(1, 8) as i32;
+            exchanges.push(vec![Action::Execute { portal: "p", row_limit }, Action::Sync]);
+        }
+        exchanges.push(self.alone(Statement::plain("COMMIT")));
+        exchanges
+    }
+
+    /// A pipeline that starts by fetching only some of the rows of a query that writes.
+    fn cut_short(&mut self, statements: Vec<Statement>) -> Exchanges {
+        let statement = statements::writes_for_each_row(&mut self.dice);
+        let fetch = Action::Execute { portal: "p", row_limit: self.dice.between(1, 8) as i32 };
+        vec![[vec![self.bind("p", statement), fetch], self.pipeline(statements)].concat()]
+    }
+}
+
+/// PostgreSQL accepts a setting with a dot in its name, and ignores it.
+fn set(name: &'static str, value: &str) -> Statement {
+    Statement { kind: name, ..Statement::plain(format!("SET tidemark.{name} = '{value}'")) }
+}
+
+fn is_copy(statement: &Statement) -> bool {
+    statement.text.starts_with("COPY")
+}
