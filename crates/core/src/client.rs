@@ -47,6 +47,11 @@ pub struct Freshness {
 }
 
 impl Freshness {
+    /// Demands that meet both these and `other`.
+    pub fn and(self, other: Self) -> Self {
+        Self { max_lag: self.max_lag.into_iter().chain(other.max_lag).min(), after: self.after.max(other.after) }
+    }
+
     /// The oldest position that will do for a transaction that began at `began`.
     pub(crate) fn floor(self, began: Tick) -> Position {
         let by_lag = self.max_lag.map(|lag| Position::start_of(began - lag, SiteId(0)));

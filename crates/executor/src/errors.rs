@@ -1,5 +1,6 @@
 //! The errors that both the executor and sessions give.
 
+use tidemark_sql::Rights;
 use tidemark_value::{SqlError, sqlstate};
 
 pub fn read_only(what: &str) -> SqlError {
@@ -14,4 +15,17 @@ pub fn too_large(what: &str, bytes_max: usize) -> SqlError {
 pub fn internal(what: &str) -> SqlError {
     SqlError::new(sqlstate::INTERNAL_ERROR, format!("internal error: {what}"))
         .with_hint("This is a bug in Tidemark. Please report it, with the node's log.")
+}
+
+/// For a role that lacks the rights that are `needed`.
+pub fn denied(needed: Rights) -> SqlError {
+    let what = if needed == Rights::Administrator { "change the schema or roles" } else { "write or lock rows" };
+    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
+        .with_hint(format!("That takes a role in {}.", needed.group()))
+}
+
+/// For a prepared statement whose columns are no longer those that its client was told of.
+pub fn result_type_changed() -> SqlError {
+    SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+        .with_hint("The schema has changed. Prepare the statement again.")
 }

@@ -1,16 +1,10 @@
-//! Runs programs for the leader, and makes request ids work.
-//!
-//! A request id is an ordinary row, read and written inside the transaction that it names and holding its answers. So
-//! the id is used up exactly when the transaction commits, survives whatever the transaction survives, and two attempts
-//! that race are put in order like any two writers of one row.
+//! Runs programs for the leader.
 
-use tidemark_base::{Access, Executor, Fragment, Stop, Verdict};
+use tidemark_base::{Access, Executor, Stop, Verdict};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
-use super::program::encode;
-use super::rights::rights_of;
-use super::{End, Program, Read, Report, Run};
-use crate::errors;
+use crate::program::encode;
+use crate::{End, Program, Read, Report, Run, errors, rights_of};
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -34,24 +28,22 @@ impl SqlExecutor {
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
-        let run = Run { engine: &self.engine, answer_bytes_max: ANSWER_BYTES_MAX, keep_notes: false };
+        let rights = match Error::apart(rights_of(program.identity.as_deref(), access))? {
+            // Sessions run a reader's statements on their own node, so this role has only just lost its right to write.
+            // The leader's threads are for writes, and a reader gets none of their time.
+            Ok(Rights::Reader) => return Ok(Report::failed(errors::denied(Rights::Writer))),
+            Ok(rights) => rights,
+            Err(error) => return Ok(Report::failed(error)),
+        };
+        let run = Run { engine: &self.engine, rights, answer_bytes_max: ANSWER_BYTES_MAX, keep_notes: false };
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
-        // A role that may not write has no effects to repeat, and may not fill the disk with ids.
-        if !Error::apart(rights_of(program.identity.as_deref(), access))?.is_ok_and(|rights| rights >= Rights::Writer) {
-            return replay(run, program, access);
-        }
-        // Each role has ids of its own. An id has no zero byte, so with one at its end no key is a prefix of another.
-        let role = program.identity.as_ref().map_or(0, |identity| identity.serial).to_be_bytes();
-        let requests = Fragment::requests(access.placement().owner_of(access.site()));
-        let key = requests.key(&[&role, request_id.as_bytes(), &[0]].concat());
-        if let Some(first) = access.get(&key)? {
-            let answers = program.repeatable.then(|| postcard::from_bytes(&first.value).ok()).flatten();
-            return Ok(Report { answers: answers.unwrap_or_default(), end: End::Repeat(first.position) });
+        let key = request_id.key(program.identity.as_deref(), access);
+        if let Some(report) = request_id.look_up(&key, program.commit, access)? {
+            return Ok(report);
         }
         let report = replay(run, program, access)?;
         if program.commit && matches!(report.end, End::Done) {
-            let answers = if program.repeatable { &report.answers[..] } else { &[] };
-            access.put(key, encode(&answers))?;
+            request_id.record(key, &report.answers, access)?;
         }
         Ok(report)
     }

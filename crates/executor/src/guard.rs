@@ -15,9 +15,8 @@ use tidemark_sql::Rights;
 use tidemark_value::SqlError;
 
 use super::Call;
-use super::rights::denied;
 use super::stopwatch::Stopwatch;
-use crate::errors;
+use crate::errors::{self, denied};
 use crate::panics::in_storage;
 
 const READS_MAX: usize = 256;
@@ -40,7 +39,7 @@ pub struct Guard<'a> {
     stopwatch: Stopwatch,
 }
 
-/// Which rows one call came upon, as far as there is room.
+/// Which rows one call came upon, up to a limit.
 #[derive(Debug, Default)]
 pub struct Notes {
     pub reads: Vec<Read>,

@@ -13,7 +13,7 @@ use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialSte
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
-use crate::rights::Identity;
+use crate::{Identity, RequestId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -22,9 +22,7 @@ pub struct Program {
     /// None is the founder.
     pub identity: Option<Arc<Identity>>,
     pub calls: Vec<Call>,
-    pub request_id: Option<String>,
-    /// Whether a repeat of the request id gets the answers, rather than `55T05`.
-    pub repeatable: bool,
+    pub request_id: Option<RequestId>,
     /// False if the client wants the answers but not the effects.
     pub commit: bool,
 }
@@ -35,6 +33,10 @@ pub struct Call {
     pub statement: Arc<Statement>,
     pub input: Input,
     pub read_only: bool,
+    /// How many rows the client fetches at first, if it has set a limit. No later row may have side effects.
+    pub rows_max: Option<u32>,
+    /// The client has not been told the statement's columns after all, and will be told those of the answer.
+    pub allows_other_columns: bool,
     /// The answer that the client has been given, which every later run must give too.
     pub seen: Option<Digest>,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
@@ -45,16 +47,16 @@ pub struct Call {
 pub struct Statement {
     pub text: String,
     pub parameters: Vec<Type>,
-    /// The types of the columns, if the client has been promised them.
-    pub results: Option<Vec<Type>>,
+    /// The columns of its result, if the client has been promised them.
+    pub results: Option<Vec<Column>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Input {
     Parameters(Vec<Value>),
     Copy(Box<CopyData>),
-    /// In place of a statement. Only the node itself makes such a call.
-    Trial(Box<(Trial, TrialStep)>),
+    /// A step in the validation of a new unique index, instead of a statement. Only the node itself makes such a call.
+    Validation(Box<(Trial, TrialStep)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,10 +88,12 @@ pub enum End {
     },
     /// The request id was used by the transaction at this position. The answers, if any, are its own.
     Repeat(Position),
-    /// This call adds `UNIQUE`, and can go on only once these have passed.
-    Untried {
+    /// The request id was used by the transaction at this position, which had other statements or parameters.
+    RequestIdTaken(Position),
+    /// This call adds a unique index, and can go on only once every site has validated its own rows against it.
+    NeedsValidation {
         call: usize,
-        trials: Vec<Trial>,
+        indexes: Vec<Trial>,
     },
 }
 
@@ -108,7 +112,7 @@ pub struct Answer {
     #[serde(skip)]
     pub won: Option<RowVersion>,
     #[serde(skip)]
-    pub untried: Vec<Trial>,
+    pub unvalidated: Vec<Trial>,
 }
 
 impl Program {
@@ -119,9 +123,13 @@ impl Program {
             identity: None,
             calls: Vec::new(),
             request_id: None,
-            repeatable: false,
             commit: false,
         }
+    }
+
+    /// Other calls, under the same role, time and random seed. It has no request id, and does not commit.
+    pub fn with_calls(&self, calls: Vec<Call>) -> Self {
+        Self { identity: self.identity.clone(), calls, request_id: None, commit: false, ..*self }
     }
 
     /// One call that the node itself makes, with the founder's rights.
@@ -144,10 +152,9 @@ impl Statement {
         self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE"]).is_some()
     }
 
-    /// Whether `columns` are what the client was promised.
-    pub fn fits(&self, columns: Option<&[Column]>) -> bool {
-        let types = columns.unwrap_or_default().iter().map(|column| &column.of);
-        self.results.as_ref().is_none_or(|results| results.iter().eq(types))
+    /// Whether its first word shows that it writes. If not it still may, through a function or `FOR UPDATE`.
+    pub fn is_write(&self) -> bool {
+        self.starts_with(&["INSERT", "UPDATE", "DELETE", "COPY"]).is_some() || self.changes_schema()
     }
 
     pub(crate) fn starts_with(&self, words: &[&'static str]) -> Option<&'static str> {
@@ -158,7 +165,13 @@ impl Statement {
 
 impl Call {
     pub fn new(statement: Arc<Statement>, input: Input) -> Self {
-        Self { statement, input, read_only: false, seen: None, won: None }
+        Self { statement, input, read_only: false, rows_max: None, allows_other_columns: false, seen: None, won: None }
+    }
+
+    /// Whether the client can be given an answer with these `columns`.
+    pub fn fits(&self, columns: Option<&[Column]>) -> bool {
+        let promised = self.statement.results.as_ref().filter(|_| !self.allows_other_columns);
+        promised.is_none_or(|promised| promised == columns.unwrap_or_default())
     }
 
     /// Roughly how much there is to read before any row is touched.
@@ -167,7 +180,7 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
-                Input::Trial(_) => 0,
+                Input::Validation(_) => 0,
             }
     }
 }
@@ -187,13 +200,17 @@ impl Answer {
 
     /// A cryptographic hash, because a collision would commit a transaction on an answer that no longer holds.
     pub fn digest(&self) -> Digest {
-        let digest = ring::digest::digest(&ring::digest::SHA256, &encode(self));
-        *digest.as_ref().first_chunk().expect("a digest has 32 bytes")
+        digest(self)
     }
 }
 
 pub fn footprint(rows: &[Vec<Value>]) -> usize {
     size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
+}
+
+pub(crate) fn digest(value: &impl Serialize) -> Digest {
+    let digest = ring::digest::digest(&ring::digest::SHA256, &encode(value));
+    *digest.as_ref().first_chunk().expect("a digest has 32 bytes")
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -1,14 +1,15 @@
 //! What a program's role may do.
 //!
 //! The role is read inside each run, from the catalog. So the leader takes no session's word for it, and a REVOKE or
-//! DROP ROLE has its place in the serial order: no transaction at a later position has the old rights, on any connection.
+//! DROP ROLE is part of the serial order: no transaction at a later position has the old rights, on any connection.
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::Access;
 use tidemark_sql::{Error, Rights, Role};
 use tidemark_value::{SqlError, sqlstate};
 
-use super::Statement;
+use crate::Statement;
+use crate::errors::denied;
 
 /// A role, as it was when a client proved its password.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,15 +35,7 @@ pub fn check(statement: &Statement, rights: Rights) -> Result<(), SqlError> {
     match rights {
         Rights::Administrator => Ok(()),
         _ if statement.changes_schema() => Err(denied(Rights::Administrator)),
-        Rights::Reader if statement.starts_with(&["INSERT", "UPDATE", "DELETE", "COPY"]).is_some() => {
-            Err(denied(Rights::Writer))
-        }
+        Rights::Reader if statement.is_write() => Err(denied(Rights::Writer)),
         _ => Ok(()),
     }
-}
-
-pub fn denied(needed: Rights) -> SqlError {
-    let what = if needed == Rights::Administrator { "change the schema or roles" } else { "write or lock rows" };
-    SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied to {what}"))
-        .with_hint(format!("That takes a role in {}.", needed.group()))
 }

@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Stop};
 use tidemark_sql::{Engine, Error, Rights, Tag};
-use tidemark_value::{Context, SqlError, sqlstate};
+use tidemark_value::{Context, SqlError};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, rights};
@@ -15,6 +15,8 @@ const BYTES_PER_UNIT: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
     pub engine: &'a Engine,
+    /// Those of the program's role, from [`crate::rights_of`].
+    pub rights: Rights,
     pub answer_bytes_max: usize,
     /// Whether new answers should say which rows they came from.
     pub keep_notes: bool,
@@ -23,27 +25,28 @@ pub struct Run<'a> {
 impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
-        let rights = match Error::apart(rights::rights_of(program.identity.as_deref(), access))? {
-            Ok(rights) => rights,
-            Err(error) => return Ok(Report::failed(error)),
-        };
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
-            let mut guard = Guard::new(access, call, rights);
+            let mut guard = Guard::new(access, call, self.rights);
             if self.keep_notes || call.seen.is_some() {
                 guard.keep_notes();
             }
-            let result = match catch_panic(|| self.call(call, rights, &mut context, &mut guard)) {
+            let result = match catch_panic(|| self.call(call, &mut context, &mut guard)) {
                 Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
+                Err(Error::Stop(stop)) if call.seen.is_some() && is_about_ownership(&stop, &guard) => {
+                    return Ok(Report { answers, end: End::Changed { call: index, reads: guard.into_notes().reads } });
+                }
                 result => Error::apart(result)?,
             };
             if call.seen.is_none() {
                 answer_bytes += result.as_ref().map_or_else(SqlError::footprint, Answer::footprint);
             }
             let end = match (result, call.seen) {
-                (Ok(Answer { untried: trials, .. }), _) if !trials.is_empty() => End::Untried { call: index, trials },
+                (Ok(Answer { unvalidated: indexes, .. }), _) if !indexes.is_empty() => {
+                    End::NeedsValidation { call: index, indexes }
+                }
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
                 (_, Some(_)) => End::Changed { call: index, reads: guard.into_notes().reads },
                 _ if answer_bytes > self.answer_bytes_max => {
@@ -60,20 +63,14 @@ impl Run<'_> {
         Ok(Report { answers, end: End::Done })
     }
 
-    fn call(
-        self,
-        call: &Call,
-        rights: Rights,
-        context: &mut Context,
-        access: &mut dyn Access,
-    ) -> Result<Answer, Error> {
+    fn call(self, call: &Call, context: &mut Context, access: &mut dyn Access) -> Result<Answer, Error> {
         // PostgreSQL refuses these even if they would change no row.
         if call.read_only
             && let Some(verb) = call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER"])
         {
             return Err(errors::read_only(verb).into());
         }
-        rights::check(&call.statement, rights)?;
+        rights::check(&call.statement, self.rights)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let tidemark_sql::Answer { description, rows, tag, notices, won, untried } =
             self.execute(call, context, access)?;
@@ -81,14 +78,13 @@ impl Run<'_> {
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
         }
-        if locks_rows && rights == Rights::Reader {
-            return Err(rights::denied(Rights::Writer).into());
+        if locks_rows && self.rights == Rights::Reader {
+            return Err(errors::denied(Rights::Writer).into());
         }
-        if !call.statement.fits(columns.as_deref()) {
-            let error = SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-            return Err(error.with_hint("The schema has changed. Prepare the statement again.").into());
+        if !call.fits(columns.as_deref()) {
+            return Err(errors::result_type_changed().into());
         }
-        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, untried })
+        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, unvalidated: untried })
     }
 
     fn execute(
@@ -99,7 +95,9 @@ impl Run<'_> {
     ) -> Result<tidemark_sql::Answer, Error> {
         let (text, types) = (&call.statement.text, &call.statement.parameters);
         match &call.input {
-            Input::Parameters(values) => self.engine.execute(text, types, values, context, access),
+            Input::Parameters(values) => {
+                self.engine.execute_portal(text, types, values, call.rows_max, context, access)
+            }
             Input::Copy(copy) => {
                 let mut bad_row = None;
                 let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
@@ -107,12 +105,24 @@ impl Run<'_> {
                 let answer = self.engine.execute_many(text, types, rows, context, access)?;
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))
             }
-            Input::Trial(errand) => {
-                let (trial, step) = &**errand;
-                trial.take(*step, access)?;
+            Input::Validation(validation) => {
+                let (index, step) = &**validation;
+                index.take(*step, access)?;
                 let (description, rows, notices, untried) = Default::default();
                 Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, untried })
             }
         }
+    }
+}
+
+/// Whether `stop` says that a call has come upon rows that this site does not own, or does not hold. If the call had
+/// succeeded before, that is a changed answer like any other: say an UPDATE that matched no row, and now matches a copy.
+///
+/// Reading a report copy is different. The same call is allowed until the transaction writes, so no retry would help.
+fn is_about_ownership(stop: &Stop, access: &dyn Access) -> bool {
+    match *stop {
+        Stop::NotOwned(_) => true,
+        Stop::NotHeld(fragment) => access.placement().holding(access.site(), fragment).is_none(),
+        _ => false,
     }
 }

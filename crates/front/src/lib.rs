@@ -1,27 +1,22 @@
-//! The front door: the PostgreSQL protocol and client sessions.
+//! The front door: clients' sockets, their logins, and the threads that their sessions run on.
 //!
-//! A session gathers a client's statements into a program, and runs nothing until the client needs an answer. If that
-//! moment is the transaction's end, the program runs in one piece: on this node's view if it cannot write, and else at
-//! the leader, through [`SqlExecutor`]. If the moment comes earlier, the statements run on a snapshot, and at COMMIT
-//! the leader runs them again and compares their answers with those that the client saw.
-//!
-//! To follow a booking, read `listener`, which takes a connection through `protocol::login`; then `session`, which notes
-//! its statements and chooses where they run; then `program`, which is what runs, here or at the leader. `memory`,
-//! `shedding` and `panics` keep one client from harming the rest. `index_builder` and `trial` are the node's own clients.
+//! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
+//! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `shedding` refuses
+//! work when these threads cannot keep up. `index_builder` and `validation_lease` are the node's own clients.
 
 mod accounts;
 mod backend;
 mod config;
+mod connection;
 mod index_builder;
 mod listener;
 mod protocol;
 mod registry;
-mod session;
 mod shared;
 mod shedding;
 mod tally;
-mod trial;
 mod unauthenticated;
+mod validation_lease;
 
 pub use accounts::founder_verifier;
 pub use backend::{Backend, Submitted};

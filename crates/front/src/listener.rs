@@ -9,22 +9,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_session::{Location, Login};
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::accounts::Account;
+use crate::connection::run_session;
 use crate::index_builder::build_indexes;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
 use crate::registry::Registration;
-use crate::session::{Login, Session};
 use crate::settings::Settings;
 use crate::shared::Front;
 use crate::tally::LoginOutcome;
-use crate::trial::end_abandoned_trials;
 use crate::unauthenticated::{ConnectionLimiter, LogThrottle, Metered, Origin, PendingConnection};
+use crate::validation_lease::end_abandoned_validations;
 use crate::{Backend, FrontConfig, SqlExecutor, errors};
 
 /// Connections beyond the limit that are still accepted, to take a cancel request or to explain the refusal.
@@ -53,7 +54,7 @@ pub async fn serve(
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
-    background.spawn(end_abandoned_trials(front.backend.clone()));
+    background.spawn(end_abandoned_validations(front.backend.clone()));
     let mut connections = JoinSet::new();
     let capacity = front.limits.connections_max + SPARE_CONNECTIONS;
     let limiter = ConnectionLimiter::new("client", capacity);
@@ -92,7 +93,7 @@ async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: Tcp
     let mut socket = Socket::new(Metered::new(stream, &pending), &front.memory);
     // Boxed, so that the many idle connections do not each keep room for a login.
     match Box::pin(admit(&front, &mut socket, pending)).await {
-        Ok((login, registration)) => Session::new(front, socket, registration, login).run().await,
+        Ok((login, registration)) => run_session(front, socket, registration, login).await,
         Err(hangup) => socket.hang_up(hangup).await,
     }
 }
@@ -142,7 +143,10 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let settings = Settings::at_startup(&parameters)?;
     let registration = front.registry.register(front.limits.connections_max).ok_or_else(|| refuse_as_full(front))?;
     front.tally.count_login(LoginOutcome::Accepted);
-    Ok((Login { user, identity: identity.map(Arc::new), position, settings, plan, site }, registration))
+    Ok((
+        Login { user, identity: identity.map(Arc::new), position, settings, location: Location { plan, site } },
+        registration,
+    ))
 }
 
 fn refuse_as_full(front: &Front) -> Hangup {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_session::Shared;
 use tokio::sync::Semaphore;
 
 use crate::accounts::Accounts;
@@ -13,11 +14,12 @@ use crate::{Backend, FrontConfig, Limits, LogThrottle, SqlExecutor, Tally};
 
 pub struct Front {
     pub backend: Arc<dyn Backend>,
-    pub executor: Arc<SqlExecutor>,
+    pub sessions: Arc<Shared>,
     pub limits: Limits,
     pub memory: Arc<Memory>,
-    /// A turn for each statement that computes on a thread of its own.
-    pub long_runs: Arc<Semaphore>,
+    /// A permit for each background thread of the pool for reads, and likewise for writes.
+    pub read_threads: Arc<Semaphore>,
+    pub write_threads: Arc<Semaphore>,
     pub shedding: Arc<Shedding>,
     pub tally: Arc<Tally>,
     pub registry: Arc<Registry>,
@@ -29,11 +31,13 @@ pub struct Front {
 
 impl Front {
     pub fn new(backend: Arc<dyn Backend>, executor: Arc<SqlExecutor>, config: FrontConfig) -> Self {
+        let memory = Memory::new(config.limits.memory_bytes_max);
         Self {
             backend,
-            executor,
-            memory: Memory::new(config.limits.memory_bytes_max),
-            long_runs: Arc::new(Semaphore::new(config.limits.long_runs_max)),
+            sessions: Arc::new(Shared { executor, limits: config.limits.clone(), memory: memory.clone() }),
+            memory,
+            read_threads: Arc::new(Semaphore::new(config.limits.long_runs_max)),
+            write_threads: Arc::new(Semaphore::new(config.limits.long_runs_max)),
             registry: config.connections.0.clone(),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_base::{Fragment, Placement, Position, SiteId, Stop};
 use tidemark_core::Refusal;
-pub use tidemark_executor::errors::{internal, read_only, too_large};
+pub use tidemark_executor::errors::{internal, read_only, result_type_changed, too_large};
 use tidemark_value::{SqlError, sqlstate};
 
 /// `here` is this node's site.
@@ -78,6 +78,13 @@ pub fn already_committed(position: Position) -> SqlError {
     SqlError::new(sqlstate::ALREADY_COMMITTED, message).with_detail(position.to_string())
 }
 
+pub fn request_id_taken(position: Position) -> SqlError {
+    let message = "this request id belongs to a transaction with other statements or parameters";
+    SqlError::new(sqlstate::REQUEST_ID_TAKEN, message)
+        .with_detail(format!("That transaction committed at position {position}."))
+        .with_hint("Nothing was written. Give each request an id of its own, and repeat a request exactly.")
+}
+
 /// `number` counts the transaction's statements from 1.
 pub fn answer_changed(number: usize, row: Option<String>) -> SqlError {
     let culprit = row.map_or_else(String::new, |row| format!(" of {row}"));
@@ -92,6 +99,11 @@ pub fn answer_changed(number: usize, row: Option<String>) -> SqlError {
 pub fn in_failed_transaction() -> SqlError {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     SqlError::new(sqlstate::IN_FAILED_SQL_TRANSACTION, message)
+}
+
+pub fn too_many(what: &str, count_max: usize) -> SqlError {
+    SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, format!("a connection may have at most {count_max} {what}"))
+        .with_hint("Close those that are no longer used.")
 }
 
 /// Rounded up, because a lag must never be understated.
@@ -109,7 +121,7 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
         Stop::NotHeld(fragment) => {
             let message = format!("site {here} holds no copy of {} that this transaction may use", rows(fragment));
             SqlError::new(sqlstate::NO_COPY_HELD, message).with_hint(format!(
-                "Connect to {}. tidemark.copies lists what is held here; report copies serve only read-only transactions.",
+                "Connect to {}. tidemark.copies lists what is held here; a transaction that reads a report copy may not write.",
                 writers(fragment)
             ))
         }

@@ -1,14 +1,48 @@
-//! A client's session and transactions, without I/O.
+//! A client's session and its transactions, without I/O.
+//!
+//! A session collects a client's statements into a program, and runs nothing until the client needs an answer. If that
+//! moment is the transaction's end, the program runs in one piece: on this node's view if it cannot write, and else at
+//! the leader. If the moment comes earlier, the statements run on a snapshot, and at COMMIT the leader runs them again
+//! and compares their answers with those that the client saw.
+//!
+//! Sockets, clocks, threads and the node are behind [`Host`], so the server and the simulator run the same code.
+//!
+//! | type | what it owns |
+//! | --- | --- |
+//! | [`Session`] | The parts below. It interprets the client's messages. |
+//! | `Statements`, `Portals` | Prepared statements, and those that have been bound to parameters. |
+//! | `ScopedSettings` | The settings, and what COMMIT or ROLLBACK will make of them. |
+//! | `Replies` | The output, with a gap for each answer that is not known yet. |
+//! | `Block` | Whether the client is inside BEGIN...COMMIT, and its `Transaction`. |
+//! | `Transaction` | The calls, and the state machine that decides where they run and what came of them. |
+//! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
+//! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
+mod block;
+mod describe;
 pub mod errors;
+mod history;
+mod host;
+mod job;
 mod limits;
 pub mod memory;
+mod portals;
 pub mod protocol;
+mod replies;
+mod runner;
+mod scoped_settings;
+mod session;
 pub mod settings;
+mod statements;
+mod transaction;
+mod validation;
 
+pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
 pub use limits::Limits;
+pub use session::{Login, Session};
 use tidemark_core::Request;
 use tidemark_executor::{Input, Program};
+pub use validation::validation_step;
 
 /// Asks the leader to run `program`, with no demands on freshness or time.
 pub fn request_for(program: &Program) -> Request {

@@ -15,7 +15,7 @@ pub struct Limits {
     pub answer_bytes_max: usize,
     /// Prepared statements, and also portals, on one connection.
     pub statements_max: usize,
-    /// How many long statements may compute at once, each on a thread of its own.
+    /// How many long statements may compute at once in each of the two pools of background threads, for reads and for writes.
     pub long_runs_max: usize,
     /// How long a statement without a `statement_timeout` may compute.
     pub run_time_max: Duration,

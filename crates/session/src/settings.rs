@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidemark_base::Position;
 use tidemark_core::Freshness;
-use tidemark_value::{Result, SqlError, sqlstate};
+use tidemark_sql::Column;
+use tidemark_value::{Result, SqlError, Type, sqlstate};
 
 const VALUE_BYTES_MAX: usize = 1024;
 const CUSTOM_SETTINGS_MAX: usize = 100;
@@ -23,9 +24,18 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_read_only: bool,
+    /// `client_min_messages`.
+    pub notice_level: NoticeLevel,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
 }
+
+/// The least severity of the notices that a client wants, as an index into [`SEVERITIES`].
+#[derive(Clone, Copy, Debug)]
+pub struct NoticeLevel(Option<usize>);
+
+/// From the least to the most important. `INFO` is sent whatever the level.
+const SEVERITIES: [&str; 5] = ["log", "notice", "warning", "error", "info"];
 
 /// A setting that every connection has.
 pub struct Known {
@@ -101,6 +111,22 @@ impl Known {
     }
 }
 
+impl NoticeLevel {
+    fn of(severity: &str) -> Self {
+        Self(SEVERITIES.iter().position(|known| known.eq_ignore_ascii_case(severity)))
+    }
+
+    pub fn shows(self, severity: &str) -> bool {
+        Self::of(severity).0 >= self.0
+    }
+}
+
+impl Default for NoticeLevel {
+    fn default() -> Self {
+        Self::of("notice")
+    }
+}
+
 impl Settings {
     /// The settings that a client asks for in its startup message, directly or in `options`.
     pub fn at_startup(parameters: &BTreeMap<String, String>) -> Result<Self> {
@@ -135,6 +161,9 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
             "default_transaction_read_only" => self.default_read_only = parse_bool(name, value)?,
+            "client_min_messages" => {
+                self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
+            }
             _ => self.set_other(name, value)?,
         }
         Ok(())
@@ -168,15 +197,6 @@ impl Settings {
         })
     }
 
-    /// Whether `client_min_messages` lets a notice of this level through.
-    pub fn shows_notice(&self, level: &str) -> bool {
-        let rank = |level: &str| {
-            let rising = ["log", "notice", "warning", "error", "info"];
-            rising.iter().position(|known| known.eq_ignore_ascii_case(level))
-        };
-        rank(level) >= rank(self.others.get("client_min_messages").map_or("notice", String::as_str))
-    }
-
     fn set_other(&mut self, name: &str, value: &str) -> Result<()> {
         let name: Cow<str> = match known(name) {
             Some(Known { name, kind: Kind::Free(_), .. }) => (*name).into(),
@@ -208,6 +228,15 @@ impl Settings {
 
 pub fn known(name: &str) -> Option<&'static Known> {
     KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
+}
+
+/// The columns of SHOW. No name means `ALL`.
+pub fn columns(name: Option<&str>) -> Vec<Column> {
+    let column = |name: &str| Column::new(name, Type::Text);
+    match name {
+        Some(name) => vec![column(known(name).map_or(name, |known| known.name))],
+        None => ["name", "setting", "description"].map(column).into(),
+    }
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

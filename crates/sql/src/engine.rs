@@ -68,7 +68,22 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
-        self.execute_many(text, types, [values], context, access)
+        self.execute_portal(text, types, values, None, context, access)
+    }
+
+    /// As [`Self::execute`], for a client that fetches `rows_max` rows at first and may never ask for the rest. All the
+    /// rows are computed now, so a query that would write after the last of those gets `0A000`.
+    pub fn execute_portal(
+        &self,
+        text: &str,
+        types: &[Type],
+        values: &[Value],
+        rows_max: Option<u32>,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<Answer> {
+        let plan = self.plan(text, types, access)?;
+        run::run(&plan, &self.founder, [values], rows_max, context, access)
     }
 
     /// Runs the `insert` of a [`crate::Command::CopyIn`] for each of `rows`, whose values have the `types` that its
@@ -82,7 +97,7 @@ impl Engine {
         access: &mut dyn Access,
     ) -> Result<Answer> {
         let plan = self.plan(text, types, access)?;
-        run::run(&plan, &self.founder, rows, context, access)
+        run::run(&plan, &self.founder, rows, None, context, access)
     }
 
     fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {

@@ -63,6 +63,8 @@ conditions! {
     CHANGES_TRIMMED = b"55T04",
     /// A transaction with this request id has already committed.
     ALREADY_COMMITTED = b"55T05",
+    /// The request id was used by a transaction with other statements or parameters.
+    REQUEST_ID_TAKEN = b"55T06",
 
     SUCCESSFUL_COMPLETION = b"00000",
     WARNING = b"01000",

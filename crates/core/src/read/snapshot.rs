@@ -3,12 +3,12 @@
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Fragment, Moment, Placement, Position, SiteId, Stop, Workload};
 
 use super::{Answer, Pin, ReadRequest, View};
 use crate::run::{Run, WriteSet};
 use crate::site::Limit;
-use crate::{Budget, Refusal};
+use crate::{Budget, Freshness, Refusal};
 
 /// Statements that all read at one position, whose versions are kept for as long as this is.
 pub struct Snapshot {
@@ -16,6 +16,7 @@ pub struct Snapshot {
     can_write: bool,
     anchor: Anchor,
     writes: WriteSet,
+    report_copy_read: Option<Fragment>,
     newest_seen: Position,
     seen: Vec<(Bytes, Position)>,
 
@@ -54,6 +55,7 @@ impl Snapshot {
             can_write,
             anchor: Anchor::default(),
             writes: WriteSet::default(),
+            report_copy_read: None,
             newest_seen: Position::MIN,
             seen: Vec::new(),
 
@@ -75,6 +77,17 @@ impl Snapshot {
     /// complete through the snapshot's position. It does so until the copy counts as stalled, or until `moment`.
     pub fn hold_until(&mut self, moment: Moment) {
         self.hold_until = moment;
+    }
+
+    /// Replaces the client's demands, and the memory pool that it draws on. If its position no longer meets those demands, the next statement gets [`Step::Wait`],
+    /// and it starts again from a newer view.
+    pub fn require(&mut self, freshness: Freshness, workload: Workload) {
+        (self.request.freshness, self.request.workload) = (freshness, workload);
+    }
+
+    /// Lets it write again after statements that were run only to find its position, and whose answers nobody saw.
+    pub fn forget_report_copies(&mut self) {
+        self.report_copy_read = None;
     }
 
     /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.
@@ -99,6 +112,7 @@ impl Snapshot {
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
+        run.report_copy_read = before.report_copy_read;
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
@@ -128,6 +142,7 @@ impl Snapshot {
             (Ok(value), Ok(())) => {
                 let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered };
+                self.report_copy_read = run.report_copy_read;
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
                 Step::Done(value)

@@ -67,6 +67,8 @@ pub(crate) struct Run<'a> {
     now: Moment,
     budget: Budget<'a>,
     pub can_write: bool,
+    /// A report copy that a snapshot has read. Its transaction may then write nothing.
+    pub report_copy_read: Option<Fragment>,
     pub at: Position,
     pub writes: WriteSet,
     pub reads: Reads,
@@ -134,6 +136,7 @@ impl<'a> Run<'a> {
             now,
             budget,
             can_write: true,
+            report_copy_read: None,
             at: if discipline == Discipline::Optimistic { Position::MAX } else { frontier.next_position() },
             writes: WriteSet::default(),
             reads: Reads::default(),
@@ -170,9 +173,17 @@ impl<'a> Run<'a> {
         Ok(Ran { result, writes, reads, memo, newest_seen, limit, spent })
     }
 
-    fn readable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
-        let holding = self.view.context.holding(fragment);
-        holding.filter(|holding| !self.can_write || holding.mode != Mode::Report).ok_or(Stop::NotHeld(fragment))
+    /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows
+    /// whether it is one of those as it goes. A run at the leader is never one.
+    fn readable(&mut self, fragment: Fragment) -> Result<&'a Holding, Stop> {
+        let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
+        if holding.mode == Mode::Report {
+            if self.discipline != Discipline::Snapshot || !self.writes.is_empty() {
+                return Err(Stop::NotHeld(fragment));
+            }
+            self.report_copy_read = Some(fragment);
+        }
+        Ok(holding)
     }
 
     /// Notes that `keys` were read, and keeps the read rule for them.
@@ -248,6 +259,9 @@ impl<'a> Run<'a> {
         }
         let holding = self.view.context.holding(fragment).filter(|holding| holding.is_writable());
         let holding = holding.ok_or(Stop::NotOwned(fragment))?;
+        if let Some(report_copy) = self.report_copy_read {
+            return Err(Stop::NotHeld(report_copy));
+        }
         let before = match self.writes.version_before(&key) {
             Some(known) => known,
             None => self.committed(holding, &key)?.map(|row| row.version),
@@ -297,7 +311,10 @@ impl Access for Run<'_> {
     }
 
     fn owners(&self, table: TableId) -> Vec<OwnerId> {
-        self.placement().owners().filter(|&owner| self.readable(Fragment { table, owner }).is_ok()).collect()
+        self.placement()
+            .owners()
+            .filter(|&owner| self.view.context.holding(Fragment { table, owner }).is_some())
+            .collect()
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Direction, Fragment};
+use tidemark_base::{Direction, Fragment, Mode};
 use tidemark_value::{Context, Value};
 
 use super::table::{column, name_checks};
@@ -106,7 +106,12 @@ fn too_many_parts() -> SqlError {
 
 /// For a constraint that any older row would break.
 fn require_no_rows(table: &Table, violation: Error, catalog: &mut Catalog) -> Result {
-    let held = catalog.access.owners(table.id);
+    let (placement, site) = (catalog.access.placement(), catalog.access.site());
+    let mut held = catalog.access.owners(table.id);
+    // A transaction that writes may not read a report copy.
+    held.retain(|&owner| {
+        placement.holding(site, Fragment { table: table.id, owner }).is_some_and(|held| held.mode != Mode::Report)
+    });
     for &owner in &held {
         if !catalog.access.scan(&Fragment { table: table.id, owner }.span(), Direction::Forward, 1)?.rows.is_empty() {
             return Err(violation);

@@ -30,8 +30,8 @@ impl<'run> Machine<'run> {
         for pieces in pieces.chunk_by(|one, next| owner_of(one) == owner_of(next)) {
             let (owner, mut held) = (owner_of(&pieces[0]), Held::new(self.memory));
             let spans: Vec<_> = pieces.iter().map(|piece| index.entries_in(piece.span())).collect();
-            let progress =
-                indexing::progress(index, owner, self.access).map_err(|error| refused(error, reading.writing))?;
+            let progress = indexing::progress(index, owner, self.access)
+                .map_err(|error| refused(error, reading.writes_named_owners()))?;
             let scanned = match progress.stage {
                 Stage::Built => None,
                 Stage::Building | Stage::Failed => {

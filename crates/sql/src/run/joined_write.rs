@@ -37,8 +37,12 @@ impl<'run> Machine<'run> {
             keys.push(key);
             rows.push(&mut joined.slots.iter().map(|&slot| machine.slot(slot).clone()).collect::<Values>())
         });
+        // What is held, and yet may not be read, is a report copy.
+        let is_held = |fragment| self.access.placement().holding(self.access.site(), fragment).is_some();
         read.map_err(|error| match error {
-            Error::Stop(Stop::NotHeld(fragment)) if fragment.table == write.table.id => Stop::NotOwned(fragment).into(),
+            Error::Stop(Stop::NotHeld(fragment)) if fragment.table == write.table.id && !is_held(fragment) => {
+                Stop::NotOwned(fragment).into()
+            }
             other => other,
         })?;
         let matches: Vec<_> = keys.iter().zip(&rows.rows).collect();

@@ -42,7 +42,7 @@ pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
 use snapshot::Snapshots;
 
-use crate::error::{Checked, Error, Result, fail, sqlstate};
+use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::{Answer, Description, Notice, RowVersion, Tag, Trial, ddl, role};
@@ -88,6 +88,8 @@ struct Machine<'run> {
     untried: Vec<Trial>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
     compared: Option<RowVersion>,
+    /// How many more rows of the result the client is sure to fetch, if it has set a limit.
+    rows_left: Option<u32>,
 }
 
 /// Runs `plan` once for each set of parameters.
@@ -95,11 +97,12 @@ pub fn run(
     plan: &Plan,
     founder: &str,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
+    rows_max: Option<u32>,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
     let memory = Cell::new(0);
-    let mut machine = Machine { founder, ..Machine::new(plan, context, access, &memory) };
+    let mut machine = Machine { founder, rows_left: rows_max, ..Machine::new(plan, context, access, &memory) };
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let run_all = |machine: &mut Machine<'_>| {
@@ -172,6 +175,7 @@ impl<'run> Machine<'run> {
             notices_held: Held::new(memory),
             untried: Vec::new(),
             compared: None,
+            rows_left: None,
         }
     }
 
@@ -179,7 +183,12 @@ impl<'run> Machine<'run> {
         let action = &self.plan.action;
         match action {
             Action::Data(data) | Action::Copy(data) => {
-                *count += self.data(data, ALL, &mut |_, row| result.push(row))?;
+                // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.
+                self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
+                *count += self.data(data, ALL, &mut |machine, row| {
+                    machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
+                    result.push(row)
+                })?;
                 Ok(match data {
                     _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
                     Data::Select(_) => Tag::Select(*count),
@@ -211,6 +220,10 @@ impl<'run> Machine<'run> {
 
     /// Returns how many rows it selected or wrote. A query stops after `wanted`.
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
+        if self.rows_left == Some(0) && matches!(data, Data::Write(_)) {
+            let hint = "Nothing was written. Fetch all the rows at once, or put a LIMIT in the query.";
+            return Err(unsupported("a query that goes on writing beyond the row limit of its portal", hint).into());
+        }
         let mut run = |machine: &mut Self| match data {
             Data::Select(select) => machine.select(select, wanted, sink),
             Data::Write(write) => machine.write(write, sink),

@@ -87,7 +87,7 @@ impl<'run> Machine<'run> {
     }
 
     pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
-        match self.visible_row(key).map_err(|error| refused(error, reading.writing))? {
+        match self.visible_row(key).map_err(|error| refused(error, reading.writes_named_owners()))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
         }
@@ -101,8 +101,9 @@ impl<'run> Machine<'run> {
             // Asking only for the rows still wanted never reads too far, but is slow if the filter passes few. So
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
-            let page =
-                self.visible_page(&span, reading.direction, limit).map_err(|error| refused(error, reading.writing))?;
+            let page = self
+                .visible_page(&span, reading.direction, limit)
+                .map_err(|error| refused(error, reading.writes_named_owners()))?;
             read += page.rows.len() as u64;
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
             let mut held = Held::new(self.memory);
@@ -139,6 +140,14 @@ impl<'run> Machine<'run> {
             return Ok(0);
         }
         visit(self, key)
+    }
+}
+
+impl Reading<'_> {
+    /// Whether a copy that it may not read is one that it asked to write. One that names no owner only comes upon report
+    /// copies on its way, and is refused for reading those.
+    pub fn writes_named_owners(&self) -> bool {
+        self.writing && self.scan.probes.iter().all(|probe| probe.owner.is_some())
     }
 }
 

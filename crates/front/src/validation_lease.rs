@@ -1,4 +1,7 @@
-//! The transactions that begin, keep and end the trial of a unique index. [`tidemark_sql::Trial`] says what that is.
+//! Keeps the validation of a new unique index going for as long as its session lives, and clears it away afterwards.
+//!
+//! While it is being validated an index refuses some writes, so it must not outlast a node that dies. Its session
+//! therefore renews a lease in the catalog, and any node ends a validation whose lease has run out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Backend;
 
-use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_session::validation_step;
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A lease that has not been written for this long belongs to a session that is gone.
@@ -21,11 +24,8 @@ const LEASE: Duration = Duration::from_secs(8);
 /// One refusal may be only a failover.
 const REFUSALS_MAX: usize = 2;
 
-/// Keeps a trial going. Dropping it ends the trial, however the transaction or the connection ends.
+/// Dropping it ends the validation, however the transaction or the connection ends.
 pub struct Lease {
-    pub trial: Trial,
-    /// How often its transaction has had to wait for it.
-    pub waits: usize,
     /// Those since the last renewal.
     refusals: Arc<Mutex<Vec<Refusal>>>,
     held: oneshot::Sender<()>,
@@ -33,52 +33,47 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(trial: Trial, backend: Arc<dyn Backend>) -> Self {
+    pub fn start(index: Trial, backend: Arc<dyn Backend>) -> Self {
         let ((held, mut dropped), refusals) = (oneshot::channel(), Arc::<Mutex<Vec<_>>>::default());
-        let (kept, noted) = (trial.clone(), refusals.clone());
+        let noted = refusals.clone();
         let keeper = tokio::spawn(async move {
             while timeout(RENEW_INTERVAL, &mut dropped).await.is_err() {
-                match backend.run(&program(&kept, TrialStep::Renew)).await {
+                match backend.run(&validation_step(&index, TrialStep::Renew)).await {
                     Outcome::Refused(refusal) if noted.lock().len() < REFUSALS_MAX => noted.lock().push(refusal),
                     Outcome::Finished(_) => noted.lock().clear(),
                     Outcome::Refused(_) | Outcome::Unknown => {}
                 }
             }
-            backend.run(&program(&kept, TrialStep::End)).await;
+            backend.run(&validation_step(&index, TrialStep::End)).await;
         });
-        Self { trial, waits: 0, refusals, held, keeper }
+        Self { refusals, held, keeper }
     }
 
     /// Why it cannot be renewed: most likely a site is away, whose verdict would not come either.
-    pub fn trouble(&self) -> Option<Refusal> {
+    pub fn refusal(&self) -> Option<Refusal> {
         self.refusals.lock().get(REFUSALS_MAX - 1).cloned()
     }
 
-    /// As dropping it, but waits until the trial has ended or must be left to run out.
+    /// As dropping it, but waits until the validation has ended or must be left to run out.
     pub async fn end(self) {
         drop(self.held);
         let _ = self.keeper.await;
     }
 }
 
-/// Ends the trials whose sessions are gone. Never returns.
-pub async fn end_abandoned_trials(backend: Arc<dyn Backend>) {
+/// Ends the validations whose sessions are gone. Never returns.
+pub async fn end_abandoned_validations(backend: Arc<dyn Backend>) {
     let mut since: Vec<(Position, Moment)> = Vec::new();
     loop {
         // At random, so that seldom do two nodes end the same one.
         sleep(RENEW_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         let (before, now) = (std::mem::take(&mut since), backend.now());
-        for (trial, written) in backend.list(Trial::all) {
+        for (index, written) in backend.list(Trial::all) {
             let seen = before.iter().find(|(position, _)| *position == written).map_or(now, |&(_, seen)| seen);
             since.push((written, seen));
             if now.since(seen) >= LEASE {
-                backend.run(&program(&trial, TrialStep::End)).await;
+                backend.run(&validation_step(&index, TrialStep::End)).await;
             }
         }
     }
-}
-
-pub fn program(trial: &Trial, step: TrialStep) -> Program {
-    let input = Input::Trial(Box::new((trial.clone(), step)));
-    Program::of(Call::new(Statement::plain(""), input))
 }

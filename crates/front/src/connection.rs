@@ -1,0 +1,197 @@
+//! A client's connection once it has logged in: the sockets, clocks and threads behind its session.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use tidemark_base::{Moment, Workload};
+use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
+use tidemark_sql::Trial;
+use tidemark_value::{SqlError, Timestamp, sqlstate};
+use tokio::time::sleep;
+
+use crate::Submitted;
+use crate::protocol::{Frame, Hangup, Socket, reply};
+use crate::registry::Registration;
+use crate::shared::Front;
+use crate::validation_lease::Lease;
+
+struct Connection {
+    front: Arc<Front>,
+    socket: Socket,
+    registration: Registration,
+    location: Location,
+}
+
+/// Runs the client's session, and closes the connection when that ends.
+pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Registration, login: Login) {
+    reply::backend_key(&mut socket.output, registration.key);
+    let (shared, location) = (front.sessions.clone(), login.location.clone());
+    let mut session = Session::new(Connection { front, socket, registration, location }, shared, login);
+    let (hangup, unsent) = session.run().await;
+    let socket = &mut session.host().socket;
+    socket.output.extend(unsent);
+    socket.hang_up(hangup).await;
+}
+
+impl Connection {
+    /// Completes if the client sends a cancel request or leaves.
+    async fn cancelled(&mut self) -> Cancelled {
+        tokio::select! {
+            () = self.registration.signals.cancelled() => Cancelled,
+            () = self.socket.closed() => Cancelled,
+        }
+    }
+}
+
+impl Host for Connection {
+    type Lease = Lease;
+
+    fn now(&self) -> Moment {
+        self.front.backend.now()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Timestamp::from_unix_micros(since_epoch.as_micros() as i64)
+    }
+
+    fn random(&mut self) -> u64 {
+        rand::random()
+    }
+
+    fn next_message(&mut self) -> Result<Option<Frame>, Hangup> {
+        self.socket.buffered_frame(self.front.limits.message_bytes_max)
+    }
+
+    async fn receive(&mut self, idle_max: Option<Duration>) -> Result<bool, Hangup> {
+        tokio::select! {
+            biased;
+            () = self.registration.signals.closing() => {
+                Err(SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into())
+            }
+            filled = self.socket.fill() => filled.map(|()| true),
+            () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
+        }
+    }
+
+    async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup> {
+        // Only the end of the login is ever waiting there. The one buffer is lent to the socket, to save a copy.
+        bytes.splice(..0, std::mem::take(&mut self.socket.output));
+        self.socket.output = std::mem::take(bytes);
+        let sent = self.socket.flush(self.front.limits.stall_max).await;
+        *bytes = std::mem::take(&mut self.socket.output);
+        sent
+    }
+
+    fn take_cancel_request(&mut self) -> bool {
+        self.registration.signals.take_cancel()
+    }
+
+    async fn yield_now(&mut self) {
+        tokio::task::coop::consume_budget().await;
+    }
+
+    fn view(&self) -> Option<Arc<View>> {
+        self.front.backend.view()
+    }
+
+    async fn await_view(&mut self, seen: Option<&Arc<View>>, time_max: Duration) -> Result<(), Cancelled> {
+        let mut views = self.front.backend.views().clone();
+        let is_newer = |view: &Option<Arc<View>>| view.as_ref().map(Arc::as_ptr) != seen.map(Arc::as_ptr);
+        tokio::select! {
+            true = async { views.wait_for(is_newer).await.is_ok() } => Ok(()),
+            () = sleep(time_max) => Ok(()),
+            cancelled = self.cancelled() => Err(cancelled),
+        }
+    }
+
+    async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled> {
+        let signals = self.registration.signals.clone();
+        tokio::select! {
+            () = sleep(time) => Ok(()),
+            () = signals.closing() => Err(Cancelled),
+            cancelled = self.cancelled() => Err(cancelled),
+        }
+    }
+
+    async fn run_in_background<T: Send + 'static>(
+        &mut self,
+        pool: Workload,
+        time_max: Duration,
+        work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
+    ) -> Result<T, Interruption> {
+        let (front, stop) = (self.front.clone(), StopOnDrop::default());
+        let is_stopped = stop.0.clone();
+        let threads = match pool {
+            Workload::Read => front.read_threads.clone(),
+            Workload::Write => front.write_threads.clone(),
+        };
+        let run = async move {
+            let permit = threads.acquire_owned().await.expect("the semaphore is never closed");
+            let work = move || {
+                let _permit = permit;
+                let budget = Budget { units: u64::MAX, interrupted: &|| is_stopped.load(Ordering::Relaxed) };
+                work(front.backend.view(), front.backend.now(), budget)
+            };
+            tokio::task::spawn_blocking(work).await.map_err(|_| Interruption::Panicked)
+        };
+        tokio::select! {
+            done = run => done,
+            () = sleep(time_max) => Err(Interruption::TimedOut),
+            Cancelled = self.cancelled() => Err(Interruption::Cancelled),
+        }
+    }
+
+    fn admits(&mut self, now: Moment) -> bool {
+        self.front.shedding.admits(now)
+    }
+
+    async fn submit(&mut self, request: Request) -> Submission {
+        let Submitted { ticket, mut outcome } = self.front.backend.submit(request);
+        tokio::select! {
+            biased;
+            outcome = &mut outcome => {
+                return Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled: false };
+            }
+            Cancelled = self.cancelled() => {}
+        }
+        self.front.backend.cancel(ticket);
+        Submission { outcome: outcome.await.unwrap_or(Outcome::Unknown), was_cancelled: true }
+    }
+
+    fn submit_and_forget(&mut self, request: Request) {
+        self.front.backend.submit(request);
+    }
+
+    fn start_lease(&mut self, index: &Trial) -> Lease {
+        Lease::start(index.clone(), self.front.backend.clone())
+    }
+
+    fn lease_refusal(&self, lease: &Lease) -> Option<Refusal> {
+        lease.refusal()
+    }
+
+    async fn end_lease(&mut self, lease: Lease) {
+        lease.end().await;
+    }
+
+    fn record(&self, metric: Metric) {
+        match metric {
+            Metric::Committed { is_write, latency } => self.front.tally.count_commit(is_write, latency),
+            Metric::Failed { is_write, code } => self.front.tally.count_error(is_write, code),
+            Metric::Refused(refusal) => self.front.tally.count_blame(refusal, &self.location.plan.placement),
+        }
+    }
+}
+
+/// Tells a background thread to stop, however the session comes to lose interest in it.
+#[derive(Default)]
+struct StopOnDrop(Arc<AtomicBool>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,88 @@
+//! Where a client stands between BEGIN and COMMIT, as PostgreSQL would see it.
+
+use pgwire::messages::response::TransactionStatus;
+use tidemark_sql::{Command, Modes};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use crate::errors;
+use crate::memory::Share;
+use crate::transaction::Transaction;
+
+pub struct Block {
+    pub status: BlockStatus,
+    /// Set at the first query. It is away from here while its calls are being executed.
+    pub transaction: Option<Box<Transaction>>,
+    /// The transaction's own READ ONLY or READ WRITE. Its first query fixes it, if nothing has before.
+    read_only: Option<bool>,
+    /// For the messages, parameters and replies that are kept until the transaction ends.
+    memory: Share,
+    bytes_max: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockStatus {
+    None,
+    /// Several statements in one query string, without BEGIN.
+    Implicit,
+    Explicit,
+    /// After an error inside BEGIN. Nothing is accepted but COMMIT and ROLLBACK, which both roll back.
+    Failed,
+}
+
+impl Block {
+    pub fn new(memory: Share, bytes_max: usize) -> Self {
+        Self { status: BlockStatus::None, transaction: None, read_only: None, memory, bytes_max }
+    }
+
+    /// Whether the client has sent BEGIN, and so must end the transaction itself.
+    pub fn has_begun(&self) -> bool {
+        matches!(self.status, BlockStatus::Explicit | BlockStatus::Failed)
+    }
+
+    pub fn check_accepts(&self, command: &Command) -> Result<()> {
+        let accepts = self.status != BlockStatus::Failed || matches!(command, Command::Commit | Command::Rollback);
+        accepts.then_some(()).ok_or_else(errors::in_failed_transaction)
+    }
+
+    /// `by_default` is the setting `default_transaction_read_only`, here and below.
+    pub fn is_read_only(&self, by_default: bool) -> bool {
+        self.read_only.unwrap_or(by_default)
+    }
+
+    /// The same, but the default no longer counts from now on.
+    pub fn fix_read_only(&mut self, by_default: bool) -> bool {
+        *self.read_only.get_or_insert(by_default)
+    }
+
+    pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
+        if modes.read_only == Some(false) && self.read_only == Some(true) && self.transaction.is_some() {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.read_only = modes.read_only.or(self.read_only);
+        Ok(())
+    }
+
+    /// Counts memory that is kept until the transaction ends, or else refuses it.
+    pub fn reserve(&mut self, bytes: usize) -> Result<()> {
+        if self.memory.bytes() + bytes > self.bytes_max {
+            return Err(errors::too_large("the statements and data of this transaction", self.bytes_max));
+        }
+        self.memory.grow(bytes)
+    }
+
+    /// Forgets the transaction.
+    pub fn reset(&mut self, status: BlockStatus) {
+        (self.status, self.transaction, self.read_only) = (status, None, None);
+        self.memory.set(0);
+    }
+
+    /// For ReadyForQuery.
+    pub fn reported_status(&self) -> TransactionStatus {
+        match self.status {
+            BlockStatus::None | BlockStatus::Implicit => TransactionStatus::Idle,
+            BlockStatus::Explicit => TransactionStatus::Transaction,
+            BlockStatus::Failed => TransactionStatus::Error,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Jobs that look at SQL without running it: cutting a query string into statements, and describing a statement.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Access, Moment, Position, Stop, Workload};
+use tidemark_core::{Freshness, ReadRequest, Snapshot, Step};
+use tidemark_executor::{End, Guard, Program, Statement, catch_panic, rights_of};
+use tidemark_sql::{Command, Description, Error};
+use tidemark_value::Result;
+
+use crate::job::{Attempt, Job, Progress, done};
+use crate::transaction::Receipt;
+
+/// Cuts a query string into its statements.
+pub struct Split(pub String);
+
+/// Where each statement is in its query string, and who runs it.
+pub type Parts = Vec<(Range<usize>, Command)>;
+
+/// Learns what a statement takes and returns, under the schema that it is most likely to run on.
+pub struct Describe {
+    pub statement: Arc<Statement>,
+    /// The open transaction's own DDL, which the statement must see.
+    pub schema_changes: Option<Program>,
+    /// Where the statement will run, if that is known to be before the present. Should it not compile there, or the
+    /// position be no longer kept, it is described at the present after all.
+    pub runs_at: Option<Position>,
+    pub request: ReadRequest,
+}
+
+/// For a read that must see all that had committed anywhere by `now`.
+pub fn at_the_present(now: Moment) -> ReadRequest {
+    let freshness = Freshness { max_lag: Some(Duration::ZERO), after: None };
+    ReadRequest { began: now, freshness, previous: Position::MIN, workload: Workload::Read }
+}
+
+impl Split {
+    pub fn parts(&self) -> Result<Parts> {
+        let query = self.0.as_str();
+        let locate = |statement: tidemark_sql::Statement| {
+            let start = statement.text.as_ptr().addr() - query.as_ptr().addr();
+            (start..start + statement.text.len(), statement.command)
+        };
+        Ok(catch_panic(|| tidemark_sql::split(query))?.into_iter().map(locate).collect())
+    }
+}
+
+impl Job for Split {
+    type Output = Result<Parts>;
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
+        done!(attempt.may_parse(Workload::Write, self.0.len()));
+        Progress::Done(self.parts())
+    }
+}
+
+impl Job for Describe {
+    type Output = (Result<Arc<Description>>, Receipt);
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
+        done!(attempt.may_parse(Workload::Write, self.statement.text.len()));
+        let Attempt { view, now, budget, .. } = *attempt;
+        let mut describe = |access: &mut dyn Access| self.describe(attempt, access);
+        if self.schema_changes.is_some() {
+            // A snapshot of its own, so that a transaction that is still in one piece stays so.
+            let mut scratch = Snapshot::new(self.request, true);
+            loop {
+                return match scratch.run(view, now, budget, &mut describe) {
+                    Step::Done(found) => Progress::Done((found, Receipt::of_read(&scratch.answer(view)))),
+                    Step::Replay => continue,
+                    Step::Wait(refusal) => Progress::Wait(refusal),
+                    Step::Refused(refusal) => attempt.refused(Workload::Write, refusal),
+                };
+            }
+        }
+        if let Some(mut past) = self.runs_at.map(|position| Snapshot::exactly_at(position, now))
+            && let Step::Done(Ok(description)) = past.run(view, now, budget, &mut describe)
+        {
+            return Progress::Done((Ok(description), Receipt::of_read(&past.answer(view))));
+        }
+        let answer = done!(attempt.read(Workload::Write, self.request, describe));
+        let receipt = Receipt::of_read(&answer);
+        Progress::Done((answer.value, receipt))
+    }
+}
+
+impl Describe {
+    fn describe(&self, attempt: &Attempt, access: &mut dyn Access) -> Result<Result<Arc<Description>>, Stop> {
+        if let Some(program) = &self.schema_changes
+            && let Ok(rights) = Error::apart(rights_of(program.identity.as_deref(), access))?
+        {
+            // Nothing commits here, so a new unique index needs no validation.
+            let mut from = 0;
+            while let End::NeedsValidation { call, .. } = attempt.run(rights).program(program, from, access)?.end {
+                from = call + 1;
+            }
+        }
+        let (engine, Statement { text, parameters, .. }) = (&attempt.shared.executor.engine, &*self.statement);
+        Error::apart(catch_panic(|| engine.describe(text, parameters, &mut Guard::reading(access))))
+    }
+}

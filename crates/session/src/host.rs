@@ -1,0 +1,133 @@
+//! All that a session needs from the world around it.
+//!
+//! A session reads no clock, draws no random number and touches no socket or thread by itself. The server implements
+//! [`Host`] with tokio (`front/src/connection.rs`), and the simulator with its own events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, Plan, SiteId, Workload};
+use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_executor::SqlExecutor;
+use tidemark_sql::Trial;
+use tidemark_value::{SqlState, Timestamp};
+
+use crate::Limits;
+use crate::memory::Memory;
+use crate::protocol::{Frame, Hangup};
+
+/// One client's connection, and the node that it is connected to.
+#[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`, and the server's are known to be")]
+pub trait Host {
+    /// Keeps the validation of a new unique index alive, by renewing it in the background. Dropping it ends that.
+    type Lease;
+
+    /// The time on the clock that drives the node.
+    fn now(&self) -> Moment;
+
+    /// The time that SQL's `now()` shows.
+    fn wall_clock(&self) -> Timestamp;
+
+    fn random(&mut self) -> u64;
+
+    /// The next message from the client, if all of it has arrived.
+    fn next_message(&mut self) -> Result<Option<Frame>, Hangup>;
+
+    /// Waits for more bytes from the client. If none come within `idle_max`, it returns `Ok(false)`.
+    async fn receive(&mut self, idle_max: Option<Duration>) -> Result<bool, Hangup>;
+
+    /// Sends `bytes` to the client, and leaves the buffer empty. Once it has failed it always does.
+    async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup>;
+
+    /// Whether a cancel request has come since this was last asked.
+    fn take_cancel_request(&mut self) -> bool;
+
+    /// Lets other sessions have the thread, if this one has had it for long.
+    async fn yield_now(&mut self);
+
+    /// The newest published view, which is `None` until the node has caught up.
+    fn view(&self) -> Option<Arc<View>>;
+
+    /// Waits until there is a newer view than `seen`, or else for `time_max`.
+    async fn await_view(&mut self, seen: Option<&Arc<View>>, time_max: Duration) -> Result<(), Cancelled>;
+
+    async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled>;
+
+    /// Runs `work` on another thread, with the view that is newest by then. An interruption ends its budget.
+    ///
+    /// Reads and writes have a `pool` of threads each, so that no number of long reports can keep a write waiting.
+    async fn run_in_background<T: Send + 'static>(
+        &mut self,
+        pool: Workload,
+        time_max: Duration,
+        work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
+    ) -> Result<T, Interruption>;
+
+    /// Whether the node can take on a new transaction. If not, the transaction is refused as overload.
+    fn admits(&mut self, now: Moment) -> bool;
+
+    /// Sends a request to the site's leader, and waits for its outcome.
+    ///
+    /// This cannot fail or time out: only the node can say whether a request took effect, and it always does. If the
+    /// client cancels or leaves, the host asks the node to refuse the request if it still can, and goes on waiting.
+    async fn submit(&mut self, request: Request) -> Submission;
+
+    /// Sends a request whose outcome is of no interest.
+    fn submit_and_forget(&mut self, request: Request);
+
+    fn start_lease(&mut self, index: &Trial) -> Self::Lease;
+
+    /// Why the lease cannot be renewed, if it cannot.
+    fn lease_refusal(&self, lease: &Self::Lease) -> Option<Refusal>;
+
+    /// As dropping the lease, but waits until the validation has been cleared away.
+    async fn end_lease(&mut self, lease: Self::Lease);
+
+    /// Counts something for operators.
+    fn record(&self, metric: Metric);
+}
+
+/// What all the sessions of one node share.
+pub struct Shared {
+    /// The one that the node itself has, so that statements are compiled once for both.
+    pub executor: Arc<SqlExecutor>,
+    pub limits: Limits,
+    pub memory: Arc<Memory>,
+}
+
+/// Where a node stands in its cluster.
+#[derive(Clone)]
+pub struct Location {
+    pub plan: Arc<Plan>,
+    pub site: SiteId,
+}
+
+/// The client has sent a cancel request, or has left.
+#[derive(Debug)]
+pub struct Cancelled;
+
+#[derive(Debug)]
+pub enum Interruption {
+    Cancelled,
+    TimedOut,
+    Panicked,
+}
+
+pub struct Submission {
+    pub outcome: Outcome,
+    /// Whether the client tried to cancel it. It may have committed all the same.
+    pub was_cancelled: bool,
+}
+
+pub enum Metric<'a> {
+    Committed {
+        is_write: bool,
+        latency: Duration,
+    },
+    Failed {
+        is_write: bool,
+        code: SqlState,
+    },
+    /// For the count of refusals by the site that caused them.
+    Refused(&'a Refusal),
+}

@@ -1,0 +1,122 @@
+//! Portals: prepared statements that have been bound to parameters. They last until their transaction ends.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tidemark_executor::Statement;
+use tidemark_value::{Result, SqlError, Value, sqlstate};
+
+use crate::errors;
+use crate::protocol::reply::Formats;
+use crate::replies::Cursor;
+use crate::statements::{Kind, Prepared};
+
+pub struct Portals {
+    /// The unnamed portal has the name "".
+    by_name: FxHashMap<String, Portal>,
+    /// The names of queries that have been bound since the transaction's last write, and may not have been executed.
+    bound_queries: Vec<String>,
+    count_max: usize,
+}
+
+pub struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub formats: Formats,
+    pub progress: PortalProgress,
+}
+
+pub enum PortalProgress {
+    Bound(Vec<Value>),
+    /// Its query has been called, and the client fetches the rows in parts.
+    Fetching(Cursor),
+    /// It can write, and another write came between its Bind and its Execute. See [`Portals::start_before_write`].
+    Overtaken,
+    Done,
+}
+
+/// A query that must be called now, though its client has yet to execute it.
+pub struct EarlyCall {
+    pub statement: Arc<Statement>,
+    pub parameters: Vec<Value>,
+    /// Where its answer is to be kept.
+    pub cursor: Cursor,
+}
+
+impl Portals {
+    pub fn new(count_max: usize) -> Self {
+        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), count_max }
+    }
+
+    pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
+        let missing = || SqlError::new(sqlstate::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"));
+        self.by_name.get_mut(name).ok_or_else(missing)
+    }
+
+    /// The unnamed portal replaces itself. Any other name must be free.
+    pub fn bind(&mut self, name: String, prepared: Arc<Prepared>, formats: Formats, values: Vec<Value>) -> Result<()> {
+        if !name.is_empty() && self.by_name.contains_key(&name) {
+            return Err(SqlError::new(sqlstate::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        if !name.is_empty() && self.by_name.len() >= self.count_max {
+            return Err(errors::too_many("portals", self.count_max));
+        }
+        if matches!(&prepared.kind, Kind::Query(statement, it) if it.columns.is_some() && !statement.is_write()) {
+            self.bound_queries.push(name.clone());
+        }
+        self.by_name.insert(name, Portal { prepared, formats, progress: PortalProgress::Bound(values) });
+        Ok(())
+    }
+
+    /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
+    pub fn start(&mut self, name: &str) -> Result<Portal> {
+        self.bound_queries.pop_if(|bound| bound == name);
+        let Portal { prepared, formats, progress } = self.get_mut(name)?;
+        let progress = std::mem::replace(progress, PortalProgress::Done);
+        Ok(Portal { prepared: prepared.clone(), formats: formats.clone(), progress })
+    }
+
+    /// Whether [`Self::start_before_write`] may have anything to do.
+    pub fn has_bound_queries(&self) -> bool {
+        !self.bound_queries.is_empty()
+    }
+
+    /// In PostgreSQL a query takes its snapshot at Bind, and so does not see what its transaction writes between Bind
+    /// and Execute. Here calls run in order, so before a write each such query is called, and its answer is kept.
+    ///
+    /// One that can write itself must have no effect unless it is executed, so executing it will be refused.
+    pub fn start_before_write(&mut self) -> Vec<EarlyCall> {
+        let mut calls = Vec::new();
+        for name in self.bound_queries.drain(..) {
+            let Some(Portal { prepared, progress, .. }) = self.by_name.get_mut(&name) else { continue };
+            let (Kind::Query(statement, description), PortalProgress::Bound(values)) = (&prepared.kind, &mut *progress)
+            else {
+                continue;
+            };
+            if statement.is_write() || description.columns.is_none() {
+                continue;
+            } else if description.can_write {
+                *progress = PortalProgress::Overtaken;
+            } else {
+                let cursor = Cursor::default();
+                calls.push(EarlyCall {
+                    statement: statement.clone(),
+                    parameters: std::mem::take(values),
+                    cursor: cursor.clone(),
+                });
+                *progress = PortalProgress::Fetching(cursor);
+            }
+        }
+        calls
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.by_name.remove(name);
+    }
+
+    pub fn clear(&mut self) {
+        self.by_name.clear();
+        self.by_name.shrink_to(1);
+        self.bound_queries.clear();
+        self.bound_queries.shrink_to(4);
+    }
+}

@@ -1,0 +1,272 @@
+//! The messages for a client, with gaps for the answers that are not known yet.
+//!
+//! A session replies at once to whatever it can: Parse, Bind, BEGIN, SET. A statement that reads or writes only leaves a
+//! gap, which is filled when the transaction's calls have run. For example, `BEGIN; UPDATE ...; SET x = 1; SELECT ...` gives
+//!
+//! ```text
+//! "BEGIN"  [gap]  "SET"  [gap]
+//! ```
+//!
+//! If the UPDATE then fails, all from its gap on is discarded, and the error takes its place. So the client sees what a
+//! server that ran each statement at once would have sent. Nothing is sent while there are gaps.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_executor::{Answer, footprint};
+use tidemark_sql::{CopyOptions, Description, Tag};
+use tidemark_value::{SqlError, Value};
+
+use crate::Host;
+use crate::block::BlockStatus;
+use crate::memory::{Memory, Share};
+use crate::protocol::reply::{self, Formats, Severity};
+use crate::protocol::{CopyWriter, Hangup};
+use crate::settings::{self, NoticeLevel};
+use crate::statements::Savepoint;
+
+/// Output beyond this is sent without waiting for a Sync.
+const UNSENT_BYTES_MAX: usize = 64 << 10;
+
+pub struct Replies {
+    /// Append whole messages only.
+    pub output: Vec<u8>,
+    /// In order, each with its offset in the output. The first is always for an answer.
+    gaps: Vec<(usize, Gap)>,
+    memory: Arc<Memory>,
+}
+
+enum Gap {
+    Answer(AnswerGap),
+    /// More rows of an answer that an earlier gap is waiting for.
+    Fetch(Fetch),
+    /// The value of a setting that describes the transaction, once that has committed.
+    Show(&'static str),
+}
+
+/// What must be remembered of a call until its answer comes.
+pub struct AnswerGap {
+    pub style: Style,
+    pub notice_level: NoticeLevel,
+    /// The state that the session goes back to if the call fails.
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, Copy)]
+pub struct Checkpoint {
+    pub block: BlockStatus,
+    pub statements: Savepoint,
+}
+
+/// How the client wants an answer.
+pub enum Style {
+    /// `start` is how many characters of the query string came before the statement.
+    Simple {
+        start: u32,
+    },
+    Portal(Formats),
+    /// The same, after a RowDescription. It has the columns of the answer, or those of this description if there is none.
+    DescribedPortal(Formats, Arc<Description>),
+    /// The first rows now, and the rest through the cursor.
+    Fetch(Fetch),
+    /// All the rows through the cursor.
+    Keep(Cursor),
+    CopyIn,
+    CopyOut(Box<CopyOptions>),
+}
+
+pub struct Fetch {
+    pub cursor: Cursor,
+    pub formats: Formats,
+    pub rows_max: usize,
+}
+
+/// The answer of a portal that is read in parts, once it is known.
+pub type Cursor = Arc<Mutex<Option<Unfetched>>>;
+
+pub struct Unfetched {
+    answer: Answer,
+    rows: std::vec::IntoIter<Vec<Value>>,
+    _memory: Share,
+}
+
+impl Replies {
+    pub fn new(memory: Arc<Memory>) -> Self {
+        Self { output: Vec::new(), gaps: Vec::new(), memory }
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    pub fn leave_gap(&mut self, gap: AnswerGap) {
+        self.gaps.push((self.output.len(), Gap::Answer(gap)));
+    }
+
+    /// Leaves a gap for the row of a SHOW.
+    pub fn leave_gap_for_setting(&mut self, name: &'static str) {
+        assert!(self.has_gaps(), "only a call that has yet to run can change it");
+        self.gaps.push((self.output.len(), Gap::Show(name)));
+    }
+
+    /// Writes more rows of a portal, or leaves a gap for them.
+    pub async fn fetch(&mut self, fetch: Fetch, host: &mut impl Host) {
+        if self.has_gaps() {
+            self.gaps.push((self.output.len(), Gap::Fetch(fetch)));
+        } else {
+            self.write_fetch(&fetch, host).await;
+        }
+    }
+
+    pub fn warn(&mut self, warning: &SqlError, level: NoticeLevel) {
+        if level.shows("warning") {
+            reply::warning(&mut self.output, warning);
+        }
+    }
+
+    /// Discards the gap of the first call that has failed, after `answered` have not, and all that came after it. Gives
+    /// the state to go back to, or nothing if every call has its answer and so the `error` is that of COMMIT.
+    pub fn discard_from(&mut self, answered: usize, error: &mut SqlError) -> Option<Checkpoint> {
+        let (index, _) =
+            self.gaps.iter().enumerate().filter(|(_, (_, gap))| matches!(gap, Gap::Answer(_))).nth(answered)?;
+        let Some((offset, Gap::Answer(failed))) = self.gaps.drain(index..).next() else { unreachable!("it was found") };
+        self.output.truncate(offset);
+        match failed.style {
+            Style::Simple { start } => error.position = error.position.map(|position| position + start),
+            Style::CopyIn | Style::CopyOut(_) | Style::Keep(_) => error.position = None,
+            Style::DescribedPortal(formats, description) => {
+                reply::row_description(&mut self.output, description.columns.as_deref().unwrap_or_default(), &formats);
+            }
+            Style::Portal(_) | Style::Fetch(_) => {}
+        }
+        Some(failed.checkpoint)
+    }
+
+    /// Fills every gap. `show` gives the value of a setting. Returns the last description of a
+    /// [`Style::DescribedPortal`] whose answer had other columns, if any had.
+    ///
+    /// This cannot fail, because the answers may be those of a commit. If the client has gone, the next flush says so.
+    pub async fn fill_gaps(
+        &mut self,
+        answers: Vec<Answer>,
+        show: impl Fn(&str) -> Option<String>,
+        host: &mut impl Host,
+    ) -> Option<Arc<Description>> {
+        let (start, mut replaced) = (self.gaps.first()?.0, None);
+        let mut memory = self.memory.share();
+        memory.set(answers.iter().map(Answer::footprint).sum());
+        let between = self.output.split_off(start);
+        let (mut answers, mut written) = (answers.into_iter(), 0);
+        for (offset, gap) in std::mem::take(&mut self.gaps) {
+            self.output.extend_from_slice(&between[written..offset - start]);
+            written = offset - start;
+            match gap {
+                Gap::Answer(gap) => {
+                    let answer = answers.next().expect("each gap has an answer");
+                    if let Style::DescribedPortal(_, description) = &gap.style
+                        && description.columns != answer.columns
+                    {
+                        replaced = Some(description.clone());
+                    }
+                    self.write_answer(answer, gap, host).await;
+                }
+                Gap::Fetch(fetch) => self.write_fetch(&fetch, host).await,
+                Gap::Show(name) => {
+                    let row = [Value::text(show(name).unwrap_or_default())];
+                    reply::data_row(&mut self.output, &row, &settings::columns(Some(name)), &Formats::Text);
+                }
+            }
+        }
+        self.output.extend_from_slice(&between[written..]);
+        replaced
+    }
+
+    /// Puts a warning ahead of the answers that are about to fill the gaps.
+    pub fn warn_before_answers(&mut self, warning: &SqlError) {
+        let Some(&(start, Gap::Answer(AnswerGap { notice_level, .. }))) = self.gaps.first() else { return };
+        let rest = self.output.split_off(start);
+        self.warn(warning, notice_level);
+        let shift = self.output.len() - start;
+        self.gaps.iter_mut().for_each(|(offset, _)| *offset += shift);
+        self.output.extend(rest);
+    }
+
+    pub async fn flush(&mut self, host: &mut impl Host) -> Result<(), Hangup> {
+        assert!(!self.has_gaps(), "nothing is sent while there are gaps");
+        host.send(&mut self.output).await
+    }
+
+    /// Sends the output if there is much of it, unless it has gaps.
+    pub async fn flush_if_large(&mut self, host: &mut impl Host) -> Result<(), Hangup> {
+        if self.output.len() > UNSENT_BYTES_MAX && !self.has_gaps() { Box::pin(self.flush(host)).await } else { Ok(()) }
+    }
+
+    /// What can still be sent when the connection ends: all that comes before the first gap.
+    pub fn take_complete(&mut self) -> Vec<u8> {
+        self.output.truncate(self.gaps.drain(..).next().map_or(usize::MAX, |(offset, _)| offset));
+        std::mem::take(&mut self.output)
+    }
+
+    async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, host: &mut impl Host) {
+        let columns = answer.columns.as_deref().unwrap_or_default();
+        if let Style::DescribedPortal(formats, _) = &gap.style {
+            reply::row_description(&mut self.output, columns, formats);
+        }
+        for notice in answer.notices.iter().filter(|notice| gap.notice_level.shows(notice.severity.as_str())) {
+            reply::report(&mut self.output, Severity::Notice(notice.severity.as_str()), &notice.fields);
+        }
+        let formats = match gap.style {
+            Style::Simple { .. } if answer.columns.is_some() => {
+                reply::row_description(&mut self.output, columns, &Formats::Text);
+                Formats::Text
+            }
+            Style::Simple { .. } | Style::CopyIn => Formats::Text,
+            Style::Portal(formats) | Style::DescribedPortal(formats, _) => formats,
+            Style::CopyOut(options) => {
+                let mut writer = CopyWriter::begin(&mut self.output, &options, columns);
+                self.write_rows(&answer.rows, |out, row| writer.row(out, row), host).await;
+                writer.end(&mut self.output);
+                return reply::command_complete(&mut self.output, Tag::Copy(answer.rows.len() as u64));
+            }
+            Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
+                let (mut memory, rows) = (self.memory.share(), std::mem::take(&mut answer.rows));
+                memory.set(footprint(&rows));
+                *cursor.lock() = Some(Unfetched { answer, rows: rows.into_iter(), _memory: memory });
+                if let Style::Fetch(fetch) = &gap.style {
+                    Box::pin(self.write_fetch(fetch, host)).await;
+                }
+                return;
+            }
+        };
+        self.write_rows(&answer.rows, |out, row| reply::data_row(out, row, columns, &formats), host).await;
+        reply::command_complete(&mut self.output, answer.tag);
+    }
+
+    async fn write_fetch(&mut self, fetch: &Fetch, host: &mut impl Host) {
+        let mut unfetched = fetch.cursor.lock().take().expect("a portal's call is answered before its later fetches");
+        let rows: Vec<_> = unfetched.rows.by_ref().take(fetch.rows_max).collect();
+        let columns = unfetched.answer.columns.as_deref().unwrap_or_default();
+        self.write_rows(&rows, |out, row| reply::data_row(out, row, columns, &fetch.formats), host).await;
+        match unfetched.answer.tag {
+            _ if rows.len() == fetch.rows_max => reply::bare(&mut self.output, reply::PORTAL_SUSPENDED),
+            Tag::Select(_) => reply::command_complete(&mut self.output, Tag::Select(rows.len() as u64)),
+            tag => reply::command_complete(&mut self.output, tag),
+        }
+        *fetch.cursor.lock() = Some(unfetched);
+    }
+
+    /// Sends a large answer in parts, so that it is never held twice and a slow reader holds up only itself.
+    async fn write_rows(
+        &mut self,
+        rows: &[Vec<Value>],
+        mut write: impl FnMut(&mut Vec<u8>, &[Value]),
+        host: &mut impl Host,
+    ) {
+        for row in rows {
+            write(&mut self.output, row);
+            if self.flush_if_large(host).await.is_err() {
+                return;
+            }
+        }
+    }
+}

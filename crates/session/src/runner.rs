@@ -1,0 +1,298 @@
+//! Drives a transaction's state machine, and does through the [`Host`] whatever each state is waiting for.
+//!
+//! No decision about a transaction is made here. This is about threads, waits and their limits, and about what a
+//! transaction holds at the leader until it ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Access, Position, Stop, Workload};
+use tidemark_core::{Budget, Freshness, Outcome, Party, Queueing, ReadRequest, Refusal, Request, View};
+use tidemark_executor::{Identity, Program, rights_of};
+use tidemark_sql::{Description, Error, Rights, Trial};
+use tidemark_value::{Result, SqlError};
+
+use crate::describe::{Describe, Parts, Split, at_the_present};
+use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, TimeLimit};
+use crate::transaction::{Cause, Conclusion, State, is_missing_name};
+use crate::validation::Validations;
+use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
+
+/// About two milliseconds: enough for any ordinary transaction, which then costs no change of thread.
+const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false };
+/// Time alone can end a wait, as when a copy comes to count as stalled.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// How long to wait for the present, before saying that a table, a function or a right does not exist.
+const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
+
+pub struct Runner<H: Host> {
+    pub host: H,
+    pub shared: Arc<Shared>,
+    pub location: Location,
+    /// None is the founder.
+    pub identity: Option<Arc<Identity>>,
+    /// The open transaction's name in the leader's queues for rows, while it is in any.
+    queue_id: Option<Party>,
+    /// Of the unique indexes that the open transaction makes.
+    validations: Validations<H::Lease>,
+}
+
+impl<H: Host> Runner<H> {
+    pub fn new(host: H, shared: Arc<Shared>, location: Location, identity: Option<Arc<Identity>>) -> Self {
+        Self { host, shared, location, identity, queue_id: None, validations: Validations::default() }
+    }
+
+    /// Takes a transaction from `state` to a conclusion. Also says whether it was sent to the leader.
+    pub async fn drive(&mut self, mut state: State, mut limit: TimeLimit) -> (Conclusion, bool) {
+        let mut was_sent = false;
+        loop {
+            state = match state {
+                State::Running(running) => match self.run_job(running, limit).await {
+                    Ok((running, result)) => running.resume(result),
+                    Err(error) => State::failed(error),
+                },
+                State::CatchingUp(catching_up) => {
+                    match Box::pin(self.catch_up(catching_up.job(self.host.now()), limit)).await {
+                        Ok(position) => catching_up.resume(position),
+                        Err(Cancelled) => State::failed(errors::cancelled()),
+                    }
+                }
+                State::CheckingRequestId(checking, request) => {
+                    checking.resume(Box::pin(self.submit(*request, limit)).await)
+                }
+                State::Queueing(queueing) => match Box::pin(self.queue_for(queueing.rows(), &mut limit)).await {
+                    Ok(turn) => queueing.resume(turn),
+                    Err(error) => State::failed(error),
+                },
+                State::Validating(validating) => {
+                    let validated = Box::pin(self.validate(validating.indexes(), &mut limit)).await;
+                    validating.resume(validated)
+                }
+                State::AtLeader(at_leader, mut request) => {
+                    was_sent = true;
+                    request.queueing = self.queue_id.take().map(Queueing::Leave);
+                    at_leader.resume(self.submit(request, limit).await, limit.timeout.is_some())
+                }
+                State::Concluded(conclusion) => return (conclusion, was_sent),
+            };
+        }
+    }
+
+    /// Clears away the unique indexes of a transaction that has not committed, so that its client finds no trace of them.
+    pub async fn discard_validations(&mut self) {
+        for lease in self.validations.take_leases() {
+            Box::pin(self.host.end_lease(lease)).await;
+        }
+    }
+
+    /// Gives up all that the transaction holds at the leader, without waiting.
+    pub fn release(&mut self) {
+        self.validations = Validations::default();
+        if let Some(id) = self.queue_id.take() {
+            self.host.submit_and_forget(queue_request(Queueing::Leave(id)));
+        }
+    }
+
+    pub async fn split(&mut self, query: String, timeout: Option<Duration>) -> Result<(String, Parts)> {
+        let split = Split(query);
+        // A short one needs no view, so SET and ROLLBACK work even while the node is catching up.
+        if split.0.len() <= INLINE_BYTES_MAX {
+            return split.parts().map(|parts| (split.0, parts));
+        }
+        let limit = TimeLimit { began: self.host.now(), timeout };
+        let (Split(query), parts) = Box::pin(self.run_job(split, limit)).await?;
+        Ok((query, parts?))
+    }
+
+    /// Also gives the position that the node had to catch up to, if it had to: the statement will not run before that.
+    pub async fn describe(
+        &mut self,
+        job: Describe,
+        may_write: bool,
+        limit: TimeLimit,
+    ) -> Result<(Arc<Description>, Option<Position>)> {
+        let (job, (found, receipt)) = self.run_job(job, limit).await?;
+        let cause = match found {
+            Ok(description) => return Ok((description, None)),
+            Err(error) => Cause::of(error, &receipt, may_write),
+        };
+        if matches!(&cause, Cause::Error(error) if is_missing_name(error)) {
+            let again = Describe { request: at_the_present(limit.began), ..job };
+            match self.catch_up(again, limit).await {
+                Ok(Some((Ok(description), receipt))) => return Ok((description, Some(receipt.position))),
+                Ok(_) => {}
+                Err(Cancelled) => return Err(errors::cancelled()),
+            }
+        }
+        Err(self.explain(&cause))
+    }
+
+    /// Attempts `job` until it is done or refused, or has waited for as long as it may.
+    pub async fn run_job<J: Job>(&mut self, mut job: J, limit: TimeLimit) -> Result<(J, J::Output)> {
+        let mut pool = None;
+        loop {
+            let Some(view) = self.host.view() else {
+                Box::pin(self.await_view(None, limit)).await?;
+                continue;
+            };
+            let progress;
+            (job, progress) = match pool {
+                Some(pool) => Box::pin(self.attempt_in_background(job, view.clone(), pool, limit)).await?,
+                None => {
+                    let (shared, now) = (&*self.shared, self.host.now());
+                    let attempt = Attempt { shared, view: &view, now, budget: INLINE_BUDGET, pool, time_limit: limit };
+                    let progress = job.attempt(&attempt);
+                    (job, progress)
+                }
+            };
+            match progress {
+                Progress::Done(output) => return Ok((job, output)),
+                // Nothing tells in advance whether a text holds a write, but a reader's cannot.
+                Progress::MoveTo(Workload::Write) if !self.may_write() => pool = Some(Workload::Read),
+                Progress::MoveTo(wanted) => pool = Some(wanted),
+                Progress::Wait(refusal) => Box::pin(self.await_view(Some((view, refusal)), limit)).await?,
+                Progress::Refused(Refusal::Stopped(Stop::OutOfMemory)) => {
+                    Box::pin(self.await_memory(pool.unwrap_or(Workload::Read), limit)).await?
+                }
+                Progress::Refused(refusal) => return Err(self.explain_refusal(&refusal)),
+            }
+        }
+    }
+
+    pub async fn submit(&mut self, mut request: Request, limit: TimeLimit) -> Submission {
+        request.timeout = limit.left(self.host.now());
+        self.host.submit(request).await
+    }
+
+    /// Puts into words why a transaction has failed.
+    pub fn explain(&self, cause: &Cause) -> SqlError {
+        match cause {
+            Cause::Error(error) => error.clone(),
+            Cause::Refused(refusal) => self.explain_refusal(refusal),
+            Cause::StalledSchema(error, refusal) => self.explain_refusal(refusal).with_detail(format!(
+                "A change to the schema is undecided here. Before that change, {}.",
+                error.message
+            )),
+            Cause::AnswerChanged { call, row, .. } => {
+                let row = row.as_ref().and_then(|key| self.peek(|access| tidemark_sql::describe_key(key, access)));
+                errors::answer_changed(call + 1, row)
+            }
+            Cause::ResultTypeChanged(_) => errors::result_type_changed(),
+            Cause::AlreadyCommitted(position) => errors::already_committed(*position),
+        }
+    }
+
+    pub fn explain_refusal(&self, refusal: &Refusal) -> SqlError {
+        self.host.record(Metric::Refused(refusal));
+        errors::refused(refusal, &self.location.plan.placement, self.location.site, |fragment| {
+            self.peek(|access| tidemark_sql::table_name(fragment, access)).unwrap_or_else(|| "this table".into())
+        })
+    }
+
+    /// A quick look at the catalog, which never waits. It gives nothing if it cannot be done at once.
+    pub fn peek<T>(&self, look: impl Fn(&mut dyn Access) -> T) -> Option<T> {
+        let now = self.host.now();
+        let request = ReadRequest {
+            began: now,
+            freshness: Freshness::default(),
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
+        match self.host.view()?.read(now, request, INLINE_BUDGET, &mut |access| Ok(look(access))) {
+            tidemark_core::Attempt::Answered(answer) => Some(answer.value),
+            _ => None,
+        }
+    }
+
+    fn may_write(&self) -> bool {
+        let rights = self.peek(|access| Error::apart(rights_of(self.identity.as_deref(), access)));
+        matches!(rights, Some(Ok(Ok(rights))) if rights >= Rights::Writer)
+    }
+
+    /// Runs a job that waits for the present, and gives nothing if that takes too long.
+    ///
+    /// Scripts make a table or grant a right through one node, and use it through another straight away.
+    async fn catch_up<J: Job>(&mut self, job: J, limit: TimeLimit) -> Result<Option<J::Output>, Cancelled> {
+        let timeout = limit.timeout.map_or(CATCH_UP_TIME_MAX, |timeout| timeout.min(CATCH_UP_TIME_MAX));
+        match self.run_job(job, TimeLimit { timeout: Some(timeout), ..limit }).await {
+            Err(error) if error == errors::cancelled() => Err(Cancelled),
+            done => Ok(done.ok().map(|(_, output)| output)),
+        }
+    }
+
+    async fn attempt_in_background<J: Job>(
+        &mut self,
+        mut job: J,
+        view: Arc<View>,
+        pool: Workload,
+        time_limit: TimeLimit,
+    ) -> Result<(J, Progress<J::Output>)> {
+        let shared = self.shared.clone();
+        let time_max = time_limit.left_or(shared.limits.run_time_max, self.host.now());
+        let work = move |newest: Option<Arc<View>>, now, budget: Budget| {
+            let view = &newest.unwrap_or(view);
+            let progress = job.attempt(&Attempt { shared: &shared, view, now, budget, pool: Some(pool), time_limit });
+            (job, progress)
+        };
+        self.host.run_in_background(pool, time_max, work).await.map_err(|interruption| match interruption {
+            Interruption::Cancelled => errors::cancelled(),
+            Interruption::TimedOut if time_limit.timeout.is_some() => errors::timed_out(),
+            Interruption::TimedOut => {
+                errors::timed_out().with_hint("Set statement_timeout to let a statement run for longer.")
+            }
+            Interruption::Panicked => errors::internal("a statement panicked"),
+        })
+    }
+
+    /// Waits a little for a newer view than the one that was too old, or for the node's first.
+    async fn await_view(&mut self, too_old: Option<(Arc<View>, Refusal)>, limit: TimeLimit) -> Result<()> {
+        let time_left = limit.left_or(self.shared.limits.wait_max, self.host.now());
+        if time_left.is_zero() {
+            let reason = too_old.map_or_else(errors::catching_up, |(_, refusal)| self.explain_refusal(&refusal));
+            return Err(match limit.timeout {
+                Some(_) => errors::timed_out().with_detail(format!("It was waiting: {}.", reason.message)),
+                None => reason,
+            });
+        }
+        let seen = too_old.as_ref().map(|(view, _)| view);
+        self.host.await_view(seen, time_left.min(RETRY_INTERVAL)).await.map_err(|Cancelled| errors::cancelled())
+    }
+
+    /// Waits until other large statements have given back the memory that this one needs.
+    async fn await_memory(&mut self, pool: Workload, limit: TimeLimit) -> Result<()> {
+        while !limit.left_or(self.shared.limits.run_time_max, self.host.now()).is_zero() {
+            self.host.sleep(RETRY_INTERVAL).await.map_err(|Cancelled| errors::cancelled())?;
+            if self.host.view().is_none_or(|view| view.has_free_memory(pool)) {
+                return Ok(());
+            }
+        }
+        Err(self.explain_refusal(&Refusal::Stopped(Stop::OutOfMemory)))
+    }
+
+    /// Waits at the leader to be first in the queues for `rows`. Gives the position at which it was, if it came to be.
+    async fn queue_for(&mut self, rows: Vec<Bytes>, limit: &mut TimeLimit) -> Result<Option<Position>> {
+        let id = *self.queue_id.get_or_insert_with(|| Party(self.host.random()));
+        let Submission { outcome, was_cancelled } = self.submit(queue_request(Queueing::Join(id, rows)), *limit).await;
+        limit.restart_defaults(self.host.now());
+        match outcome {
+            _ if was_cancelled => Err(errors::cancelled()),
+            Outcome::Finished(finished) => Ok(Some(finished.position)),
+            _ if limit.has_timed_out(self.host.now()) => Err(errors::timed_out()),
+            _ => Ok(None),
+        }
+    }
+
+    async fn validate(&mut self, indexes: &[Trial], limit: &mut TimeLimit) -> Result<Position> {
+        let mut validations = std::mem::take(&mut self.validations);
+        let validated = validations.await_verdicts(indexes, self, *limit).await;
+        self.validations = validations;
+        limit.restart_defaults(self.host.now());
+        validated
+    }
+}
+
+/// A request that does nothing but join or leave the queues for rows.
+fn queue_request(queueing: Queueing) -> Request {
+    Request { queueing: Some(queueing), ..request_for(&Program::empty()) }
+}

@@ -1,0 +1,233 @@
+//! The statements that a session runs by itself, in either protocol: BEGIN, COMMIT, SET, SHOW and their kin.
+
+use tidemark_executor::{Call, Input, Statement};
+use tidemark_sql::{Argument, Column, Command, Discard, Modes, SettingCall};
+use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
+
+use super::{Failure, Session};
+use crate::Host;
+use crate::block::BlockStatus;
+use crate::history::RECEIPT_SETTINGS;
+use crate::protocol::reply::{self, Formats};
+use crate::replies::Style;
+use crate::settings::{self, KNOWN, Settings};
+use crate::transaction::Ending;
+
+/// How a statement came. In the extended protocol, its columns are described by a message of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Simple,
+    Extended,
+}
+
+impl<H: Host> Session<H> {
+    pub(super) async fn command(
+        &mut self,
+        command: &Command,
+        parameters: &[Value],
+        protocol: Protocol,
+    ) -> Result<(), Failure> {
+        let tag = match command {
+            Command::Engine => unreachable!("the engine's statements become calls"),
+            Command::CopyIn { table, insert, options } => return self.copy_in(table, insert, options).await,
+            Command::CopyOut { query, options } => {
+                let call = Call::new(Statement::plain(query), Input::Parameters(Vec::new()));
+                return Ok(self.add_call(call, Style::CopyOut(Box::new(options.clone())))?);
+            }
+            Command::Show(name) => self.show(name.as_deref(), protocol).map(|()| "SHOW")?,
+            Command::Setting(call) => self.call_setting(call, parameters, protocol).map(|()| "SELECT 1")?,
+            Command::Begin { modes, start } => {
+                self.begin(*modes)?;
+                if *start { "START TRANSACTION" } else { "BEGIN" }
+            }
+            Command::Commit if self.block.status != BlockStatus::Failed => {
+                self.end_block(Ending::Commit).await.map(|()| "COMMIT")?
+            }
+            Command::Commit | Command::Rollback => self.end_block(Ending::Rollback).await.map(|()| "ROLLBACK")?,
+            Command::Set { name, value, local } => {
+                if *local {
+                    self.warn_outside_block("SET LOCAL");
+                }
+                self.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
+            Command::SetTransaction(modes) => {
+                self.warn_outside_block("SET TRANSACTION");
+                self.block.set_modes(*modes).map(|()| "SET")?
+            }
+            Command::SetSessionCharacteristics(modes) => {
+                if let Some(read_only) = modes.read_only {
+                    self.set("default_transaction_read_only", Some(&settings::show_bool(read_only)), false)?;
+                }
+                "SET"
+            }
+            Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
+            Command::Reset(None) => self.settings.reset_all().map(|()| "RESET")?,
+            Command::Discard(discard) => self.discard(*discard)?,
+            Command::CloseAll => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Command::Unlisten => "UNLISTEN",
+            Command::Deallocate(Some(name)) => {
+                self.statements.get(name)?;
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            Command::Deallocate(None) => {
+                self.statements.remove_named();
+                "DEALLOCATE ALL"
+            }
+        };
+        reply::command_complete(&mut self.replies.output, tag);
+        Ok(())
+    }
+
+    /// Tells the client of the settings that differ from `before`, or else of all that it is told of unasked.
+    pub(super) fn report_settings(&mut self, before: Option<&Settings>) {
+        for known in KNOWN.iter().filter(|known| known.reported && (before.is_none() || known.can_change())) {
+            let name = known.name.to_ascii_lowercase();
+            let value = self.setting(&name);
+            if before.is_none_or(|before| before.show(&name) != value) {
+                reply::parameter_status(&mut self.replies.output, known.name, &value.unwrap_or_default());
+            }
+        }
+    }
+
+    fn begin(&mut self, modes: Modes) -> Result<()> {
+        if self.block.status == BlockStatus::Explicit {
+            self.warn(&SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+        }
+        self.block.status = BlockStatus::Explicit;
+        self.block.fix_read_only(self.settings.default_read_only);
+        self.block.set_modes(modes)
+    }
+
+    async fn end_block(&mut self, ending: Ending) -> Result<()> {
+        if !self.block.has_begun() {
+            self.warn(&SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+        }
+        self.end_transaction(ending).await
+    }
+
+    fn discard(&mut self, discard: Discard) -> Result<&'static str> {
+        Ok(match discard {
+            Discard::All if self.block.status != BlockStatus::None || self.block.transaction.is_some() => {
+                let message = "DISCARD ALL cannot run inside a transaction block";
+                return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
+            }
+            Discard::All => {
+                self.settings.reset_all()?;
+                self.statements.remove_named();
+                "DISCARD ALL"
+            }
+            Discard::Plans => "DISCARD PLANS",
+            Discard::Sequences => "DISCARD SEQUENCES",
+            Discard::Temp => "DISCARD TEMP",
+        })
+    }
+
+    /// No value means the default.
+    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        match name {
+            "transaction_read_only" => {
+                let read_only = value.map_or(Ok(false), |value| settings::parse_bool(name, value))?;
+                self.block.set_modes(Modes { read_only: Some(read_only) })
+            }
+            // It could name no transaction at all, and the client would think itself safe.
+            "tidemark.request_id" if local && self.block.transaction.is_some() => {
+                let message = "SET LOCAL tidemark.request_id must be called before any query";
+                Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message))
+            }
+            _ => self.settings.set(name, value, local),
+        }
+    }
+
+    /// No name means `ALL`.
+    fn show(&mut self, name: Option<&str>, protocol: Protocol) -> Result<()> {
+        let rows = match name {
+            Some(name) => vec![vec![Value::text(self.setting(name).ok_or_else(|| settings::unrecognized(name))?)]],
+            None => {
+                let row =
+                    |name: &str| [name, &self.setting(&name.to_lowercase()).unwrap_or_default(), ""].map(Value::text);
+                KNOWN.iter().map(|known| row(known.name).into()).collect()
+            }
+        };
+        self.write_setting(name, &rows, &settings::columns(name), protocol);
+        Ok(())
+    }
+
+    /// `set_config()` and `current_setting()`: SET and SHOW with parameters. Like those, they are not transactions.
+    fn call_setting(&mut self, call: &SettingCall, parameters: &[Value], protocol: Protocol) -> Result<()> {
+        let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
+        if let Some((value, local)) = &call.change {
+            let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+            self.set(name.as_deref().ok_or_else(no_name)?, text(value, parameters)?.as_deref(), *local)?;
+        }
+        let value = name.as_deref().and_then(|name| self.setting(name));
+        if let Some(name) = name.as_deref().filter(|_| value.is_none() && !call.missing_ok) {
+            return Err(settings::unrecognized(name));
+        }
+        let (row, column) = (vec![value.map_or(Value::Null, Value::text)], Column::new(&call.label, Type::Text));
+        self.write_setting(name.as_deref(), &[row], &[column], protocol);
+        Ok(())
+    }
+
+    fn write_setting(&mut self, name: Option<&str>, rows: &[Vec<Value>], columns: &[Column], protocol: Protocol) {
+        if protocol == Protocol::Simple {
+            reply::row_description(&mut self.replies.output, columns, &Formats::Text);
+        }
+        match RECEIPT_SETTINGS.into_iter().find(|&setting| name == Some(setting)) {
+            // Sent along with a transaction that has no BEGIN, it is about that transaction, which has yet to run.
+            Some(name) if self.replies.has_gaps() && !self.block.has_begun() => {
+                self.replies.leave_gap_for_setting(name)
+            }
+            // Text is the same in both formats.
+            _ => rows.iter().for_each(|row| reply::data_row(&mut self.replies.output, row, columns, &Formats::Text)),
+        }
+    }
+
+    fn setting(&self, name: &str) -> Option<String> {
+        let location = &self.runner.location;
+        match name {
+            "tidemark.site" => Some(location.plan.placement.site_name(location.site).to_owned()),
+            "session_authorization" => Some(self.user.clone()),
+            "transaction_read_only" => {
+                Some(settings::show_bool(self.block.is_read_only(self.settings.default_read_only)))
+            }
+            _ => self.history.show(name, &location.plan.placement).or_else(|| self.settings.show(name)),
+        }
+    }
+
+    fn warn(&mut self, warning: &SqlError) {
+        self.replies.warn(warning, self.settings.notice_level);
+    }
+
+    fn warn_outside_block(&mut self, what: &str) {
+        if self.block.status == BlockStatus::None {
+            let message = format!("{what} can only be used in transaction blocks");
+            self.warn(&SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+    }
+}
+
+/// The types of a command's parameters, given those that the client has declared.
+pub fn parameter_oids(command: &Command, mut oids: Vec<u32>) -> Vec<u32> {
+    let Command::Setting(call) = command else { return oids };
+    for argument in call.change.iter().map(|(value, _)| value).chain([&call.name]) {
+        if let &Argument::Parameter(index) = argument {
+            oids.resize(oids.len().max(index + 1), 0);
+        }
+    }
+    let is_unknown = |oid| Type::from_oid(oid) == Some(Type::Unknown);
+    oids.into_iter().map(|oid| if is_unknown(oid) { Type::Text.oid() } else { oid }).collect()
+}
+
+fn text(argument: &Argument, parameters: &[Value]) -> Result<Option<String>> {
+    match argument {
+        Argument::Literal(text) => Ok(text.clone()),
+        Argument::Parameter(index) => match parameters.get(*index) {
+            Some(value) => Ok((!value.is_null()).then(|| value.to_string())),
+            None => Err(SqlError::new(sqlstate::UNDEFINED_PARAMETER, format!("there is no parameter ${}", index + 1))),
+        },
+    }
+}

@@ -1,0 +1,256 @@
+//! The extended protocol: Parse, Bind, Describe, Execute and Close.
+
+use std::sync::Arc;
+
+use pgwire::messages::extendedquery::{Bind, Close, Describe, Execute, Parse};
+use tidemark_base::Workload;
+use tidemark_core::{Freshness, ReadRequest};
+use tidemark_executor::{Call, Input, Statement};
+use tidemark_sql::{Command, Description};
+use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
+
+use super::commands::{Protocol, parameter_oids};
+use super::{Failure, Session};
+use crate::block::BlockStatus;
+use crate::job::TimeLimit;
+use crate::portals::{Portal, PortalProgress};
+use crate::protocol::Frame;
+use crate::protocol::reply::{self, Formats};
+use crate::replies::{Cursor, Fetch, Style};
+use crate::statements::{Kind, Prepared};
+use crate::{Host, describe, errors};
+
+const STATEMENT: u8 = b'S';
+const PORTAL: u8 = b'P';
+
+/// How far the last messages have gone in the sequence Parse, Bind, Describe, Execute of the unnamed statement and
+/// portal, if none of their replies has been sent.
+///
+/// That is how most drivers send a query that they have not prepared. Their client has then been promised nothing about
+/// the columns, so the query may run under whichever schema its position has, as it may in the simple protocol. This
+/// matters when a stalled copy sends it back to before an ALTER TABLE.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Unsent {
+    #[default]
+    Nothing,
+    Parsed,
+    Bound,
+    /// The RowDescription is the last thing in the output, from this offset on.
+    Described(usize),
+}
+
+impl<H: Host> Session<H> {
+    pub(super) async fn parse(&mut self, frame: Frame) -> Result<()> {
+        frame.check_strings(2)?;
+        let text_bytes = frame.body.len();
+        let Parse { name, query, type_oids, .. } = frame.decode()?;
+        let name = name.unwrap_or_default();
+        let (query, mut parts) = self.runner.split(query, self.settings.statement_timeout).await?;
+        if parts.len() > 1 {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(SqlError::new(sqlstate::SYNTAX_ERROR, message));
+        }
+        parts.iter().try_for_each(|(_, command)| self.block.check_accepts(command))?;
+        let (oids, kind) = match parts.pop() {
+            None => (type_oids, Kind::Empty),
+            Some((range, Command::Engine)) => self.prepare(&query[range], type_oids).await?,
+            Some((_, command)) => (parameter_oids(&command, type_oids), Kind::Command(Box::new(command))),
+        };
+        let is_unnamed = name.is_empty();
+        self.statements.insert(name, Prepared::new(oids, kind, text_bytes))?;
+        reply::bare(&mut self.replies.output, reply::PARSE_COMPLETE);
+        self.exchange.unsent = if is_unnamed { Unsent::Parsed } else { Unsent::Nothing };
+        Ok(())
+    }
+
+    pub(super) fn bind(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
+        let bind: Bind = frame.decode()?;
+        let (statement_name, name) = (bind.statement_name.unwrap_or_default(), bind.portal_name.unwrap_or_default());
+        let prepared = self.statements.get(&statement_name)?.clone();
+        self.block.check_accepts(prepared.command())?;
+        let (supplied, required) = (bind.parameters.len(), prepared.oids.len());
+        if supplied != required {
+            return Err(violation(format!(
+                "bind message supplies {supplied} parameters, but prepared statement \"{statement_name}\" requires {required}"
+            )));
+        }
+        let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
+        let mut values = Vec::with_capacity(supplied);
+        for (index, (bytes, &oid)) in bind.parameters.iter().zip(&prepared.oids).enumerate() {
+            let value = bytes
+                .as_ref()
+                .map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, sent_as.is_binary(index), bytes));
+            let value = value.map_err(|error| error.with_context(format_args!("portal parameter ${}", index + 1)))?;
+            // One by one, as a value can be a hundred times larger than its text.
+            self.block.reserve(value.footprint())?;
+            values.push(value);
+        }
+        let formats = match prepared.columns() {
+            Some(columns) => formats(&bind.result_column_format_codes, columns.len(), "result")?,
+            None => Formats::Text,
+        };
+        // A format for each column shows that the client already has an idea of the columns.
+        if unsent == Unsent::Parsed
+            && statement_name.is_empty()
+            && name.is_empty()
+            && !matches!(formats, Formats::Each(_))
+        {
+            self.exchange.unsent = Unsent::Bound;
+        }
+        self.portals.bind(name, prepared, formats, values)?;
+        reply::bare(&mut self.replies.output, reply::BIND_COMPLETE);
+        Ok(())
+    }
+
+    pub(super) fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
+        let Describe { target_type, name, .. } = frame.decode()?;
+        let name = name.unwrap_or_default();
+        let (out, has_failed) = (&mut self.replies.output, self.block.status == BlockStatus::Failed);
+        let (prepared, formats) = match target_type {
+            STATEMENT => {
+                let prepared = self.statements.get(&name)?;
+                if has_failed && prepared.columns().is_some() {
+                    return Err(errors::in_failed_transaction());
+                }
+                reply::parameter_description(out, &prepared.oids);
+                (prepared, &Formats::Text)
+            }
+            PORTAL => {
+                let portal = self.portals.get_mut(&name).map_err(|error| missing_portal(error, has_failed))?;
+                if unsent == Unsent::Bound && name.is_empty() {
+                    self.exchange.unsent = Unsent::Described(out.len());
+                }
+                (&portal.prepared, &portal.formats)
+            }
+            other => return Err(violation(format!("invalid DESCRIBE message subtype {other}"))),
+        };
+        match prepared.columns() {
+            Some(columns) => reply::row_description(out, &columns, formats),
+            None => reply::bare(out, reply::NO_DATA),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, frame: Frame, unsent: Unsent) -> Result<(), Failure> {
+        let Execute { name, max_rows, .. } = frame.decode()?;
+        let name = name.unwrap_or_default();
+        let rows_max = u32::try_from(max_rows).ok().filter(|&rows_max| rows_max > 0);
+        let has_failed = self.block.status == BlockStatus::Failed;
+        let Portal { prepared, formats, progress } =
+            self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
+        let fetch =
+            |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };
+        match (&prepared.kind, progress) {
+            (Kind::Empty, _) => reply::bare(&mut self.replies.output, reply::EMPTY_QUERY),
+            (Kind::Command(command), PortalProgress::Bound(values)) => {
+                Box::pin(self.command(command, &values, Protocol::Extended)).await?
+            }
+            (Kind::Query(statement, description), PortalProgress::Bound(values)) => {
+                let mut call = Call { rows_max, ..Call::new(statement.clone(), Input::Parameters(values)) };
+                let style = match unsent {
+                    _ if rows_max.is_some() => {
+                        let cursor = Cursor::default();
+                        self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
+                        Style::Fetch(fetch(cursor, formats))
+                    }
+                    Unsent::Described(offset) if name.is_empty() && description.columns.is_some() => {
+                        self.replies.output.truncate(offset);
+                        call.allows_other_columns = true;
+                        Style::DescribedPortal(formats, description.clone())
+                    }
+                    _ => Style::Portal(formats),
+                };
+                self.add_call(call, style)?;
+            }
+            (_, PortalProgress::Fetching(cursor)) => {
+                self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());
+                Box::pin(self.replies.fetch(fetch(cursor, formats), &mut self.runner.host)).await;
+            }
+            (_, PortalProgress::Overtaken) => {
+                let what = "a write between the Bind and the Execute of a query that can write or lock rows";
+                return Err(SqlError::unsupported(what, "Execute the query directly after binding it.").into());
+            }
+            (_, PortalProgress::Done) if prepared.columns().is_some() => {
+                reply::command_complete(&mut self.replies.output, "SELECT 0");
+            }
+            (_, PortalProgress::Done) => {
+                let message = format!("portal \"{name}\" cannot be run");
+                return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, frame: Frame) -> Result<()> {
+        let Close { target_type, name, .. } = frame.decode()?;
+        match target_type {
+            STATEMENT => self.statements.remove(&name.unwrap_or_default()),
+            PORTAL => self.portals.remove(&name.unwrap_or_default()),
+            other => return Err(violation(format!("invalid CLOSE message subtype {other}"))),
+        }
+        reply::bare(&mut self.replies.output, reply::CLOSE_COMPLETE);
+        Ok(())
+    }
+
+    /// Describes a statement under the schema that it would run on now.
+    pub(super) async fn describe(&mut self, statement: Arc<Statement>) -> Result<Arc<Description>> {
+        let (began, transaction) = (self.host().now(), self.block.transaction.as_deref());
+        let runs_at = transaction.and_then(|transaction| transaction.position()).or(self.settings.at);
+        let job = describe::Describe {
+            schema_changes: transaction.and_then(|transaction| transaction.schema_changes()),
+            runs_at: self.history.stalled_position(&statement.text).or(runs_at),
+            statement,
+            request: ReadRequest {
+                began,
+                freshness: Freshness::default(),
+                previous: self.history.newest_seen(),
+                workload: Workload::Read,
+            },
+        };
+        let may_write = !self.block.is_read_only(self.settings.default_read_only) && self.settings.at.is_none();
+        let limit = TimeLimit { began, timeout: self.settings.statement_timeout };
+        let (description, caught_up_to) = self.runner.describe(job, may_write, limit).await?;
+        caught_up_to.into_iter().for_each(|position| self.history.note_seen(position));
+        Ok(description)
+    }
+
+    async fn prepare(&mut self, text: &str, declared: Vec<u32>) -> Result<(Vec<u32>, Kind)> {
+        let type_of = |&oid: &u32| {
+            let hint = "Send the value as text, with no type or one of the supported types.";
+            Type::from_oid(oid).ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"), hint))
+        };
+        let types = declared.iter().map(type_of).collect::<Result<Vec<_>>>()?;
+        let asked = Arc::new(Statement { text: text.to_owned(), parameters: types, results: None });
+        let description = self.describe(asked.clone()).await?;
+        let oid = |(index, inferred): (usize, &Type)| match asked.parameters.get(index) {
+            None | Some(Type::Unknown) => inferred.oid(),
+            Some(_) => declared[index],
+        };
+        let oids = description.parameters.iter().enumerate().map(oid).collect();
+        let results = Some(description.columns.clone().unwrap_or_default());
+        let statement = Statement { text: text.to_owned(), parameters: description.parameters.clone(), results };
+        Ok((oids, Kind::Query(Arc::new(statement), description)))
+    }
+}
+
+/// No code means text, and one code stands for all.
+fn formats(codes: &[i16], count: usize, what: &str) -> Result<Formats> {
+    if let Some(code) = codes.iter().find(|code| !matches!(code, 0 | 1)) {
+        return Err(SqlError::invalid_parameter(format!("unsupported format code: {code}")));
+    }
+    match codes {
+        [] | [0] => Ok(Formats::Text),
+        [_] => Ok(Formats::Binary),
+        _ if codes.len() == count => Ok(Formats::Each(codes.iter().map(|&code| code == 1).collect())),
+        _ => Err(violation(format!("bind message has {} {what} formats but {count} are needed", codes.len()))),
+    }
+}
+
+/// A block's portals go when it fails, and that is the better explanation.
+fn missing_portal(error: SqlError, has_failed: bool) -> SqlError {
+    if has_failed { errors::in_failed_transaction() } else { error }
+}
+
+fn violation(message: String) -> SqlError {
+    SqlError::new(sqlstate::PROTOCOL_VIOLATION, message)
+}

@@ -1,0 +1,380 @@
+//! One client, from its login to its last message.
+//!
+//! This file has the loop over messages, and the points at which a transaction's calls are executed or it ends. The
+//! messages themselves are interpreted in [`simple`] and [`extended`], and statements such as BEGIN and SET in [`commands`].
+
+mod commands;
+mod extended;
+mod simple;
+
+use std::sync::Arc;
+
+use tidemark_base::Position;
+use tidemark_core::Refusal;
+use tidemark_executor::{Call, Identity, Input, Program};
+use tidemark_value::{Result, SqlError, SqlState, sqlstate};
+
+use self::extended::Unsent;
+use crate::block::{Block, BlockStatus};
+use crate::history::History;
+use crate::job::TimeLimit;
+use crate::portals::{EarlyCall, Portals};
+use crate::protocol::reply::{self, Severity};
+use crate::protocol::{Frame, Hangup, tag};
+use crate::replies::{AnswerGap, Checkpoint, Replies, Style};
+use crate::runner::Runner;
+use crate::scoped_settings::ScopedSettings;
+use crate::settings::Settings;
+use crate::statements::Statements;
+use crate::transaction::{Cause, Conclusion, Ending, Results, Start, Transaction};
+use crate::{Host, Location, Metric, Shared, errors};
+
+/// What keeping track of a message costs, beyond its own bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// What keeping track of a call costs, beyond the messages that made it.
+const CALL_OVERHEAD_BYTES: usize = 192;
+
+/// The errors that speak of a whole transaction, unless a function raised them. When statements come together with
+/// their COMMIT, one of these ends the block, as a failed COMMIT does. Any other leaves it failed.
+const COMMIT_ERRORS: [SqlState; 8] = [
+    sqlstate::SERIALIZATION_FAILURE,
+    sqlstate::STATEMENT_COMPLETION_UNKNOWN,
+    sqlstate::DISK_FULL,
+    sqlstate::OVERLOADED,
+    sqlstate::SITE_UNREACHABLE,
+    sqlstate::COPY_TOO_STALE,
+    sqlstate::ALREADY_COMMITTED,
+    sqlstate::REQUEST_ID_TAKEN,
+];
+
+/// What is known of a client once it has proved its password.
+pub struct Login {
+    pub user: String,
+    /// None is the founder.
+    pub identity: Option<Arc<Identity>>,
+    /// Where its role was seen.
+    pub position: Position,
+    pub settings: Settings,
+    pub location: Location,
+}
+
+pub struct Session<H: Host> {
+    runner: Runner<H>,
+    user: String,
+    settings: ScopedSettings,
+    statements: Statements,
+    portals: Portals,
+    block: Block,
+    replies: Replies,
+    history: History,
+    exchange: Exchange,
+}
+
+/// The state of the messages between one ReadyForQuery and the next.
+#[derive(Default)]
+struct Exchange {
+    /// After an error in the extended protocol, all is ignored until the next Sync.
+    is_skipping: bool,
+    wants_flush: bool,
+    unsent: Unsent,
+}
+
+/// Why a message was not carried out.
+enum Failure {
+    Error(SqlError),
+    Hangup(Hangup),
+}
+
+impl<H: Host> Session<H> {
+    pub fn new(host: H, shared: Arc<Shared>, login: Login) -> Self {
+        let Shared { memory, limits, .. } = &*shared;
+        Self {
+            user: login.user,
+            settings: ScopedSettings::new(login.settings),
+            statements: Statements::new(memory.share(), limits.statements_max),
+            portals: Portals::new(limits.statements_max),
+            block: Block::new(memory.share(), limits.transaction_bytes_max),
+            replies: Replies::new(memory.clone()),
+            history: History::new(login.position),
+            exchange: Exchange::default(),
+            runner: Runner::new(host, shared, login.location, login.identity),
+        }
+    }
+
+    /// Serves the client until the connection must end. Returns why, and the replies that have not been sent.
+    pub async fn run(&mut self) -> (Hangup, Vec<u8>) {
+        self.report_settings(None);
+        let mut step = self.end_exchange().await;
+        let hangup = loop {
+            match step {
+                Ok(()) => step = self.step().await,
+                Err(hangup) => break hangup,
+            }
+        };
+        self.forget_transaction(false, BlockStatus::None);
+        (hangup, self.replies.take_complete())
+    }
+
+    pub fn host(&mut self) -> &mut H {
+        &mut self.runner.host
+    }
+
+    async fn step(&mut self) -> Result<(), Hangup> {
+        // A long pipeline needs no waiting, and must not keep the thread from other clients.
+        self.host().yield_now().await;
+        let Some(frame) = self.host().next_message()? else { return self.await_input().await };
+        let ends_exchange = match frame.tag {
+            tag::TERMINATE => return Err(Hangup::Quiet),
+            tag::SYNC => true,
+            _ if self.exchange.is_skipping => return Ok(()),
+            other => matches!(other, tag::QUERY | tag::FUNCTION_CALL),
+        };
+        match self.handle(frame).await {
+            Ok(()) => {}
+            Err(Failure::Hangup(hangup)) => return Err(hangup),
+            Err(Failure::Error(error)) => Box::pin(self.fail(error)).await,
+        }
+        if ends_exchange { self.end_exchange().await } else { self.flush_between_messages().await }
+    }
+
+    async fn handle(&mut self, frame: Frame) -> Result<(), Failure> {
+        let unsent = std::mem::take(&mut self.exchange.unsent);
+        match frame.tag {
+            tag::SYNC if self.exchange.is_skipping => {}
+            tag::SYNC => self.answer_or_commit().await?,
+            tag::FLUSH => self.exchange.wants_flush = true,
+            // What a client still sends of a COPY that has failed.
+            tag::COPY_DATA | tag::COPY_DONE | tag::COPY_FAIL => {}
+            tag::FUNCTION_CALL => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
+            tag::QUERY | tag::PARSE | tag::BIND | tag::DESCRIBE | tag::EXECUTE | tag::CLOSE => {
+                self.block.reserve(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
+                let written = self.replies.output.len();
+                match frame.tag {
+                    tag::QUERY => self.query(frame).await?,
+                    tag::PARSE => Box::pin(self.parse(frame)).await?,
+                    tag::BIND => self.bind(frame, unsent)?,
+                    tag::DESCRIBE => self.describe_message(frame, unsent)?,
+                    tag::EXECUTE => self.execute(frame, unsent).await?,
+                    _ => self.close(frame)?,
+                }
+                self.reserve_replies(written)?;
+            }
+            other => return Err(Hangup::violation(format!("invalid frontend message type {other}")).into()),
+        }
+        Ok(())
+    }
+
+    /// Counts the replies beyond the first `written` bytes, if they are stuck behind a gap.
+    ///
+    /// Any others can be sent, and must never be refused: they may be those of a commit, which leaves no gaps.
+    fn reserve_replies(&mut self, written: usize) -> Result<()> {
+        match self.replies.has_gaps() {
+            true => self.block.reserve(self.replies.output.len().saturating_sub(written)),
+            false => Ok(()),
+        }
+    }
+
+    async fn flush_between_messages(&mut self) -> Result<(), Hangup> {
+        let written = self.replies.output.len();
+        self.replies.flush_if_large(&mut self.runner.host).await?;
+        if self.replies.output.len() != written {
+            self.exchange.unsent = Unsent::Nothing;
+        }
+        Ok(())
+    }
+
+    /// A Flush is honoured only here, once nothing more has arrived. If the rest of the transaction came with it, the
+    /// client was not waiting, and the transaction is still in one piece.
+    async fn await_input(&mut self) -> Result<(), Hangup> {
+        if std::mem::take(&mut self.exchange.wants_flush) {
+            if let Err(error) = Box::pin(self.execute_calls(Ending::StayOpen)).await {
+                Box::pin(self.fail(error)).await;
+            }
+            self.exchange.unsent = Unsent::Nothing;
+            self.replies.flush(&mut self.runner.host).await?;
+        }
+        self.receive().await?;
+        // A cancel request that came while nothing ran means nothing.
+        self.host().take_cancel_request();
+        Ok(())
+    }
+
+    async fn receive(&mut self) -> Result<(), Hangup> {
+        // An open transaction keeps old versions on the disk, so it may not sit for ever.
+        let is_open = self.block.transaction.is_some() || self.block.has_begun();
+        let idle_max = self.settings.idle_in_transaction_timeout.unwrap_or(self.runner.shared.limits.stall_max);
+        if self.host().receive(is_open.then_some(idle_max)).await? {
+            return Ok(());
+        }
+        let message = "terminating connection due to idle-in-transaction timeout";
+        Err(SqlError::new(sqlstate::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message).into())
+    }
+
+    /// Sends ReadyForQuery.
+    async fn end_exchange(&mut self) -> Result<(), Hangup> {
+        self.exchange = Exchange::default();
+        if let Some(before) = self.settings.take_unreported() {
+            self.report_settings(Some(&before));
+        }
+        reply::ready_for_query(&mut self.replies.output, self.block.reported_status());
+        self.replies.flush(&mut self.runner.host).await
+    }
+
+    /// Adds a call to the transaction, and leaves a gap for its answer.
+    fn add_call(&mut self, call: Call, style: Style) -> Result<()> {
+        if self.portals.has_bound_queries() && self.may_write(&call) {
+            for EarlyCall { statement, parameters, cursor } in self.portals.start_before_write() {
+                self.add_call(Call::new(statement, Input::Parameters(parameters)), Style::Keep(cursor))?;
+            }
+        }
+        self.block.reserve(CALL_OVERHEAD_BYTES)?;
+        let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), ..call };
+        let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction(&call));
+        self.block.transaction.insert(transaction).add(call, &self.settings)?;
+        let checkpoint = Checkpoint { block: self.block.status, statements: self.statements.savepoint() };
+        self.replies.leave_gap(AnswerGap { style, notice_level: self.settings.notice_level, checkpoint });
+        Ok(())
+    }
+
+    /// False only if a quick look shows that `call` cannot write.
+    fn may_write(&self, call: &Call) -> bool {
+        let (engine, statement) = (&self.runner.shared.executor.engine, &*call.statement);
+        let is_read = |access: &mut dyn tidemark_base::Access| {
+            let describe = || engine.describe(&statement.text, &statement.parameters, access);
+            tidemark_executor::catch_panic(describe).is_ok_and(|description| !description.can_write)
+        };
+        statement.text.len() > crate::job::INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)
+    }
+
+    fn begin_transaction(&mut self, first: &Call) -> Box<Transaction> {
+        let Runner { host, shared, location, identity, .. } = &mut self.runner;
+        let now = host.now();
+        Box::new(Transaction::new(Start {
+            location: location.clone(),
+            program: Program {
+                now: host.wall_clock(),
+                seed: host.random(),
+                identity: identity.clone(),
+                ..Program::empty()
+            },
+            now,
+            request_id: self.settings.take_request_id(),
+            exactly_at: self.settings.at,
+            retry_hint: self.history.take_retry_hint(&first.statement, now),
+            memory: shared.memory.share(),
+        }))
+    }
+
+    /// At a Sync or the end of a query string, a transaction commits unless it began with BEGIN.
+    async fn answer_or_commit(&mut self) -> Result<()> {
+        match self.block.has_begun() {
+            true => Box::pin(self.execute_calls(Ending::StayOpen)).await,
+            false => self.end_transaction(Ending::Commit).await,
+        }
+    }
+
+    async fn end_transaction(&mut self, ending: Ending) -> Result<()> {
+        self.execute_calls(ending).await?;
+        if ending == Ending::Rollback {
+            self.runner.discard_validations().await;
+        }
+        self.forget_transaction(ending == Ending::Commit, BlockStatus::None);
+        Ok(())
+    }
+
+    /// Reports an error and fails the transaction. The calls before the error still run, and one may fail first.
+    async fn fail(&mut self, error: SqlError) {
+        let error = self.execute_calls(Ending::Rollback).await.err().unwrap_or(error);
+        self.runner.discard_validations().await;
+        reply::report(&mut self.replies.output, Severity::Error, &error);
+        self.forget_transaction(false, if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None });
+        // Some drivers wait for an error without having sent a Flush.
+        self.exchange = Exchange { is_skipping: true, wants_flush: true, unsent: Unsent::Nothing };
+    }
+
+    fn forget_transaction(&mut self, has_committed: bool, status: BlockStatus) {
+        self.settings.end_transaction(has_committed);
+        self.block.reset(status);
+        self.portals.clear();
+        self.runner.release();
+    }
+
+    /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
+    async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
+        let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
+        let Some(transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
+        let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
+        // A transaction that has had an answer is seen through, however busy the node is.
+        let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
+            let state = transaction.execute(ending, self.block.has_begun(), self.history.newest_seen());
+            self.runner.drive(state, limit).await
+        } else {
+            (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)
+        };
+        let (results, mut error) = match conclusion {
+            Conclusion::Open(transaction, results) => {
+                self.block.transaction = Some(transaction);
+                (Some(results), None)
+            }
+            Conclusion::Committed(results) => {
+                let latency = self.host().now().since(limit.began);
+                self.host().record(Metric::Committed { is_write, latency });
+                self.history.note_commit(results.receipt.clone());
+                (Some(results), None)
+            }
+            Conclusion::RolledBack(results) => (Some(results), None),
+            Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
+            Conclusion::Failed(results, cause) => {
+                let error = self.runner.explain(&cause);
+                self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt), self.runner.host.now());
+                (results, Some(error))
+            }
+        };
+        if let Some(error) = &error {
+            self.host().record(Metric::Failed { is_write, code: error.code });
+        }
+        self.reply(results, error.as_mut(), ending).await;
+        error.map_or(Ok(()), Err)
+    }
+
+    /// Fills the gaps. If there is an `error`, the session goes back to where it was at the first call without an answer.
+    async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
+        let answers = results.map_or_else(Vec::new, |Results { answers, receipt, warning }| {
+            self.history.note_seen(receipt.position);
+            warning.inspect(|warning| self.replies.warn_before_answers(warning));
+            answers
+        });
+        let mut savepoint = None;
+        if let Some(error) = error {
+            let checkpoint = self.replies.discard_from(answers.len(), error);
+            let is_commit_error = error.context.is_none() && COMMIT_ERRORS.contains(&error.code);
+            savepoint = checkpoint.map(|checkpoint| checkpoint.statements);
+            self.block.status = match checkpoint {
+                Some(checkpoint) if ending != Ending::Commit || !is_commit_error => checkpoint.block,
+                _ if ending == Ending::Commit => BlockStatus::None,
+                _ => self.block.status,
+            };
+        }
+        self.statements.release_savepoints(savepoint);
+        let (history, Runner { host, location, .. }) = (&self.history, &mut self.runner);
+        let show = |name: &str| history.show(name, &location.plan.placement);
+        // The client now believes in other columns than the unnamed statement has, and must not execute it again.
+        if let Some(replaced) = self.replies.fill_gaps(answers, show, host).await
+            && self.statements.get("").is_ok_and(|unnamed| unnamed.columns().as_deref() == replaced.columns.as_deref())
+        {
+            self.statements.remove("");
+        }
+    }
+}
+
+impl From<SqlError> for Failure {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl From<Hangup> for Failure {
+    fn from(hangup: Hangup) -> Self {
+        Self::Hangup(hangup)
+    }
+}

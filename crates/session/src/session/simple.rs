@@ -1,0 +1,98 @@
+//! The simple protocol, which sends a string of statements, and `COPY ... FROM STDIN`.
+
+use std::sync::Arc;
+
+use pgwire::messages::simplequery::Query;
+use tidemark_executor::{Call, CopyData, Input, Statement};
+use tidemark_sql::{Command, CopyFormat, CopyOptions};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use super::commands::Protocol;
+use super::{Failure, Session};
+use crate::block::BlockStatus;
+use crate::protocol::{Frame, Hangup, reply, tag};
+use crate::replies::Style;
+use crate::transaction::Ending;
+use crate::{Host, errors};
+
+impl<H: Host> Session<H> {
+    pub(super) async fn query(&mut self, frame: Frame) -> Result<(), Failure> {
+        frame.check_strings(1)?;
+        let (query, parts) = self.runner.split(frame.decode::<Query>()?.query, self.settings.statement_timeout).await?;
+        self.statements.remove("");
+        if parts.is_empty() {
+            reply::bare(&mut self.replies.output, reply::EMPTY_QUERY);
+        } else {
+            self.portals.remove("");
+        }
+        let (mut counted, mut start) = (0, 0);
+        for (range, command) in &parts {
+            self.block.check_accepts(command)?;
+            if parts.len() > 1 && self.block.status == BlockStatus::None {
+                self.block.status = BlockStatus::Implicit;
+            }
+            if *command == Command::Engine {
+                start += query[counted..range.start].chars().count() as u32;
+                counted = range.start;
+                let call = Call::new(Statement::plain(&query[range.clone()]), Input::Parameters(Vec::new()));
+                self.add_call(call, Style::Simple { start })?;
+            } else {
+                let written = self.replies.output.len();
+                Box::pin(self.command(command, &[], Protocol::Simple)).await?;
+                self.reserve_replies(written)?;
+                self.flush_between_messages().await?;
+                self.host().yield_now().await;
+            }
+        }
+        Ok(self.answer_or_commit().await?)
+    }
+
+    /// Gathers all the data first. It is then one call like any other.
+    pub(super) async fn copy_in(&mut self, table: &str, insert: &str, options: &CopyOptions) -> Result<(), Failure> {
+        if self.block.is_read_only(self.settings.default_read_only) {
+            return Err(errors::read_only("COPY FROM").into());
+        }
+        // The client sends nothing until it has every earlier answer.
+        self.execute_calls(Ending::StayOpen).await?;
+        let description = self.describe(Statement::plain(insert)).await.map_err(|mut error| {
+            error.position = None;
+            error
+        })?;
+        let parameters = description.parameters.clone();
+        let is_binary = options.format == CopyFormat::Binary;
+        reply::copy_response(&mut self.replies.output, reply::COPY_IN, is_binary, parameters.len());
+        self.replies.flush(&mut self.runner.host).await?;
+
+        let data = self.receive_copy_data().await?.into();
+        let input = Input::Copy(Box::new(CopyData { table: table.to_owned(), options: options.clone(), data }));
+        let statement = Arc::new(Statement { text: insert.to_owned(), parameters, results: None });
+        Ok(self.add_call(Call::new(statement, input), Style::CopyIn)?)
+    }
+
+    async fn receive_copy_data(&mut self) -> Result<Vec<u8>, Failure> {
+        let mut data = Vec::new();
+        loop {
+            let Some(frame) = self.host().next_message()? else {
+                self.receive().await?;
+                if self.host().take_cancel_request() {
+                    return Err(errors::cancelled().into());
+                }
+                continue;
+            };
+            match frame.tag {
+                tag::COPY_DATA => {
+                    self.block.reserve(frame.body.len())?;
+                    data.extend_from_slice(&frame.body);
+                }
+                tag::COPY_DONE => return Ok(data),
+                tag::COPY_FAIL => {
+                    let message = format!("COPY from stdin failed: {}", String::from_utf8_lossy(&frame.body));
+                    return Err(SqlError::new(sqlstate::QUERY_CANCELED, message).into());
+                }
+                // Drivers send these behind an Execute without knowing that it is a COPY.
+                tag::FLUSH | tag::SYNC => {}
+                other => return Err(Hangup::violation(format!("unexpected message type {other} during COPY")).into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! A connection's prepared statements.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tidemark_executor::Statement;
+use tidemark_sql::{Column, Command, Description};
+use tidemark_value::{Result, SqlError, Type, sqlstate};
+
+use crate::memory::Share;
+use crate::{errors, settings};
+
+pub struct Statements {
+    /// The unnamed statement has the name "".
+    by_name: FxHashMap<String, Arc<Prepared>>,
+    /// What each name stood for before it was changed, since the first [`Self::savepoint`]. A Parse or Close is done at
+    /// once, but never happened if a call before it turns out to fail.
+    undo: Option<Vec<(String, Option<Arc<Prepared>>)>>,
+    memory: Share,
+    count_max: usize,
+}
+
+pub struct Prepared {
+    /// The parameters' types as the client knows them, which may be finer than ours.
+    pub oids: Vec<u32>,
+    pub kind: Kind,
+    /// Roughly the memory that it takes.
+    bytes: usize,
+}
+
+pub enum Kind {
+    Empty,
+    /// One that the session runs by itself, such as BEGIN or SET.
+    Command(Box<Command>),
+    Query(Arc<Statement>, Arc<Description>),
+}
+
+/// A state of the [`Statements`] to go back to.
+#[derive(Clone, Copy)]
+pub struct Savepoint(usize);
+
+impl Statements {
+    pub fn new(memory: Share, count_max: usize) -> Self {
+        Self { by_name: FxHashMap::default(), undo: None, memory, count_max }
+    }
+
+    pub fn get(&self, name: &str) -> Result<&Arc<Prepared>> {
+        self.by_name.get(name).ok_or_else(|| {
+            SqlError::new(sqlstate::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    /// The unnamed statement replaces itself. Any other name must be free.
+    pub fn insert(&mut self, name: String, prepared: Prepared) -> Result<()> {
+        if !name.is_empty() && self.by_name.contains_key(&name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(sqlstate::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        if !name.is_empty() && self.by_name.len() >= self.count_max {
+            return Err(errors::too_many("prepared statements", self.count_max));
+        }
+        self.memory.check_room(prepared.bytes)?;
+        self.change(name, Some(Arc::new(prepared)));
+        Ok(())
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        if self.by_name.contains_key(name) {
+            self.change(name.to_owned(), None);
+        }
+    }
+
+    /// Removes all but the unnamed one.
+    pub fn remove_named(&mut self) {
+        let names: Vec<_> = self.by_name.keys().filter(|name| !name.is_empty()).cloned().collect();
+        names.into_iter().for_each(|name| self.change(name, None));
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        Savepoint(self.undo.get_or_insert_default().len())
+    }
+
+    /// Undoes the changes since `savepoint`, if one is given, and gives up all savepoints.
+    pub fn release_savepoints(&mut self, savepoint: Option<Savepoint>) {
+        if let (Some(mut undo), Some(Savepoint(kept))) = (self.undo.take(), savepoint) {
+            undo.drain(kept..).rev().for_each(|(name, before)| self.change(name, before));
+        }
+    }
+
+    fn change(&mut self, name: String, prepared: Option<Arc<Prepared>>) {
+        let bytes = |prepared: &Option<Arc<Prepared>>| prepared.as_ref().map_or(0, |prepared| prepared.bytes);
+        let before = self.by_name.remove(&name);
+        self.memory.set(self.memory.bytes() + bytes(&prepared) - bytes(&before));
+        if let Some(undo) = &mut self.undo {
+            undo.push((name.clone(), before));
+        }
+        self.by_name.extend(prepared.map(|prepared| (name, prepared)));
+    }
+}
+
+impl Prepared {
+    pub fn new(oids: Vec<u32>, kind: Kind, text_bytes: usize) -> Self {
+        let mut prepared = Self { bytes: size_of::<Self>() + text_bytes + size_of_val(&oids[..]), oids, kind };
+        // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
+        prepared.bytes +=
+            2 * prepared.columns().iter().flat_map(|columns| columns.iter()).map(Column::footprint).sum::<usize>();
+        prepared
+    }
+
+    /// None if it returns no rows.
+    pub fn columns(&self) -> Option<Cow<'_, [Column]>> {
+        match &self.kind {
+            Kind::Query(_, description) => description.columns.as_deref().map(Cow::from),
+            Kind::Command(command) => match &**command {
+                Command::Show(name) => Some(settings::columns(name.as_deref()).into()),
+                Command::Setting(call) => Some(vec![Column::new(&call.label, Type::Text)].into()),
+                _ => None,
+            },
+            Kind::Empty => None,
+        }
+    }
+
+    pub fn command(&self) -> &Command {
+        match &self.kind {
+            Kind::Command(command) => command,
+            Kind::Empty | Kind::Query(..) => &Command::Engine,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What came of running a transaction's unanswered calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Position, SiteId};
+use tidemark_core::{Finished, Refusal};
+use tidemark_executor::{Answer, Statement};
+use tidemark_value::{SqlError, sqlstate};
+
+use super::{RetryHint, Transaction};
+use crate::{Location, errors};
+
+/// An older view comes with a warning, unless the client has set a limit of its own.
+const LAG_WITHOUT_WARNING_MAX: Duration = Duration::from_secs(2);
+
+pub enum Conclusion {
+    /// The calls have been answered from a snapshot, and the transaction goes on.
+    Open(Box<Transaction>, Results),
+    /// It took effect: now, or at an earlier attempt with the same request id.
+    Committed(Results),
+    /// It took effect entirely or not at all, and nobody here can tell which (`40003`).
+    InDoubt,
+    RolledBack(Results),
+    /// It had no effect, and never will. Any results are those of the calls before the one that failed.
+    Failed(Option<Results>, Cause),
+}
+
+pub struct Results {
+    /// For the unanswered calls, in order.
+    pub answers: Vec<Answer>,
+    pub receipt: Receipt,
+    /// Tells the client that the answers come from an old view.
+    pub warning: Option<SqlError>,
+}
+
+/// Where a run stands in the serial order, and how it got there. `SHOW tidemark.position` and its kin show it.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    pub position: Position,
+    pub lag: Duration,
+    pub waited_for: Vec<SiteId>,
+    /// The site whose stalled copy sent it back to before the connection's last position.
+    pub went_back_for: Option<SiteId>,
+    /// What a write would be told, if the run stands before a change to the schema whose outcome is overdue here.
+    pub stalled_schema: Option<Refusal>,
+}
+
+/// Why a transaction failed. Putting that into words may take a look at the catalog, for the name of a table or row.
+pub enum Cause {
+    Error(SqlError),
+    Refused(Refusal),
+    /// The error came from a schema that may be out of date. It is right for the older prefix, but a transaction that
+    /// may write belongs at the present, which this node does not know.
+    StalledSchema(SqlError, Refusal),
+    /// The call with this index no longer gives the answer that the client saw, most likely because of this `row`.
+    AnswerChanged {
+        call: usize,
+        row: Option<Bytes>,
+        retry_hint: Option<Box<RetryHint>>,
+    },
+    /// The statement was prepared under another schema than the one at the position where it ran.
+    ResultTypeChanged(Arc<Statement>),
+    /// An earlier attempt has committed, at the position in the results, and its answers cannot be repeated.
+    AlreadyCommitted(Position),
+}
+
+impl Cause {
+    /// For a statement's own `error`, from a run with this `receipt`.
+    pub fn of(error: SqlError, receipt: &Receipt, may_write: bool) -> Self {
+        // The class of errors about names and types.
+        match receipt.stalled_schema.clone().filter(|_| may_write && error.code.as_str().starts_with("42")) {
+            Some(refusal) => Self::StalledSchema(error, refusal),
+            None => Self::Error(error),
+        }
+    }
+}
+
+impl Receipt {
+    pub fn of_read<T>(answer: &tidemark_core::Answer<T>) -> Self {
+        Self {
+            position: answer.position,
+            lag: answer.lag,
+            waited_for: Vec::new(),
+            went_back_for: answer.went_back_for,
+            stalled_schema: answer.stalled_schema.clone(),
+        }
+    }
+
+    pub fn of_leader(Finished { position, lag, waited_for, .. }: Finished) -> Self {
+        Self { position, lag, waited_for, went_back_for: None, stalled_schema: None }
+    }
+
+    pub(super) fn warning(&self, has_lag_limit: bool, location: &Location) -> Option<SqlError> {
+        let lag_ms = errors::milliseconds(self.lag);
+        let message = match self.went_back_for {
+            Some(site) => format!(
+                "reading an older prefix than this connection has seen, {lag_ms} ms behind, because site {} has stalled",
+                location.plan.placement.site_name(site)
+            ),
+            None if self.lag > LAG_WITHOUT_WARNING_MAX && !has_lag_limit => {
+                format!("this transaction's view is {lag_ms} ms behind")
+            }
+            None => return None,
+        };
+        let hint =
+            "tidemark.copies shows each copy's lag. Set tidemark.max_lag or tidemark.after to be refused instead.";
+        Some(SqlError::new(sqlstate::WARNING, message).with_hint(hint))
+    }
+}

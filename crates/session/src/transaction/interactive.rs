@@ -1,0 +1,147 @@
+//! What a transaction needs once its client has asked for an answer before its end.
+//!
+//! Such answers come from a snapshot, which holds the transaction's writes back. Each call keeps a digest of the answer
+//! that it gave. If the snapshot has to move, and again at COMMIT, the calls are replayed and must give the same answers.
+
+use bytes::Bytes;
+use tidemark_base::{Access, Position, SiteId, Stop, Workload};
+use tidemark_core::{ReadRequest, Refusal, Snapshot, Step};
+use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
+
+use super::local::read_role;
+use super::{Demands, Receipt, RetryHint};
+use crate::Location;
+use crate::job::{Attempt, Progress};
+
+/// How many calls keep a note of the rows that they read.
+const CALLS_WITH_READS_MAX: usize = 64;
+
+pub struct Interactive {
+    snapshot: Snapshot,
+    /// The snapshot has been emptied, so the answered calls must run again.
+    must_replay: bool,
+    /// Some run was too long for the session's own thread, so a replay would be too.
+    pub is_long: bool,
+    /// It has written or used FOR UPDATE.
+    pub has_written: bool,
+    /// The rows that it has queued for, with FOR UPDATE.
+    pub queued_rows: Vec<Bytes>,
+    /// How many of those are for calls that have been answered. The rest may change when a call runs again.
+    pub answered_rows: usize,
+    /// By answered call, for the first few. They serve to name the row in a `40001`.
+    reads: Vec<Vec<Read>>,
+}
+
+/// The calls for one run on the snapshot.
+pub struct Calls<'a> {
+    pub program: &'a Program,
+    pub answered: usize,
+    pub retry_hint: Option<&'a RetryHint>,
+}
+
+impl Interactive {
+    pub(super) fn new(demands: &Demands, can_write: bool) -> Self {
+        Self {
+            snapshot: match demands.exactly_at {
+                Some(position) => Snapshot::exactly_at(position, demands.read.began),
+                None => Snapshot::new(demands.read, can_write),
+            },
+            must_replay: true,
+            is_long: false,
+            has_written: false,
+            queued_rows: Vec::new(),
+            answered_rows: 0,
+            reads: Vec::new(),
+        }
+    }
+
+    /// Gives up its position, so that the next run starts from the newest view.
+    pub fn restart(&mut self, request: ReadRequest) {
+        (self.snapshot, self.must_replay) = (Snapshot::new(request, true), true);
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.snapshot.position()
+    }
+
+    /// Roughly the memory that its writes take.
+    pub fn footprint(&self) -> usize {
+        self.snapshot.footprint()
+    }
+
+    /// The eager peers of what it has written.
+    pub fn eager_peers(&self, location: &Location) -> Vec<SiteId> {
+        self.snapshot.peers(&location.plan.placement, location.site)
+    }
+
+    /// Runs the unanswered calls, after the answered ones if the snapshot has lost those.
+    pub(super) fn run(
+        &mut self,
+        calls: &Calls,
+        demands: &Demands,
+        run: Run,
+        pool: Workload,
+        attempt: &Attempt,
+    ) -> Progress<(Report, Receipt)> {
+        let is_fixed = demands.exactly_at.is_some();
+        if !is_fixed {
+            self.snapshot.require(demands.read.freshness, pool);
+        }
+        // A statement waits for a copy that is a little behind, but not for all its time: moving the snapshot back
+        // may still give the same answers.
+        let limit = attempt.time_limit;
+        self.snapshot.hold_until(limit.began + limit.timeout.unwrap_or(attempt.shared.limits.wait_max) * 3 / 4);
+        loop {
+            let hint = calls.retry_hint.filter(|_| self.must_replay && !is_fixed);
+            let step = self.run_once(calls, hint, Run { keep_notes: true, ..run }, attempt);
+            self.must_replay = !is_fixed && !matches!(step, Step::Done(_));
+            return match step {
+                Step::Done(report) => {
+                    let locks_rows = report.answers.iter().any(|answer| answer.locks_rows);
+                    self.has_written |= locks_rows || self.snapshot.has_writes();
+                    Progress::Done((report, Receipt::of_read(&self.snapshot.answer(attempt.view))))
+                }
+                Step::Replay if (attempt.budget.interrupted)() => Progress::Refused(Refusal::TimedOut),
+                Step::Replay => continue,
+                Step::Wait(refusal) => Progress::Wait(refusal),
+                Step::Refused(refusal) => {
+                    self.is_long |= refusal == Refusal::Stopped(Stop::OutOfTime);
+                    attempt.refused(pool, refusal)
+                }
+            };
+        }
+    }
+
+    /// Keeps what will be needed if this answer, which the client is about to be given, turns out to have changed.
+    pub fn note_answered(&mut self, answer: &mut Answer) {
+        if self.reads.len() < CALLS_WITH_READS_MAX {
+            self.reads.push(std::mem::take(&mut answer.notes.reads));
+        }
+    }
+
+    /// The row most likely to have changed the answer to `call`, given the `reads` of its replay.
+    pub fn changed_row(&self, call: usize, reads: &[Read]) -> Option<Bytes> {
+        culprit(self.reads.get(call).map_or(&[], Vec::as_slice), reads, self.position()).cloned()
+    }
+
+    fn run_once(&mut self, calls: &Calls, hint: Option<&RetryHint>, run: Run, attempt: &Attempt) -> Step<Report> {
+        let Attempt { view, now, budget, .. } = *attempt;
+        if let Some(hint) = hint {
+            let mut find_position = |access: &mut dyn Access| match run.program(&hint.program, 0, access) {
+                Ok(_) | Err(Stop::NotHeld(_)) => Ok(()),
+                Err(stop) => Err(stop),
+            };
+            match self.snapshot.run(view, now, budget, &mut find_position) {
+                Step::Done(()) => self.snapshot.forget_report_copies(),
+                Step::Replay => return Step::Replay,
+                Step::Wait(refusal) => return Step::Wait(refusal),
+                Step::Refused(refusal) => return Step::Refused(refusal),
+            }
+        }
+        let from = if self.must_replay { 0 } else { calls.answered };
+        self.snapshot.run(view, now, budget, &mut |access| {
+            read_role(calls.program, access)?;
+            run.program(calls.program, from, access)
+        })
+    }
+}

@@ -1,0 +1,194 @@
+//! The part of a transaction's execution that happens on the client's own node.
+//!
+//! It has two steps, on the same view. The first reads the newest schema that the node has, to learn the role's rights
+//! and whether the statements can write. That is asked anew at every execution, because a prepared statement outlives
+//! the functions that it calls. If the transaction can write and is ending, that is all, and it goes to the leader.
+//! Otherwise the second step runs it, perhaps at a much older position, if it meets a copy that has stalled.
+
+use std::sync::Arc;
+
+use tidemark_base::{Access, Position, Stop, Workload};
+use tidemark_core::{Freshness, ReadRequest, Refusal};
+use tidemark_executor::{Answer, Guard, Identity, Program, Report, Statement, catch_panic, errors, rights_of};
+use tidemark_sql::{Error, Rights};
+use tidemark_value::{SqlError, sqlstate};
+
+use super::interactive::{Calls, Interactive};
+use super::{Cause, Ending, Receipt, Transaction};
+use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, done};
+
+/// What came of the local part.
+pub enum LocalResult {
+    Ran {
+        report: Report,
+        receipt: Receipt,
+        rights: Rights,
+    },
+    NeedsLeader,
+    /// A table, function, column or right is missing, and may only have been made a moment ago through another node.
+    MayBeOutOfDate,
+    Failed(Cause),
+}
+
+/// Finds a role's rights, and whether some statements can write, as a job of its own.
+pub struct Classify {
+    pub identity: Option<Arc<Identity>>,
+    pub statements: Vec<Arc<Statement>>,
+    pub request: ReadRequest,
+}
+
+struct Classification {
+    rights: Result<Rights, SqlError>,
+    /// The error is that of the first statement that does not compile. None after it would run, so none is looked at.
+    can_write: Result<bool, SqlError>,
+}
+
+impl Transaction {
+    /// `has_caught_up` says that the node has been given time to learn of recent changes to the schema.
+    pub(super) fn run_locally(
+        &mut self,
+        ending: Ending,
+        has_caught_up: bool,
+        attempt: &Attempt,
+    ) -> Progress<LocalResult> {
+        // Once it has a snapshot, only COMMIT needs the leader.
+        let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
+        let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
+        let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
+        let (found, receipt) = done!(classify(self.program.identity.as_deref(), statements, newest, attempt));
+        let rights = match found.rights {
+            Ok(rights) => rights,
+            Err(_) if !has_caught_up => return Progress::Done(LocalResult::MayBeOutOfDate),
+            Err(error) => return Progress::Done(LocalResult::Failed(Cause::Error(error))),
+        };
+        let has_written = may_leave && self.has_written();
+        let result = match found.can_write.map(|can_write| can_write || has_written) {
+            Ok(true) if rights >= Rights::Writer => LocalResult::NeedsLeader,
+            Ok(true) if !has_caught_up => LocalResult::MayBeOutOfDate,
+            Ok(true) if has_written => LocalResult::Failed(Cause::Error(errors::denied(Rights::Writer))),
+            Err(error) => match receipt.map(|receipt| Cause::of(error, &receipt, true)) {
+                Some(cause @ Cause::StalledSchema(..)) => LocalResult::Failed(cause),
+                Some(Cause::Error(error)) if is_missing_name(&error) && !has_caught_up => LocalResult::MayBeOutOfDate,
+                // The statements before it must run, and it will fail in its turn.
+                _ => return self.run_calls(ending, may_leave, rights, attempt),
+            },
+            // A reader's statement may call a function that writes on some other branch. The guard stops any write.
+            Ok(_) => return self.run_calls(ending, may_leave, rights, attempt),
+        };
+        Progress::Done(result)
+    }
+
+    fn run_calls(
+        &mut self,
+        ending: Ending,
+        may_leave: bool,
+        rights: Rights,
+        attempt: &Attempt,
+    ) -> Progress<LocalResult> {
+        let writes = self.has_written() || self.possible_writes().any(|statement| statement.is_write());
+        let pool = if writes && rights >= Rights::Writer { Workload::Write } else { Workload::Read };
+        let is_long =
+            self.unanswered_bytes > INLINE_BYTES_MAX || self.interactive.as_ref().is_some_and(|it| it.is_long);
+        let is_on_wrong_thread = match attempt.pool {
+            None => is_long,
+            Some(current) => current == Workload::Write && pool == Workload::Read,
+        };
+        if is_on_wrong_thread {
+            return Progress::MoveTo(pool);
+        }
+        let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none();
+        let ran = match is_one_piece && self.demands.exactly_at.is_none() {
+            true => self.run_on_view(rights, attempt),
+            false => self.run_on_snapshot(rights, pool, attempt),
+        };
+        let (report, receipt) = match ran {
+            // At the older position that it moved back to, one of its functions writes.
+            Progress::Refused(Refusal::Stopped(Stop::ReadOnly)) if may_leave => {
+                return Progress::Done(LocalResult::NeedsLeader);
+            }
+            ran => done!(ran),
+        };
+        if may_leave && self.has_written() {
+            return Progress::Done(LocalResult::NeedsLeader);
+        }
+        // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.
+        let written_bytes = self.interactive.as_ref().map_or(0, |interactive| interactive.footprint());
+        let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
+        Progress::Done(match self.memory.resize(written_bytes).and_then(|()| self.memory.check_room(answer_bytes)) {
+            Ok(()) => LocalResult::Ran { report, receipt, rights },
+            Err(error) => LocalResult::Failed(Cause::Error(error)),
+        })
+    }
+
+    fn run_on_view(&self, rights: Rights, attempt: &Attempt) -> Progress<(Report, Receipt)> {
+        let answer = done!(attempt.read(Workload::Read, self.demands.read, |access| {
+            read_role(&self.program, access)?;
+            attempt.run(rights).program(&self.program, 0, access)
+        }));
+        let receipt = Receipt::of_read(&answer);
+        Progress::Done((answer.value, receipt))
+    }
+
+    fn run_on_snapshot(&mut self, rights: Rights, pool: Workload, attempt: &Attempt) -> Progress<(Report, Receipt)> {
+        let can_write = self.interactive.is_none() && !self.is_read_only();
+        let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
+        let calls = Calls { program: &self.program, answered: self.answered, retry_hint: self.retry_hint.as_deref() };
+        interactive.run(&calls, &self.demands, attempt.run(rights), pool, attempt)
+    }
+}
+
+impl Job for Classify {
+    /// The position at which it looked.
+    type Output = Position;
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<Position> {
+        let (_, receipt) = done!(classify(self.identity.as_deref(), || self.statements.iter(), self.request, attempt));
+        Progress::Done(receipt.map_or(Position::MIN, |receipt| receipt.position))
+    }
+}
+
+pub fn is_missing_name(error: &SqlError) -> bool {
+    [sqlstate::UNDEFINED_TABLE, sqlstate::UNDEFINED_FUNCTION, sqlstate::UNDEFINED_COLUMN].contains(&error.code)
+}
+
+/// Reads the role's row in a run whose rights come from the newest schema.
+///
+/// What the row says there is of no use: a stalled copy may move the run back to before the role was made. But the read
+/// keeps the run from standing after a REVOKE that this node has yet to hear the outcome of.
+pub(super) fn read_role(program: &Program, access: &mut dyn Access) -> Result<(), Stop> {
+    Error::apart(rights_of(program.identity.as_deref(), access)).map(drop)
+}
+
+/// There is no receipt if it needed no read, as for the founder's INSERT.
+fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
+    identity: Option<&Identity>,
+    statements: impl Fn() -> Statements,
+    request: ReadRequest,
+    attempt: &Attempt,
+) -> Progress<(Classification, Option<Receipt>)> {
+    // A statement whose first word shows that it writes need not be compiled here. The leader will do that.
+    let to_compile = || statements().take_while(|statement| !statement.is_write());
+    let has_plain_write = statements().any(|statement| statement.is_write());
+    if identity.is_none() && to_compile().next().is_none() {
+        return Progress::Done((
+            Classification { rights: Ok(Rights::Administrator), can_write: Ok(has_plain_write) },
+            None,
+        ));
+    }
+    done!(attempt.may_parse(Workload::Write, to_compile().map(|statement| statement.text.len()).sum()));
+    let engine = &attempt.shared.executor.engine;
+    let answer = done!(attempt.read(Workload::Write, request, |access| {
+        let rights = Error::apart(rights_of(identity, access))?;
+        let access = &mut Guard::reading(access);
+        for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
+            let description = Error::apart(catch_panic(|| engine.describe(text, parameters, access)))?;
+            let can_write = description.map(|description| description.can_write);
+            if can_write != Ok(false) {
+                return Ok(Classification { rights, can_write });
+            }
+        }
+        Ok(Classification { rights, can_write: Ok(has_plain_write) })
+    }));
+    let receipt = Receipt::of_read(&answer);
+    Progress::Done((answer.value, Some(receipt)))
+}

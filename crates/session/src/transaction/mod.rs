@@ -1,0 +1,242 @@
+//! A transaction's life, as a state machine without I/O.
+//!
+//! A [`Transaction`] collects calls, and runs none until its client needs an answer. [`Transaction::execute`] then
+//! returns a [`State`], which says what must be done next. Whoever drives the machine does that, and hands the result to
+//! the state's `resume`, which returns the next state.
+//!
+//! ```text
+//!                    it can write, and ends now
+//!   Transaction ──> Running ─────────────────────────────────────> AtLeader ──> Committed, InDoubt,
+//!       ^            │ ^ │                                            │          RolledBack or Failed
+//!       │            │ │ ├─> CatchingUp   a name or right is missing  │
+//!       │            │ │ ├─> Queueing     FOR UPDATE, in a block      │
+//!       │            │ │ ├─> Validating   a new unique index  <───────┘
+//!       │            │ └─┘   (these three go back to Running)
+//!       │            v
+//!       │          CheckingRequestId, if it has one
+//!       │            │
+//!       └── Open <───┴──> Committed (it only read), RolledBack or Failed
+//! ```
+//!
+//! `AtLeader` is the only state in which writes can take effect, and the only way out of it is the outcome that the
+//! node reports. Nothing that goes wrong in the session meanwhile, such as a cancel request, a timeout or a lack of
+//! memory, can be put to it. So a client is told that its transaction failed only if it had no effect.
+
+mod conclusion;
+mod interactive;
+mod local;
+mod retry_hint;
+mod states;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position, Workload};
+use tidemark_core::{Freshness, ReadRequest};
+use tidemark_executor::{Answer, Call, Program, Read, Statement, errors};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
+use self::interactive::Interactive;
+pub use self::local::is_missing_name;
+pub use self::retry_hint::RetryHint;
+pub use self::states::State;
+use crate::Location;
+use crate::job::INLINE_BYTES_MAX;
+use crate::memory::Share;
+use crate::settings::Settings;
+
+/// A transaction that has at least one call, and has not ended.
+pub struct Transaction {
+    location: Location,
+    /// Its request id is added only on the way to the leader.
+    program: Program,
+    request_id: Option<String>,
+    /// The calls before this one have been answered from the snapshot.
+    answered: usize,
+    /// The size of the later calls.
+    unanswered_bytes: usize,
+    /// The calls that are DDL, by index. Later statements must be described as if those had run.
+    schema_changes: Vec<usize>,
+    demands: Demands,
+    /// Set once it has run on a snapshot.
+    interactive: Option<Box<Interactive>>,
+    retry_hint: Option<Box<RetryHint>>,
+    /// For what it has written to its snapshot.
+    memory: Share,
+}
+
+/// What the client's settings ask of a transaction.
+///
+/// Calls that are sent together run together, and all the calls of a transaction read at one position. So a demand that
+/// was in force at any call holds for them all, even if the setting has been reset since.
+struct Demands {
+    read: ReadRequest,
+    /// `tidemark.at`.
+    exactly_at: Option<Position>,
+    /// The shortest `statement_timeout` of the unanswered calls.
+    timeout: Option<Duration>,
+}
+
+/// What follows the unanswered calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The client wants their answers before it goes on with the transaction.
+    StayOpen,
+    Commit,
+    /// The client wants their answers, but not their effects.
+    Rollback,
+}
+
+/// How a transaction begins.
+pub struct Start {
+    pub location: Location,
+    /// With its role, time and random seed, and no calls yet.
+    pub program: Program,
+    pub now: Moment,
+    pub request_id: Option<String>,
+    pub exactly_at: Option<Position>,
+    pub retry_hint: Option<Box<RetryHint>>,
+    pub memory: Share,
+}
+
+impl Transaction {
+    pub fn new(Start { location, program, now, request_id, exactly_at, retry_hint, memory }: Start) -> Self {
+        let read = ReadRequest {
+            began: now,
+            freshness: Freshness::default(),
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
+        Self {
+            location,
+            program,
+            request_id,
+            answered: 0,
+            unanswered_bytes: 0,
+            schema_changes: Vec::new(),
+            demands: Demands { read, exactly_at, timeout: None },
+            interactive: None,
+            retry_hint,
+            memory,
+        }
+    }
+
+    /// Adds a call, under the `settings` that are in force for it. It does not run yet.
+    pub fn add(&mut self, mut call: Call, settings: &Settings) -> Result<()> {
+        let demands = &mut self.demands;
+        if settings.at != demands.exactly_at {
+            let message = "tidemark.at cannot change between the queries of one transaction";
+            return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message)
+                .with_hint("Set it before the first query. Statements that are sent together are one transaction."));
+        }
+        demands.read.freshness = demands.read.freshness.and(settings.freshness);
+        demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
+        call.read_only |= demands.exactly_at.is_some();
+        self.unanswered_bytes += call.bytes();
+        if call.statement.changes_schema() {
+            self.schema_changes.push(self.program.calls.len());
+        }
+        self.program.calls.push(call);
+        Ok(())
+    }
+
+    /// Begins to run the unanswered calls. `is_block` says whether the client sent BEGIN, and `newest_seen` is the
+    /// highest position that its connection has seen.
+    pub fn execute(mut self: Box<Self>, ending: Ending, is_block: bool, newest_seen: Position) -> State {
+        assert!(self.has_unanswered() || ending == Ending::Commit, "there is something to run");
+        self.demands.read.previous = self.demands.read.previous.max(newest_seen);
+        State::start(self, ending, is_block)
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        self.answered < self.program.calls.len()
+    }
+
+    /// Whether the client has been given an answer from it.
+    pub fn has_answered(&self) -> bool {
+        self.answered > 0
+    }
+
+    /// The `statement_timeout` for the unanswered calls. If there are none, it is for COMMIT, under `settings`.
+    pub fn timeout(&self, settings: &Settings) -> Option<Duration> {
+        if self.has_unanswered() { self.demands.timeout } else { settings.statement_timeout }
+    }
+
+    /// Its DDL so far, if it has any.
+    pub fn schema_changes(&self) -> Option<Program> {
+        let calls = self.schema_changes.iter().map(|&index| Call { seen: None, ..self.program.calls[index].clone() });
+        (!self.schema_changes.is_empty()).then(|| self.program.with_calls(calls.collect()))
+    }
+
+    /// The position of its snapshot, if it has one.
+    pub fn position(&self) -> Option<Position> {
+        self.interactive.as_ref()?.position()
+    }
+
+    fn unanswered(&self) -> &[Call] {
+        &self.program.calls[self.answered..]
+    }
+
+    /// The unanswered statements that the client has not declared read-only.
+    fn possible_writes(&self) -> impl Iterator<Item = &Arc<Statement>> {
+        self.unanswered().iter().filter(|call| !call.read_only).map(|call| &call.statement)
+    }
+
+    /// Whether its calls on the snapshot have written or used FOR UPDATE, so that only the leader can commit it.
+    fn has_written(&self) -> bool {
+        self.interactive.as_ref().is_some_and(|interactive| interactive.has_written)
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.program.calls.iter().all(|call| call.read_only)
+    }
+
+    /// Has its next run begin with the first call again, at `position` or later.
+    fn restart_from(&mut self, position: Position) {
+        self.demands.read.previous = self.demands.read.previous.max(position);
+        if let Some(interactive) = &mut self.interactive {
+            interactive.restart(self.demands.read);
+        }
+    }
+
+    /// Records that the client is being given these answers to all the unanswered calls.
+    fn note_answered(&mut self, answers: &mut [Answer]) {
+        assert_eq!(answers.len(), self.unanswered().len(), "a run that is done has answered every call");
+        let interactive = self.interactive.as_mut().expect("answers before the end come from a snapshot");
+        for (call, answer) in self.program.calls[self.answered..].iter_mut().zip(answers) {
+            (call.seen, call.won) = (Some(answer.digest()), answer.won.take().map(Box::new));
+            interactive.note_answered(answer);
+        }
+        interactive.answered_rows = interactive.queued_rows.len();
+        (self.answered, self.unanswered_bytes, self.demands.timeout) = (self.program.calls.len(), 0, None);
+    }
+
+    /// Whether the answers that an earlier attempt left can stand for those to the unanswered calls.
+    fn is_answered_by(&self, answers: &[Answer]) -> bool {
+        let fits = |(call, answer): (&Call, &Answer)| call.fits(answer.columns.as_deref());
+        answers.len() == self.unanswered().len() && self.unanswered().iter().zip(answers).all(fits)
+    }
+
+    /// For the `error` that came after `succeeded` of the unanswered calls.
+    fn cause_of(&self, error: SqlError, succeeded: usize, receipt: &Receipt) -> Cause {
+        match self.unanswered().get(succeeded) {
+            Some(call) if error == errors::result_type_changed() => Cause::ResultTypeChanged(call.statement.clone()),
+            Some(call) => Cause::of(error, receipt, self.interactive.is_some() && !call.read_only),
+            None => Cause::Error(error),
+        }
+    }
+
+    /// For a replay of `call` that read `reads`, and did not give the answer that the client saw.
+    fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
+        let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
+        let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
+        let is_hint_useful = only_reads && self.unanswered_bytes <= INLINE_BYTES_MAX;
+        let program = std::mem::replace(&mut self.program, Program::empty());
+        Cause::AnswerChanged {
+            call,
+            row,
+            retry_hint: RetryHint::new(program, self.answered).filter(|_| is_hint_useful),
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! The states that a transaction passes through while its calls are executed, and the transitions between them. The
+//! parent module has the diagram.
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment, Position};
+use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
+use tidemark_executor::{Answer, End, Report, RequestId};
+use tidemark_sql::{Rights, Trial};
+use tidemark_value::{Result, SqlError};
+
+use super::local::{Classify, LocalResult};
+use super::{Cause, Conclusion, Ending, Receipt, Results, Transaction};
+use crate::job::{Attempt, Job, Progress};
+use crate::{Submission, errors, request_for};
+
+/// A follower must be able to pass a program on in one message.
+const PROGRAM_BYTES_MAX: usize = 80 << 20;
+/// A read with a larger answer does not use its request id up: keeping the answer would cost more than reading again.
+const RECORDED_READ_BYTES_MAX: usize = 1 << 20;
+/// On a newer snapshot a statement may select other rows, as when many take "the next job". It queues this many times.
+const QUEUEINGS_MAX: u8 = 4;
+/// As many as the leader will queue for.
+const QUEUED_ROWS_MAX: usize = 64;
+
+pub enum State {
+    Running(Running),
+    CatchingUp(CatchingUp),
+    CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
+    Queueing(Box<Queueing>),
+    Validating(Box<Validating>),
+    AtLeader(AtLeader, Request),
+    Concluded(Conclusion),
+}
+
+/// It is to be classified on this node and, unless it needs the leader, run there. Run it as a [`Job`].
+pub struct Running(Execution);
+
+/// It names something that this node does not know. The node gets a moment to reach the present before that is believed.
+pub struct CatchingUp(Execution);
+
+/// It has run on this node. Only the leader knows whether its request id has been used, and only it can use the id up.
+pub struct CheckingRequestId {
+    execution: Execution,
+    run: FinishedRun,
+}
+
+/// It has selected rows FOR UPDATE and stays open, so it waits at the leader behind others that did the same.
+///
+/// It then runs again, on a snapshot that holds all that those committed. The queue only saves retries: a transaction
+/// that gets no turn goes on with the answers that it has, and COMMIT decides whether they hold.
+pub struct Queueing {
+    execution: Execution,
+    run: FinishedRun,
+}
+
+/// It adds a unique index, and waits for every site to validate its own rows. It then runs again.
+pub struct Validating {
+    execution: Execution,
+    run: FinishedRun,
+    indexes: Vec<Trial>,
+}
+
+/// Its program has been sent to the leader, and may take effect at any moment.
+pub struct AtLeader(Execution);
+
+/// One execution of a transaction's unanswered calls: what every state has.
+struct Execution {
+    transaction: Box<Transaction>,
+    ending: Ending,
+    /// Whether it has no BEGIN and needed no early answer, so that a repeat of its request id can get the same answers.
+    repeats_answers: bool,
+    has_caught_up: bool,
+    has_checked_request_id: bool,
+    queueings: u8,
+}
+
+struct FinishedRun {
+    report: Report,
+    receipt: Receipt,
+}
+
+impl State {
+    pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
+        let has_answered = transaction.has_answered();
+        Self::Running(Running(Execution {
+            transaction,
+            ending,
+            repeats_answers: !is_block && !has_answered,
+            has_caught_up: false,
+            has_checked_request_id: has_answered,
+            queueings: 0,
+        }))
+    }
+
+    /// The way out of any state but [`AtLeader`], if what it waits for fails.
+    pub fn failed(error: SqlError) -> Self {
+        Self::Concluded(Conclusion::Failed(None, Cause::Error(error)))
+    }
+
+    fn refused(refusal: Refusal) -> Self {
+        Self::Concluded(Conclusion::Failed(None, Cause::Refused(refusal)))
+    }
+}
+
+impl Job for Running {
+    type Output = LocalResult;
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<LocalResult> {
+        let Execution { transaction, ending, has_caught_up, .. } = &mut self.0;
+        transaction.run_locally(*ending, *has_caught_up, attempt)
+    }
+}
+
+impl Running {
+    pub fn resume(self, result: LocalResult) -> State {
+        match result {
+            LocalResult::Ran { report, receipt, rights } => {
+                self.0.check_request_id(FinishedRun { report, receipt }, rights)
+            }
+            LocalResult::NeedsLeader => self.0.send_to_leader(),
+            LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
+            LocalResult::Failed(cause) => State::Concluded(Conclusion::Failed(None, cause)),
+        }
+    }
+}
+
+impl CatchingUp {
+    /// A job that reads what the transaction needs of the schema, at or after the moment `now`.
+    pub fn job(&self, now: Moment) -> Classify {
+        let transaction = &self.0.transaction;
+        Classify {
+            identity: transaction.program.identity.clone(),
+            statements: transaction.possible_writes().cloned().collect(),
+            request: crate::describe::at_the_present(now),
+        }
+    }
+
+    /// `position` is where the job looked, if it was done in time.
+    pub fn resume(mut self, position: Option<Position>) -> State {
+        let ReadRequest { previous, .. } = &mut self.0.transaction.demands.read;
+        *previous = position.map_or(*previous, |position| position.max(*previous));
+        State::Running(Running(Execution { has_caught_up: true, ..self.0 }))
+    }
+}
+
+impl CheckingRequestId {
+    /// The request had no calls, so whatever became of it, the transaction has written nothing.
+    pub fn resume(self, submission: Submission) -> State {
+        let Self { execution, run } = self;
+        let refusal = match submission.outcome {
+            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+                Ok(report @ Report { end: End::Repeat(_) | End::RequestIdTaken(_), .. }) => {
+                    return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
+                }
+                _ => return execution.proceed(run),
+            },
+            _ if submission.was_cancelled => return State::failed(errors::cancelled()),
+            Outcome::Refused(refusal) => refusal,
+            Outcome::Unknown => Refusal::Unreachable(execution.transaction.location.site),
+        };
+        // A block that may go on to write must not be shown the effects of its own first attempt as if they were
+        // another's. A transaction that only reads has no effects, and reads go on while the leader is out of reach.
+        match execution.ending == Ending::StayOpen && !execution.transaction.is_read_only() {
+            true => State::refused(refusal),
+            false => execution.proceed(run),
+        }
+    }
+}
+
+impl Queueing {
+    /// All the rows that the transaction wants, those of its earlier statements included.
+    pub fn rows(&self) -> Vec<Bytes> {
+        self.execution.transaction.interactive.as_ref().map_or_else(Vec::new, |it| it.queued_rows.clone())
+    }
+
+    /// `turn` is the position at which the transaction came to the front of the queue, if it did.
+    pub fn resume(mut self, turn: Option<Position>) -> State {
+        let Some(position) = turn else { return self.execution.conclude(self.run) };
+        self.execution.transaction.restart_from(position);
+        State::Running(Running(self.execution))
+    }
+}
+
+impl Validating {
+    pub fn indexes(&self) -> &[Trial] {
+        &self.indexes
+    }
+
+    /// On success, `validated` is a position at which every site's verdict can be read.
+    pub fn resume(mut self, validated: Result<Position>) -> State {
+        match validated {
+            Ok(position) => {
+                self.execution.transaction.restart_from(position);
+                State::Running(Running(self.execution))
+            }
+            Err(error) => {
+                self.run.report.end = End::Failed(error);
+                self.execution.conclude(self.run)
+            }
+        }
+    }
+}
+
+impl AtLeader {
+    /// Only a refusal by the node, or a report from the run itself, can fail the transaction now.
+    pub fn resume(self, submission: Submission, has_timeout: bool) -> State {
+        let execution = self.0;
+        let unknown = |execution: Execution| match execution.ending {
+            Ending::Commit => State::Concluded(Conclusion::InDoubt),
+            // It was sent only for its answers.
+            _ => State::refused(Refusal::Unreachable(execution.transaction.location.site)),
+        };
+        match submission.outcome {
+            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+                Ok(report) => execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) }),
+                Err(_) => unknown(execution),
+            },
+            Outcome::Unknown => unknown(execution),
+            Outcome::Refused(Refusal::TimedOut) if submission.was_cancelled => State::failed(errors::cancelled()),
+            Outcome::Refused(Refusal::TimedOut) if !has_timeout => State::failed(errors::write_timed_out()),
+            Outcome::Refused(refusal) => State::refused(refusal),
+        }
+    }
+}
+
+impl Execution {
+    fn send_to_leader(mut self) -> State {
+        let request_id = self.request_id();
+        let Transaction { program, interactive, location, demands, .. } = &mut *self.transaction;
+        (program.commit, program.request_id) = (self.ending == Ending::Commit, request_id);
+        // With an eager peer out of reach the commit is refused before it is replayed, because a `40001` would invite a
+        // retry that cannot succeed. But a compare-and-set that has lost is told so, whatever other sites are doing.
+        let written = interactive.as_ref().filter(|_| program.calls.iter().all(|call| call.won.is_none()));
+        let peers = written.map_or_else(Vec::new, |interactive| interactive.eager_peers(location));
+        let request = Request { freshness: demands.read.freshness, peers, ..request_for(program) };
+        if request.program.len() > PROGRAM_BYTES_MAX {
+            return State::failed(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
+        }
+        State::AtLeader(AtLeader(self), request)
+    }
+
+    /// After a run on this node, the leader is asked about the request id twice at most: before the client's first
+    /// answer, and to use the id up if the transaction commits without having written. The calls are never sent.
+    fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
+        let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
+        // A reader has no effects to repeat, and may not fill the disk with ids.
+        let is_due = rights >= Rights::Writer && (commits || !self.has_checked_request_id);
+        let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
+        self.has_checked_request_id = true;
+        let answers = &run.report.answers;
+        let mut program = self.transaction.program.with_calls(Vec::new());
+        program.commit = commits && answers.iter().map(Answer::footprint).sum::<usize>() <= RECORDED_READ_BYTES_MAX;
+        program.request_id = Some(match program.commit {
+            true => request_id.for_read(run.receipt.position, answers),
+            false => request_id,
+        });
+        State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request_for(&program)))
+    }
+
+    fn request_id(&self) -> Option<RequestId> {
+        let Transaction { request_id, program, .. } = &*self.transaction;
+        Some(RequestId::new(request_id.clone()?, &program.calls, self.repeats_answers))
+    }
+
+    /// Queues for the rows that a run on this node has selected FOR UPDATE, unless it has done so already.
+    fn proceed(mut self, run: FinishedRun) -> State {
+        let Transaction { interactive, location, .. } = &mut *self.transaction;
+        let may_queue = self.ending == Ending::StayOpen && matches!(run.report.end, End::Done);
+        let Some(interactive) = interactive.as_mut().filter(|_| may_queue && self.queueings < QUEUEINGS_MAX) else {
+            return self.conclude(run);
+        };
+        // A copy of another site's rows has no queue here.
+        let is_writable = |key: &&Bytes| {
+            location.plan.placement.holding(location.site, Fragment::of(key)).is_some_and(|held| held.is_writable())
+        };
+        let mut rows = interactive.queued_rows[..interactive.answered_rows].to_vec();
+        for key in run.report.answers.iter().flat_map(|answer| &answer.notes.for_update).filter(is_writable) {
+            if rows.len() < QUEUED_ROWS_MAX && !rows.contains(key) {
+                rows.push(key.clone());
+            }
+        }
+        if rows.iter().all(|key| interactive.queued_rows.contains(key)) {
+            return self.conclude(run);
+        }
+        interactive.queued_rows = rows;
+        self.queueings += 1;
+        State::Queueing(Box::new(Queueing { execution: self, run }))
+    }
+
+    /// Acts on the report of a run, from this node or from the leader.
+    fn conclude(mut self, FinishedRun { report: Report { mut answers, end }, mut receipt }: FinishedRun) -> State {
+        let transaction = &mut *self.transaction;
+        let has_lag_limit = transaction.demands.read.freshness.max_lag.is_some();
+        let warning = receipt.warning(has_lag_limit, &transaction.location).filter(|_| transaction.has_unanswered());
+        let cause = match end {
+            End::Done => None,
+            End::NeedsValidation { indexes, .. } => {
+                let run = FinishedRun { report: Report { answers, end: End::Done }, receipt };
+                return State::Validating(Box::new(Validating { execution: self, run, indexes }));
+            }
+            End::Failed(error) => Some(transaction.cause_of(error, answers.len(), &receipt)),
+            End::Changed { call, reads } => {
+                answers.clear();
+                Some(transaction.answer_changed(call, &reads))
+            }
+            End::Repeat(position) => {
+                receipt.position = position;
+                if self.ending != Ending::Commit || !transaction.is_answered_by(&answers) {
+                    answers.clear();
+                }
+                answers.is_empty().then_some(Cause::AlreadyCommitted(position))
+            }
+            End::RequestIdTaken(position) => Some(Cause::Error(errors::request_id_taken(position))),
+        };
+        let mut results = Results { answers, receipt, warning };
+        State::Concluded(match (cause, self.ending) {
+            (Some(cause), _) => Conclusion::Failed(Some(results), cause),
+            (None, Ending::Commit) => Conclusion::Committed(results),
+            (None, Ending::Rollback) => Conclusion::RolledBack(results),
+            (None, Ending::StayOpen) => {
+                transaction.note_answered(&mut results.answers);
+                Conclusion::Open(self.transaction, results)
+            }
+        })
+    }
+}

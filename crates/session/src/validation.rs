@@ -1,0 +1,130 @@
+//! Has every site validate its own rows against a new unique index, before the statement that makes the index commits.
+//!
+//! The session adds a provisional index in a transaction of its own, and keeps it alive with a lease. Each site builds
+//! its part and writes a verdict into the catalog, where the session polls for it. [`tidemark_sql::Trial`] has the rest.
+
+use std::time::Duration;
+
+use tidemark_base::{Access, Position, Workload};
+use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal};
+use tidemark_executor::{Call, End, Input, Program, Report, Statement};
+use tidemark_sql::{Error, Finding, Trial, TrialStep};
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use crate::job::{Attempt, Job, Progress, TimeLimit, done};
+use crate::runner::Runner;
+use crate::{Cancelled, Host, errors, request_for};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// An index must be validated again only if someone has dropped it, or its table.
+const STARTS_MAX: usize = 3;
+
+/// The validations that one transaction has started.
+pub struct Validations<Lease>(Vec<Validation<Lease>>);
+
+struct Validation<Lease> {
+    index: Trial,
+    starts: usize,
+    lease: Lease,
+}
+
+/// Reads the verdicts on an index, at or after the position `previous` of its request.
+struct ReadVerdicts(Trial, ReadRequest);
+
+/// The transaction that takes one step in the validation of `index`.
+pub fn validation_step(index: &Trial, step: TrialStep) -> Program {
+    Program::of(Call::new(Statement::plain(""), Input::Validation(Box::new((index.clone(), step)))))
+}
+
+impl<Lease> Default for Validations<Lease> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<Lease> Validations<Lease> {
+    pub fn take_leases(&mut self) -> impl Iterator<Item = Lease> + use<Lease> {
+        std::mem::take(&mut self.0).into_iter().map(|validation| validation.lease)
+    }
+
+    /// Returns a position at which the verdicts can be read. A duplicate at any site is an error.
+    pub async fn await_verdicts<H: Host<Lease = Lease>>(
+        &mut self,
+        indexes: &[Trial],
+        runner: &mut Runner<H>,
+        limit: TimeLimit,
+    ) -> Result<Position> {
+        let mut position = Position::MIN;
+        for index in indexes {
+            position = self.start(index, runner, limit).await?;
+        }
+        for index in indexes {
+            position = loop {
+                let began = runner.host.now();
+                let job = ReadVerdicts(
+                    index.clone(),
+                    ReadRequest {
+                        began,
+                        freshness: Freshness::default(),
+                        previous: position,
+                        workload: Workload::Read,
+                    },
+                );
+                match runner.run_job(job, TimeLimit { began, timeout: None }).await?.1 {
+                    (Finding::Failed(error), _) => return Err(error),
+                    (Finding::Passed | Finding::Absent, position) => break position,
+                    (Finding::Awaiting, _) => {}
+                }
+                // If a lease cannot be renewed, most likely a site is away, whose verdict would not come either.
+                if let Some(refusal) = self.0.iter().find_map(|started| runner.host.lease_refusal(&started.lease)) {
+                    return Err(runner.explain_refusal(&refusal));
+                }
+                if limit.has_timed_out(runner.host.now()) {
+                    return Err(errors::timed_out().with_detail("It was waiting for every site to build the index."));
+                }
+                runner.host.sleep(POLL_INTERVAL).await.map_err(|Cancelled| errors::cancelled())?;
+            };
+        }
+        Ok(position)
+    }
+
+    async fn start<H: Host<Lease = Lease>>(
+        &mut self,
+        index: &Trial,
+        runner: &mut Runner<H>,
+        limit: TimeLimit,
+    ) -> Result<Position> {
+        match self.0.iter_mut().find(|started| started.index.is(index)) {
+            None => self.0.push(Validation { index: index.clone(), starts: 1, lease: runner.host.start_lease(index) }),
+            Some(started) if started.starts < STARTS_MAX => started.starts += 1,
+            Some(_) => {
+                let message = "the unique index was dropped again and again while it was being built";
+                return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
+        }
+        let submission = runner.submit(request_for(&validation_step(index, TrialStep::Begin)), limit).await;
+        match submission.outcome {
+            _ if submission.was_cancelled => Err(errors::cancelled()),
+            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+                Ok(Report { end: End::Failed(error), .. }) => Err(error),
+                _ => Ok(finished.position),
+            },
+            Outcome::Refused(refusal) => Err(runner.explain_refusal(&refusal)),
+            // The client's transaction has had no effect, and the provisional index goes when the lease ends.
+            Outcome::Unknown => Err(runner.explain_refusal(&Refusal::Unreachable(runner.location.site))),
+        }
+    }
+}
+
+impl Job for ReadVerdicts {
+    type Output = (Finding, Position);
+
+    fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
+        let Self(index, request) = self;
+        let find = |access: &mut dyn Access| Ok(Error::apart(index.finding(access))?.unwrap_or_else(Finding::Failed));
+        let answer = done!(attempt.read(Workload::Write, *request, find));
+        // Seen from a copy that stalled before the validation began, it would seem to have ended.
+        let finding = if answer.position < request.previous { Finding::Awaiting } else { answer.value };
+        Progress::Done((finding, answer.position))
+    }
+}
