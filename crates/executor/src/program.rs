@@ -33,6 +33,8 @@ pub struct Call {
     pub statement: Arc<Statement>,
     pub input: Input,
     pub read_only: bool,
+    /// How long after the program's `now` its statement arrived.
+    pub delay_micros: u64,
     /// How many rows the client fetches at first, if it has set a limit. No later row may have side effects.
     pub rows_max: Option<u32>,
     /// The client has not been told the statement's columns after all, and will be told those of the answer.
@@ -165,7 +167,16 @@ impl Statement {
 
 impl Call {
     pub fn new(statement: Arc<Statement>, input: Input) -> Self {
-        Self { statement, input, read_only: false, rows_max: None, allows_other_columns: false, seen: None, won: None }
+        Self {
+            statement,
+            input,
+            read_only: false,
+            delay_micros: 0,
+            rows_max: None,
+            allows_other_columns: false,
+            seen: None,
+            won: None,
+        }
     }
 
     /// Whether the client can be given an answer with these `columns`.

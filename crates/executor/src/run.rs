@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Stop};
 use tidemark_sql::{Engine, Error, Rights, Tag};
-use tidemark_value::{Context, SqlError};
+use tidemark_value::{Context, SqlError, Timestamp};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, rights};
@@ -29,6 +29,7 @@ impl Run<'_> {
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
+            context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
             let mut guard = Guard::new(access, call, self.rights);
             if self.keep_notes || call.seen.is_some() {
                 guard.keep_notes();

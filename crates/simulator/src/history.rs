@@ -44,7 +44,7 @@ pub struct Read {
     pub position: Position,
     pub lag: Duration,
     pub went_back: bool,
-    /// Whether it was a BEGIN...COMMIT that could write, and so may not use report copies.
+    /// Whether it was a BEGIN...COMMIT that wrote, and so may not have used report copies.
     pub can_write: bool,
     pub transcript: Transcript,
 }

@@ -9,7 +9,7 @@ use crate::check::{Violation, ensure};
 use crate::coverage::Path;
 use crate::history::Read;
 use crate::machine::Task;
-use crate::program::{Op, Program, Transcript};
+use crate::program::{Observation, Op, Program, Transcript};
 use crate::simulation::Simulation;
 
 /// A transaction that has begun, and has yet to get all its answers.
@@ -18,7 +18,6 @@ pub struct Reader {
     began: Duration,
     request: ReadRequest,
     statements: Vec<Program>,
-    can_write: bool,
     /// `None` for a transaction that was sent in one piece.
     snapshot: Option<Snapshot>,
     /// What the client has been told, by statement.
@@ -60,7 +59,6 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let Some(mut reader) = self.new_reader(node, statements, freshness) else { return Ok(()) };
         reader.snapshot = Some(Snapshot::new(reader.request, can_write));
-        reader.can_write = can_write;
         self.perform(node, Task::Read(reader))
     }
 
@@ -115,7 +113,6 @@ impl Simulation {
                 workload: Workload::Write,
             },
             statements: statements.into_iter().map(|ops| Program { id, ops }).collect(),
-            can_write: false,
             snapshot: None,
             answers: Vec::new(),
             held: 0,
@@ -199,7 +196,8 @@ impl Simulation {
         let is_at_pin = position < self.process(node).retention.horizon;
         self.coverage.reach_if(is_at_pin, Path::ReadAtPin);
         let ReadRequest { freshness, previous, .. } = reader.request;
-        let (began, can_write, went_back) = (reader.began, reader.can_write, went_back_for.is_some());
+        let (began, went_back) = (reader.began, went_back_for.is_some());
+        let can_write = transcript.iter().any(Observation::is_write);
         self.history.reads.push_mut(Read {
             node,
             freshness,

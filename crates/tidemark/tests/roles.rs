@@ -85,8 +85,8 @@ fn a_change_to_a_role_reaches_its_open_connections() {
     let (mut chief, mut desk) = (log_in(&cluster, "A", "chief"), log_in(&cluster, "A", "desk"));
     assert_eq!(ask(&mut desk, "BEGIN; SELECT save(1)"), "1");
     assert_eq!(ask(&mut chief, "GRANT tidemark_reader TO desk; REVOKE tidemark_writer FROM desk"), "");
-    // The snapshot allowed it, so this refusal is the leader's own.
-    assert_eq!(ask(&mut desk, "COMMIT"), "40001");
+    // The snapshot allowed it, but COMMIT runs it again.
+    assert_eq!(ask(&mut desk, "COMMIT"), "42501");
     assert_eq!(ask(&mut desk, "SELECT save(1)"), "42501");
     assert_eq!(ask(&mut desk, "SELECT count(*) FROM notes"), "0");
 
@@ -119,7 +119,8 @@ fn request_ids_are_each_roles_own() {
     let save = |user, id| {
         ask(&mut log_in(&cluster, "A", user), &format!("SET tidemark.request_id = 'same'; SELECT save({id})"))
     };
-    assert_eq!([save("desk", 1), save("chief", 2), save("auditor", 0), save("desk", 3)], ["1", "2", "0", "1"]);
+    assert_eq!([save("desk", 1), save("chief", 2), save("auditor", 0), save("desk", 1)], ["1", "2", "0", "1"]);
+    assert_eq!(save("desk", 3), "55T06");
     assert_eq!(cluster.try_sql("A", "SET tidemark.request_id = 'same'; SELECT save(4)").unwrap(), "4");
     cluster.try_sql("A", "DROP ROLE desk; CREATE USER desk PASSWORD 'desk-secret' IN ROLE tidemark_writer").unwrap();
     assert_eq!(save("desk", 5), "5");

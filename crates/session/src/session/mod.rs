@@ -9,15 +9,15 @@ mod simple;
 
 use std::sync::Arc;
 
-use tidemark_base::Position;
+use tidemark_base::{Access, Moment, Position};
 use tidemark_core::Refusal;
-use tidemark_executor::{Call, Identity, Input, Program};
+use tidemark_executor::{Call, Identity, Input, Program, catch_panic};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
 use crate::block::{Block, BlockStatus};
 use crate::history::History;
-use crate::job::TimeLimit;
+use crate::job::{INLINE_BYTES_MAX, TimeLimit};
 use crate::portals::{EarlyCall, Portals};
 use crate::protocol::reply::{self, Severity};
 use crate::protocol::{Frame, Hangup, tag};
@@ -77,6 +77,8 @@ struct Exchange {
     is_skipping: bool,
     wants_flush: bool,
     unsent: Unsent,
+    /// When the session began on the latest message.
+    arrived: Moment,
 }
 
 /// Why a message was not carried out.
@@ -148,6 +150,7 @@ impl<H: Host> Session<H> {
             tag::FUNCTION_CALL => return Err(SqlError::unsupported("the function call message", "Use SELECT.").into()),
             tag::QUERY | tag::PARSE | tag::BIND | tag::DESCRIBE | tag::EXECUTE | tag::CLOSE => {
                 self.block.reserve(frame.body.len() + MESSAGE_OVERHEAD_BYTES)?;
+                self.exchange.arrived = self.host().now();
                 let written = self.replies.output.len();
                 match frame.tag {
                     tag::QUERY => self.query(frame).await?,
@@ -230,7 +233,7 @@ impl<H: Host> Session<H> {
         self.block.reserve(CALL_OVERHEAD_BYTES)?;
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction(&call));
-        self.block.transaction.insert(transaction).add(call, &self.settings)?;
+        self.block.transaction.insert(transaction).add(call, self.exchange.arrived, &self.settings)?;
         let checkpoint = Checkpoint { block: self.block.status, statements: self.statements.savepoint() };
         self.replies.leave_gap(AnswerGap { style, notice_level: self.settings.notice_level, checkpoint });
         Ok(())
@@ -239,11 +242,11 @@ impl<H: Host> Session<H> {
     /// False only if a quick look shows that `call` cannot write.
     fn may_write(&self, call: &Call) -> bool {
         let (engine, statement) = (&self.runner.shared.executor.engine, &*call.statement);
-        let is_read = |access: &mut dyn tidemark_base::Access| {
+        let is_read = |access: &mut dyn Access| {
             let describe = || engine.describe(&statement.text, &statement.parameters, access);
-            tidemark_executor::catch_panic(describe).is_ok_and(|description| !description.can_write)
+            catch_panic(describe).is_ok_and(|description| !description.can_write)
         };
-        statement.text.len() > crate::job::INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)
+        statement.text.len() > INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)
     }
 
     fn begin_transaction(&mut self, first: &Call) -> Box<Transaction> {
@@ -289,7 +292,7 @@ impl<H: Host> Session<H> {
         reply::report(&mut self.replies.output, Severity::Error, &error);
         self.forget_transaction(false, if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None });
         // Some drivers wait for an error without having sent a Flush.
-        self.exchange = Exchange { is_skipping: true, wants_flush: true, unsent: Unsent::Nothing };
+        self.exchange = Exchange { is_skipping: true, wants_flush: true, ..Exchange::default() };
     }
 
     fn forget_transaction(&mut self, has_committed: bool, status: BlockStatus) {

@@ -123,7 +123,7 @@ impl Transaction {
     }
 
     /// Adds a call, under the `settings` that are in force for it. It does not run yet.
-    pub fn add(&mut self, mut call: Call, settings: &Settings) -> Result<()> {
+    pub fn add(&mut self, mut call: Call, arrived: Moment, settings: &Settings) -> Result<()> {
         let demands = &mut self.demands;
         if settings.at != demands.exactly_at {
             let message = "tidemark.at cannot change between the queries of one transaction";
@@ -132,6 +132,7 @@ impl Transaction {
         }
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
+        call.delay_micros = arrived.since(demands.read.began).as_micros() as u64;
         call.read_only |= demands.exactly_at.is_some();
         self.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {

@@ -1,5 +1,13 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
+mod freshness;
+mod outcomes;
+mod portals;
+mod readers;
+mod report_copies;
+mod request_ids;
+mod schema_changes;
+#[path = "../support/mod.rs"]
 mod support;
 
 use support::wire::Wire;
@@ -10,12 +18,41 @@ const SCHEMA: &str = "
     INSERT INTO stock VALUES ('A', 1, 10), ('A', 2, 10);";
 const TAKE: &str = "UPDATE stock SET free = free - 1 WHERE owner = 'A' AND id = 1";
 const FREE: &str = "SELECT free FROM stock WHERE owner = 'A' AND id = 1";
+/// B holds a lazy copy of A's [`NOTES`].
+const TWO_SITES: &str = r#"
+    sites = { A = 1, B = 1 }
+    links.A.B = 5
+    copies.notes.A = ["B"]
+    settings.order = ["A", "B"]
+"#;
 const POSITION: &str = "SHOW tidemark.position";
 
 fn start() -> (Cluster, Wire, Wire) {
     let cluster = Cluster::start("[sites]\nA = 1\n", SCHEMA);
     let (first, second) = (Wire::connect(&cluster.dsn("A")), Wire::connect(&cluster.dsn("A")));
     (cluster, first, second)
+}
+
+/// A new role in this group, and a connection to `site` as that role.
+fn log_in_as(cluster: &Cluster, site: &str, name: &str, group: &str) -> Wire {
+    let create = format!("CREATE ROLE {name} LOGIN PASSWORD 'secret' IN ROLE {group}");
+    let exists = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|error| error.starts_with("42710"));
+    let _ = eventually(|| cluster.try_sql(site, &create), exists);
+    connect_as(cluster, site, name)
+}
+
+fn connect_as(cluster: &Cluster, site: &str, name: &str) -> Wire {
+    let dsn = format!("postgresql://{name}:secret@{}", cluster.dsn(site).split_once('@').unwrap().1);
+    let logs_in = || Wire::log_in(&dsn, &[]).1.ends_with("idle");
+    eventually(logs_in, |&has_logged_in| has_logged_in);
+    Wire::connect(&dsn)
+}
+
+/// Cuts A off from B, and waits until B's copy of A's [`NOTES`] counts as stalled.
+fn stall_copy_of_a(cluster: &Cluster) {
+    cluster.run("fault partition A B");
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    eventually(|| wire.query("SELECT id FROM notes WHERE owner = 'A'").replies(), |replies| replies.contains("?01000"));
 }
 
 #[test]

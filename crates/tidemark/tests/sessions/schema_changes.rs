@@ -1,0 +1,72 @@
+//! What is known of a statement is from the schema that it runs on, however long ago it was prepared.
+
+use super::*;
+
+const READ_COPY: &str = "SELECT * FROM notes WHERE owner = 'A'";
+
+#[test]
+fn a_prepared_call_of_a_function_that_has_come_to_write_runs_at_the_present() {
+    let cluster = Cluster::start(TWO_SITES, NOTES);
+    let define = |body: &str| {
+        let sql = format!("CREATE OR REPLACE FUNCTION f() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN {body} END $$");
+        cluster.await_rows("B", &sql, "");
+    };
+    define("RETURN 1;");
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    wire.parse("f", "SELECT f()").check_sync("parsed; idle");
+    define(
+        "PERFORM 1 FROM notes WHERE owner = 'A';
+         DELETE FROM notes WHERE owner = 'B'; IF NOT FOUND THEN RAISE 'sold out'; END IF; RETURN 2;",
+    );
+    cluster.await_rows("B", "SET tidemark.max_lag = 0; SELECT count(*) FROM notes", "0");
+    stall_copy_of_a(&cluster);
+    cluster.save_note("B", 1);
+    wire.bind("", "f", &[], false).execute("", 0).check_sync("bound; !55T02; idle");
+}
+
+#[test]
+fn a_prepared_statement_is_refused_once_its_columns_have_other_names() {
+    let (_cluster, mut wire, _) = start();
+    let define = |columns| format!("CREATE FUNCTION f() RETURNS TABLE ({columns}) LANGUAGE sql AS 'SELECT 1, 2'");
+    wire.check(&define("free int, sold int"), "CREATE FUNCTION; idle");
+    wire.parse("f", "SELECT * FROM f()").check_sync("parsed; idle");
+    wire.check(&format!("DROP FUNCTION f; {}", define("sold int, free int")), "DROP FUNCTION; CREATE FUNCTION; idle");
+    wire.bind("", "f", &[], false).execute("", 0).check_sync("bound; !0A000; idle");
+}
+
+#[test]
+fn a_block_describes_its_statements_at_its_snapshot() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.value("BEGIN; SELECT 1");
+    other.check("ALTER TABLE stock ADD COLUMN note text", "ALTER TABLE; idle");
+    wire.parse("s", "SELECT * FROM stock LIMIT 1")
+        .message(b'D', &[b"Ss\0"])
+        .check_sync("parsed; (); <owner,id,free>; open");
+    wire.bind("", "s", &[], false).execute("", 0).check_sync("bound; [A,1,10]; SELECT 1; open");
+}
+
+#[test]
+fn a_stalled_copy_stays_readable_after_the_schema_has_changed() {
+    let file =
+        "sites = { A = 1, B = 1, C = 1 }\nlinks = { A = { B = 5, C = 5 }, B.C = 5 }\nreport_copies.notes.A = ['B']";
+    let cluster = Cluster::start(file, NOTES);
+    cluster.save_note("A", 1);
+    cluster.await_notes("B", "A", &[1]);
+    stall_copy_of_a(&cluster);
+    cluster.await_rows("C", "ALTER TABLE notes ADD COLUMN IF NOT EXISTS extra text", "");
+    log_in_as(&cluster, "C", "clerk", "tidemark_reader");
+    let mut wire = connect_as(&cluster, "B", "clerk");
+    wire.check("SET client_min_messages = error", "SET; idle");
+    wire.check(READ_COPY, "<owner,id,body>; [A,1,]; SELECT 1; idle");
+
+    // A client that has not waited for a description gets that of the older schema.
+    wire.parse("", READ_COPY).bind("", "", &[], false).message(b'D', &[b"P\0"]).execute("", 0);
+    wire.check_sync("parsed; bound; <owner,id,body>; [A,1,]; SELECT 1; idle");
+    wire.bind("", "", &[], false).check_sync("!26000; idle");
+
+    // One that has is told to prepare the statement again, and that helps.
+    for (columns, replies) in [("<owner,id,body,extra>", "!0A000"), ("<owner,id,body>", "[A,1,]; SELECT 1")] {
+        wire.parse("", READ_COPY).message(b'D', &[b"S\0"]).check_sync(&format!("parsed; (); {columns}; idle"));
+        wire.bind("", "", &[], false).execute("", 0).check_sync(&format!("bound; {replies}; idle"));
+    }
+}
