@@ -65,7 +65,7 @@ impl Job for Describe {
         let mut describe = |access: &mut dyn Access| self.describe(attempt, access);
         if self.schema_changes.is_some() {
             // A snapshot of its own, so that a transaction that is still in one piece stays so.
-            let mut scratch = Snapshot::new(self.request, true);
+            let mut scratch = Snapshot::new(attempt.with_workload(self.request), true);
             loop {
                 return match scratch.run(view, now, budget, &mut describe) {
                     Step::Done(found) => Progress::Done((found, Receipt::of_read(&scratch.answer(view)))),

@@ -77,11 +77,16 @@ impl Attempt<'_> {
         request: ReadRequest,
         mut read: impl FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Progress<Answer<T>> {
-        match self.view.read(self.now, request, self.budget, &mut read) {
+        match self.view.read(self.now, self.with_workload(request), self.budget, &mut read) {
             tidemark_core::Attempt::Answered(answer) => Progress::Done(answer),
             tidemark_core::Attempt::Wait(refusal) => Progress::Wait(refusal),
             tidemark_core::Attempt::Refused(refusal) => self.refused(pool, refusal),
         }
+    }
+
+    /// Has a read draw on the memory that goes with its thread.
+    pub fn with_workload(&self, request: ReadRequest) -> ReadRequest {
+        ReadRequest { workload: self.pool.unwrap_or(Workload::Read), ..request }
     }
 
     /// As `read`, for a refusal from anywhere else.
