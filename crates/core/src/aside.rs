@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::Moment;
+use tidemark_base::{Moment, Stop};
 
 use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
 use crate::site::Frontier;
-use crate::{Budget, DiskError, Term, View};
+use crate::{Budget, DiskError, Term, Ticket, View};
 
 /// Work for another thread.
 pub struct AsideJob {
@@ -25,11 +25,13 @@ pub struct AsideResult {
 pub(crate) enum Job {
     Long(Box<LongJob>),
     Warming(WarmingJob),
+    Probe(ProbeJob),
 }
 
 pub(crate) enum Done {
     Long(Box<LongResult>),
     Warmed(Vec<u64>),
+    Probed(ProbeResult),
 }
 
 pub(crate) struct LongJob {
@@ -55,10 +57,24 @@ pub(crate) struct WarmingJob {
     pub view: Arc<View>,
 }
 
+/// Tries a request as a leader's own thread would, to see what it does to that thread. See [`crate::gateway`].
+pub(crate) struct ProbeJob {
+    pub ticket: Ticket,
+    pub program: Bytes,
+    pub view: Arc<View>,
+}
+
+pub(crate) struct ProbeResult {
+    pub ticket: Ticket,
+    pub took: Duration,
+    /// Whether a leader would have moved it to a background thread.
+    pub is_long: bool,
+}
+
 impl AsideJob {
     /// Whether it computes little and only waits for the disk. Such jobs should not queue behind the others.
     pub fn is_brief(&self) -> bool {
-        matches!(self.job, Job::Warming(_))
+        matches!(self.job, Job::Warming(_) | Job::Probe(_))
     }
 
     /// Runs it to its end or its deadline. `clock` gives the time on the clock that drives the node.
@@ -66,6 +82,7 @@ impl AsideJob {
         let done = match self.job {
             Job::Long(job) => job.run(clock).map(|result| Done::Long(Box::new(result))),
             Job::Warming(job) => job.run(clock()).map(Done::Warmed),
+            Job::Probe(job) => Ok(Done::Probed(job.run(clock))),
         };
         AsideResult { term: self.term, done }
     }
@@ -93,5 +110,17 @@ impl WarmingJob {
             Ok(*id)
         };
         self.programs.iter().map(warm).collect()
+    }
+}
+
+impl ProbeJob {
+    fn run(self, clock: &dyn Fn() -> Moment) -> ProbeResult {
+        let began = clock();
+        let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
+        let ran = Run::new(&self.view, &self.view.frontier, None, Discipline::Optimistic, began, budget)
+            .execute(&self.program);
+        // A failure of this node's disk is not the request's fault.
+        let is_long = ran.is_ok_and(|ran| ran.result == Err(Stop::OutOfTime));
+        ProbeResult { ticket: self.ticket, took: clock().since(began), is_long }
     }
 }

@@ -4,6 +4,12 @@
 //! update. So once this node has applied an entry of a later term without seeing the outcome, the request never ran,
 //! and can safely go to the next leader. A failover is then only a delay; an outcome is unknown only to a node that
 //! is cut off from its site.
+//!
+//! But the request may be what silenced that leader, and would then silence the next, and leave the site without a
+//! majority. So before a request goes to a second leader, this node *probes* it: it runs the request on a background thread,
+//! on its own rows, with the budget that a leader's own thread would give it. That takes microseconds for an ordinary
+//! request, whose client notices nothing. One that holds the thread for half an election timeout is refused, with no effect.
+//! A probe cannot tell what a long transaction does later on, so one of those goes to a second leader but not to a third.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,9 +17,10 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Tick};
 
+use crate::aside::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
 use crate::message::{Errand, Forwarded};
-use crate::{Outcome, Output, Queueing, Refusal, Request, Term, Ticket};
+use crate::{AsideJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
 const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
@@ -25,6 +32,8 @@ pub(crate) struct Gateway {
     /// By sequence. Every try at a request has its own.
     sent: BTreeMap<u64, Sent>,
     next_sequence: u64,
+    /// The probes of held requests, with their results once they have finished.
+    probes: BTreeMap<Ticket, Option<ProbeResult>>,
     /// Committed schema changes, whose answers wait until they are in force at every site.
     spreading: Vec<Spreading>,
     /// Nothing is sent before this, after a leader has returned requests.
@@ -55,6 +64,16 @@ struct Open {
     /// How far the deadline may be put off while the site is strained.
     last_deadline: Moment,
     is_cancelled: bool,
+    /// The term of the last leader that it was sent to, and how many leaders have had it.
+    last_term: Option<Term>,
+    leaders: u32,
+}
+
+/// Whether a held request may go to the current leader.
+enum Clearance {
+    Granted,
+    Pending,
+    Denied,
 }
 
 struct Sent {
@@ -79,6 +98,7 @@ impl Gateway {
             held: VecDeque::new(),
             sent: BTreeMap::new(),
             next_sequence: 0,
+            probes: BTreeMap::new(),
             spreading: Vec::new(),
             resume_at: Moment(0),
             sweep_at: Moment(0),
@@ -95,7 +115,16 @@ impl Gateway {
         let deadline = now + request.timeout.unwrap_or(usual);
         let is_patient = request.is_bulk && request.timeout.is_none();
         let last_deadline = if is_patient { now + tuning.aside_time_max } else { deadline };
-        self.held.push_back(Open { ticket, request, began, deadline, last_deadline, is_cancelled: false });
+        self.held.push_back(Open {
+            ticket,
+            request,
+            began,
+            deadline,
+            last_deadline,
+            is_cancelled: false,
+            last_term: None,
+            leaders: 0,
+        });
     }
 
     pub fn cancel(&mut self, ticket: Ticket) -> Option<Errand> {
@@ -116,6 +145,13 @@ impl Gateway {
     pub fn note_term(&mut self, term: Term) {
         while let Some(first) = self.sent.first_entry().filter(|first| first.get().term < term) {
             self.held.push_back(first.remove().open);
+        }
+    }
+
+    pub fn note_probed(&mut self, result: ProbeResult) {
+        // The request may have ended meanwhile.
+        if let Some(probe) = self.probes.get_mut(&result.ticket) {
+            *probe = Some(result);
         }
     }
 
@@ -155,7 +191,7 @@ impl Gateway {
     }
 
     /// Answers what cannot go on, and returns what is to go to the leader.
-    pub fn poll(&mut self, now: Moment, reach: Reach, outputs: &mut Vec<Output>) -> Vec<Errand> {
+    pub fn poll(&mut self, now: Moment, reach: Reach, view: &Arc<View>, outputs: &mut Vec<Output>) -> Vec<Errand> {
         let mut requests = Vec::new();
         let is_sweeping = now >= self.sweep_at;
         if is_sweeping {
@@ -170,21 +206,57 @@ impl Gateway {
             let is_late = now >= open.deadline;
             let may_wait = reach.has_majority || open.request.is_bulk && reach.is_strained;
             let has_timed_out = is_late && open.request.timeout.is_some();
+            let ticket = open.ticket;
             if open.is_cancelled || has_timed_out {
-                outputs.push(refuse(open.ticket, Refusal::TimedOut));
+                outputs.push(refuse(ticket, Refusal::TimedOut));
             } else if is_late || !may_wait {
-                outputs.push(refuse(open.ticket, Refusal::Unreachable(self.context.site)));
-            } else if let Some(term) = leader {
-                requests.push(open.forward(now, self.next_sequence));
-                // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
-                let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
-                self.sent.insert(self.next_sequence, Sent { open, term, repeat: (now + wait, wait) });
-                self.next_sequence += 1;
+                outputs.push(refuse(ticket, Refusal::Unreachable(self.context.site)));
             } else {
-                self.held.push_back(open);
+                match leader.map(|term| (term, self.clear(&open, term, view, outputs))) {
+                    Some((term, Clearance::Granted)) => requests.push(self.send(now, open, term)),
+                    Some((_, Clearance::Denied)) => outputs.push(refuse(ticket, Refusal::TimedOut)),
+                    Some((_, Clearance::Pending)) | None => {
+                        self.held.push_back(open);
+                        continue;
+                    }
+                }
             }
+            self.probes.remove(&ticket);
         }
         reach.leader.map_or_else(Vec::new, |term| self.pack(term, requests))
+    }
+
+    /// Starts a probe, if the request needs one before it may go to the leader of `term`.
+    fn clear(&mut self, open: &Open, term: Term, view: &Arc<View>, outputs: &mut Vec<Output>) -> Clearance {
+        if open.last_term.is_none_or(|last| last == term) {
+            return Clearance::Granted;
+        }
+        let probe = self.probes.entry(open.ticket).or_insert_with(|| {
+            let job = ProbeJob { ticket: open.ticket, program: open.request.program.clone(), view: view.clone() };
+            outputs.push(Output::RunAside(AsideJob { term, job: Job::Probe(job) }));
+            None
+        });
+        match *probe {
+            None => Clearance::Pending,
+            Some(ProbeResult { took, is_long, .. })
+                if took >= self.context.tuning.election / 2 || is_long && open.leaders > 1 =>
+            {
+                tracing::warn!(?took, open.leaders, "refusing a request that may have silenced a leader");
+                Clearance::Denied
+            }
+            Some(_) => Clearance::Granted,
+        }
+    }
+
+    fn send(&mut self, now: Moment, mut open: Open, term: Term) -> Forwarded {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        open.leaders += u32::from(open.last_term.replace(term) != Some(term));
+        let forwarded = open.forward(now, sequence);
+        // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
+        let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
+        self.sent.insert(sequence, Sent { open, term, repeat: (now + wait, wait) });
+        forwarded
     }
 
     /// All that piled up during an election could be too much for one message.

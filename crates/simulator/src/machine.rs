@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::coverage::Path;
 use crate::disk::Disk;
 use crate::fault::Return;
+use crate::program::STALLED;
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
 use crate::transfers::{Transfer, TransferStep};
@@ -140,7 +141,11 @@ impl Simulation {
                 let began = self.process(node).clock.read(self.now);
                 let (step, took) =
                     (Duration::from_millis(self.dice.pick(&[0, 1, 1, 3, 20])), Cell::new(Duration::ZERO));
-                let result = job.run(&|| began + took.replace(took.get() + step));
+                STALLED.take();
+                let result = job.run(&|| {
+                    took.set(took.get() + STALLED.take());
+                    began + took.replace(took.get() + step)
+                });
                 self.assign(node, took.get(), Task::Input(Input::AsideFinished(result)));
                 Ok(())
             }

@@ -4,6 +4,9 @@
 //! write also stores that transcript in a private *receipt* row. The receipt commits if and only if the transaction
 //! does, so the data itself says what became of a request whose outcome was lost.
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
@@ -12,6 +15,11 @@ use tidemark_base::{
 };
 
 pub const RECEIPTS: TableId = TableId { layout: LayoutId::PRIVATE, serial: 0 };
+
+thread_local! {
+    /// The time that [`Op::Stall`] has taken since this was last reset.
+    pub(crate) static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -68,6 +76,9 @@ pub enum Op {
     },
     ListTables,
     Compute(u32),
+    /// Takes this long without spending any budget, as a built-in with a wrong cost would. Only a background job notices: a
+    /// script that wants a leader held up must pause it.
+    Stall(Duration),
     /// Ends the program without a commit.
     Fail,
 }
@@ -228,6 +239,10 @@ impl Run<'_> {
             Op::CreateOrDrop { name, layout } => self.create_or_drop(name, layout),
             Op::ListTables => self.scan(Fragment::SCHEMA.span(), false, 256),
             Op::Compute(units) => self.access.spend(units),
+            Op::Stall(span) => {
+                STALLED.set(STALLED.get() + span);
+                Ok(())
+            }
             Op::Fail => Ok(()),
         }
     }

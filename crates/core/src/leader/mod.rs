@@ -233,6 +233,7 @@ impl Leader {
                 self.scheduler.note_prefetched(ids);
                 Ok(())
             }
+            Done::Probed(_) => unreachable!("the node gives these to its gateway"),
         }
     }
 

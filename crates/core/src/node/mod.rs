@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
 
+use crate::aside::Done;
 use crate::codec::decode;
 use crate::consensus::{Consensus, Incarnation};
 use crate::context::Context;
@@ -122,6 +123,9 @@ impl Node {
             Input::Flushed(number) => self.note_flushed(now, number),
             Input::Snapshot(id, event) => self.note_snapshot(now, id, event),
             Input::StoreReplaced(store) => self.note_store_replaced(store)?,
+            Input::AsideFinished(AsideResult { done: Ok(Done::Probed(result)), .. }) => {
+                self.gateway.note_probed(result)
+            }
             Input::AsideFinished(result)
                 if self.leader.as_mut().is_some_and(|leader| leader.warns_of(now, &result)) =>
             {
@@ -160,7 +164,7 @@ impl Node {
             self.finish_aside(now, result)?;
         }
 
-        for errand in self.gateway.poll(now, self.reach(now), outputs) {
+        for errand in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, errand);
         }
         let led = self.lead(now);

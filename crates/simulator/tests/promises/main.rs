@@ -9,6 +9,7 @@ mod hot_rows;
 mod leaders_links;
 mod neighbours_load;
 mod reseeds;
+mod resending;
 mod restarts;
 mod schema_changes;
 mod tides;
