@@ -85,9 +85,16 @@ pub(crate) struct Run<'a> {
     pub spent: u64,
     /// What the executor has last said that it holds.
     held_bytes: usize,
-    /// The overlay's part of the change feed that was read last. It is sorted once for all the pages.
-    unstored_changes: Option<UnstoredChanges>,
+    feed: Option<Box<OpenFeed>>,
     failure: Option<DiskError>,
+}
+
+/// What is kept of the change feed that was read last, for its next page.
+struct OpenFeed {
+    /// The overlay's part of it, which is sorted only once.
+    unstored: UnstoredChanges,
+    /// The number and position of the last change that was returned.
+    last: Option<(u64, Position)>,
 }
 
 /// All that came of a run at the leader.
@@ -147,7 +154,7 @@ impl<'a> Run<'a> {
             pin: None,
             spent: 0,
             held_bytes: 0,
-            unstored_changes: None,
+            feed: None,
             failure: None,
         }
     }
@@ -366,6 +373,7 @@ impl Access for Run<'_> {
         }
         self.spend(GET_UNITS)?;
         let known = self.rows.get(key, self.at).map_err(|error| self.fail(error))?;
+        self.spend(units_to_read(known.iter().flat_map(|known| &known.value).map(Bytes::len).sum()))?;
         let Some(later) = known.filter(|known| known.number > version) else { return Ok(false) };
         self.note_version(key, later);
         Ok(true)
@@ -376,7 +384,8 @@ impl Access for Run<'_> {
             return Ok(own.map(|row| row.value));
         }
         self.spend(GET_UNITS)?;
-        Ok(self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|version| version.value))
+        let value = self.rows.get(key, self.at).map_err(|error| self.fail(error))?.and_then(|version| version.value);
+        self.spend(units_to_read(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
     }
 
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop> {
@@ -397,19 +406,24 @@ impl Access for Run<'_> {
             writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));
             self.memo.iter_mut().for_each(Memo::note_gap);
         }
-        let unstored = match self.unstored_changes.take() {
-            Some(known) if known.fragment() == fragment => known,
-            _ => self.find_unstored_changes(fragment)?,
+        let mut feed = match self.feed.take() {
+            Some(open) if open.unstored.fragment() == fragment => open,
+            _ => Box::new(OpenFeed { unstored: self.find_unstored_changes(fragment)?, last: None }),
         };
+        let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
         let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.page_bytes);
-        let request = FeedRequest { writers, unstored: &unstored, through, after_seq, limit, bytes_max };
+        let request =
+            FeedRequest { writers, unstored: &feed.unstored, through, after_seq, after_position, limit, bytes_max };
         // A page of the feed is found by a seek, and is decoded as well as copied.
         let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
         let changes = changes.map_err(|error| self.fail(error))??;
-        if let Changes::Found(page) = &changes {
-            self.newest_seen = self.newest_seen.max(page.rows.last().map_or(Position::MIN, |change| change.position));
+        if let Changes::Found(page) = &changes
+            && let Some(last) = page.rows.last()
+        {
+            self.newest_seen = self.newest_seen.max(last.position);
+            feed.last = Some((last.seq, last.position));
         }
-        self.unstored_changes = Some(unstored);
+        self.feed = Some(feed);
         Ok(changes)
     }
 

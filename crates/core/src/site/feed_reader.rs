@@ -26,6 +26,8 @@ pub(crate) struct FeedRequest<'a> {
     pub unstored: &'a UnstoredChanges,
     pub through: Position,
     pub after_seq: u64,
+    /// The position of change number `after_seq`, if an earlier page has shown it. That saves the search.
+    pub after_position: Option<Position>,
     pub limit: usize,
     /// The answer ends with the change that brings it to this size.
     pub bytes_max: usize,
@@ -117,13 +119,17 @@ impl<'a> Reader<'a> {
     }
 
     fn read(&mut self, cursors: &mut [Cursor<'a>]) -> Result<Changes, Failure> {
-        let FeedRequest { through, after_seq, limit, bytes_max, .. } = *self.request;
+        let FeedRequest { through, after_seq, after_position, limit, bytes_max, .. } = *self.request;
         let start = cursors.iter().map(|cursor| cursor.gone.position).max().unwrap_or_default();
-        self.seek_all(cursors, start)?;
-        if after_seq < seq(cursors) {
-            return Ok(Changes::Gone { through_seq: seq(cursors) });
+        if let Some(position) = after_position.filter(|&position| position > start) {
+            cursors.iter_mut().try_for_each(|cursor| self.seek(cursor, FeedEnd { count: 0, position }))?;
+        } else {
+            self.seek_all(cursors, start)?;
+            if after_seq < seq(cursors) {
+                return Ok(Changes::Gone { through_seq: seq(cursors) });
+            }
+            self.seek_wanted_tick(cursors, start)?;
         }
-        self.seek_wanted_tick(cursors, start)?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while let Some((position, earliest)) = next_change(cursors).filter(|&(position, _)| position <= through) {
             let (passed, cursor) = (seq(cursors), &mut cursors[earliest]);
