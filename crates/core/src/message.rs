@@ -17,8 +17,17 @@ pub struct Message(pub(crate) Body);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Between the members of a site.
-    Member(Addressed),
+    /// Between the members of a site's Raft group. Those that are sent at each heartbeat also carry the network's time.
+    Member {
+        addressed: Addressed,
+        time: Option<Tick>,
+    },
+    /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
+    Gateway {
+        from: Incarnation,
+        to: Incarnation,
+        errand: Errand,
+    },
     /// Between any two nodes, while a leader's links to other sites are in doubt.
     Survey(SurveyMessage),
     /// The rest go between the leaders of different sites.

@@ -11,7 +11,6 @@ use super::wire::Letter;
 use super::{Consensus, raft_id};
 use crate::DiskError;
 use crate::leader::longest_strain;
-use crate::network_time::NetworkTime;
 
 /// A leader proposes nothing while its successor catches up, so by choice it hands over only to one that lacks at most
 /// this many entries.
@@ -19,7 +18,7 @@ const SUCCESSOR_LAG_MAX: u64 = 64;
 
 impl Consensus {
     /// Runs the timers. A process that was paused does not make up for lost ticks: its peers are not at fault.
-    pub fn tick(&mut self, now: Moment, time: NetworkTime) -> Result<(), DiskError> {
+    pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
         self.recover(now)?;
         let may_campaign = self.is_voter() && !self.is_leaving;
         if self.campaign_at.take_if(|at| *at <= now).is_some() && may_campaign && self.leader().is_none() {
@@ -52,7 +51,7 @@ impl Consensus {
             self.raft.raft.election_elapsed += 1;
         }
         for member in self.members.others() {
-            self.greet(now, member, None, time);
+            self.greet(now, member, None);
         }
         self.log_advice(now);
         Ok(())

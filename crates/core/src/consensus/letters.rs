@@ -1,33 +1,30 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
-use std::time::Duration;
-
 use raft::eraftpb::MessageType;
 use tidemark_base::Moment;
 
 use super::members::{Condition, Hello};
 use super::wire::{Letter, RaftMessage};
-use super::{Addressed, Consensus, Incarnation, News, raft_id};
-use crate::network_time::NetworkTime;
+use super::{Addressed, Consensus, Incarnation, raft_id};
 use crate::{EntryId, LogIndex, Term};
 
 impl Consensus {
-    /// `is_congested` sheds new entries, so that a slow store holds back the log instead of filling memory.
+    /// Returns the sender if it has restarted, and asks for an admission entry to be proposed from now on.
+    ///
+    /// While the node `is_congested`, new entries are dropped, so that a slow store holds back the log instead of filling
+    /// memory. The leader will send them again.
     pub fn handle_message(
         &mut self,
         now: Moment,
         member: u8,
         addressed: Addressed,
-        time: &mut NetworkTime,
         is_congested: bool,
-    ) -> Option<News> {
-        let from = addressed.from;
+    ) -> Option<Incarnation> {
         if let Letter::Hello(hello) = &addressed.letter {
-            return self.handle_hello(now, member, &addressed, hello, time);
+            return self.handle_hello(now, member, &addressed, hello);
         }
         match self.members.open(member, addressed)? {
             Letter::Hello(_) => {}
-            Letter::Errand(errand) => return Some(News::Errand(from, errand)),
             Letter::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Letter::Raft(message) => self.handle_raft(member, message),
@@ -39,18 +36,11 @@ impl Consensus {
         None
     }
 
-    pub(super) fn greet(
-        &mut self,
-        now: Moment,
-        member: u8,
-        stranger: Option<(Incarnation, Moment)>,
-        time: NetworkTime,
-    ) {
+    pub(super) fn greet(&mut self, now: Moment, member: u8, stranger: Option<(Incarnation, Moment)>) {
         let keeper = self.stop.as_ref().and_then(|stop| stop.keeper);
         let hello = Hello {
             sent: now,
             echo: Moment(0),
-            time: time.shared(now),
             condition: self.condition(),
             wants_admission: self.wants_admission(),
             has_joined: self.recovery.has_joined(),
@@ -70,21 +60,11 @@ impl Consensus {
         }
     }
 
-    fn handle_hello(
-        &mut self,
-        now: Moment,
-        member: u8,
-        addressed: &Addressed,
-        hello: &Hello,
-        time: &mut NetworkTime,
-    ) -> Option<News> {
+    fn handle_hello(&mut self, now: Moment, member: u8, addressed: &Addressed, hello: &Hello) -> Option<Incarnation> {
         let was_known = self.members.incarnation_of(member) == Some(addressed.from);
         if !self.members.hear(now, member, addressed, hello) {
-            self.greet(now, member, Some((addressed.from, hello.sent)), *time);
+            self.greet(now, member, Some((addressed.from, hello.sent)));
             return None;
-        }
-        if let Some(heard) = hello.time {
-            time.hear(now, heard, Duration::ZERO);
         }
         // Should the others lose their disks before the entry gets here, this one will still show that it is missing.
         let state = hello.condition.report.state;
@@ -94,10 +74,10 @@ impl Consensus {
         if !was_known {
             self.forget_progress(member);
             self.recovery.member_restarted();
-            self.greet(now, member, None, *time);
+            self.greet(now, member, None);
         }
         let may_admit = hello.has_joined || self.members.has_announced(member);
-        (hello.wants_admission && may_admit).then_some(News::WantsAdmission(addressed.from))
+        (hello.wants_admission && may_admit).then_some(addressed.from)
     }
 
     pub(super) fn handle_raft(&mut self, member: u8, message: RaftMessage) {

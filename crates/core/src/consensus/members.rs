@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Moment, NodeId, Tick};
+use tidemark_base::{Moment, NodeId};
 
 use super::StoreCondition;
 use super::census::Report;
@@ -36,12 +36,23 @@ pub(crate) struct Addressed {
     pub(super) letter: Letter,
 }
 
+impl Addressed {
+    /// Those of its sender and, if the sender knows it, of its receiver.
+    pub fn incarnations(&self) -> (Incarnation, Option<Incarnation>) {
+        (self.from, self.to)
+    }
+
+    /// Whether this is one of the messages that every member sends to every other at each heartbeat.
+    pub fn is_hello(&self) -> bool {
+        matches!(self.letter, Letter::Hello(_))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Hello {
     pub sent: Moment,
     /// When the receiver's latest hello was sent. It shows that messages get through both ways.
     pub echo: Moment,
-    pub time: Option<Tick>,
     pub condition: Condition,
     pub wants_admission: bool,
     pub has_joined: bool,
@@ -209,8 +220,11 @@ impl Members {
     }
 
     pub fn open(&self, member: u8, addressed: Addressed) -> Option<Letter> {
-        let is_current = addressed.to == Some(self.incarnation) && self.incarnation_of(member) == Some(addressed.from);
-        is_current.then_some(addressed.letter)
+        self.is_current(member, addressed.from, addressed.to).then_some(addressed.letter)
+    }
+
+    pub fn is_current(&self, member: u8, from: Incarnation, to: Option<Incarnation>) -> bool {
+        to == Some(self.incarnation) && self.incarnation_of(member) == Some(from)
     }
 
     fn hear_of(&mut self, now: Moment, member: u8, incarnation: Incarnation) {
@@ -226,7 +240,8 @@ impl Members {
     }
 
     fn address(&self, member: u8, to: Option<Incarnation>, letter: Letter) -> Output {
-        Body::Member(Addressed { from: self.incarnation, to, letter }).to(NodeId { member, ..self.node })
+        Body::Member { addressed: Addressed { from: self.incarnation, to, letter }, time: None }
+            .to(NodeId { member, ..self.node })
     }
 
     fn get(&self, member: u8) -> Option<&Member> {

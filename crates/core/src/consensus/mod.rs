@@ -29,7 +29,6 @@ use self::ready::Syncs;
 use self::recovery::Recovery;
 use self::restart::Stop;
 use self::wire::Letter;
-use crate::message::Errand;
 use crate::{DiskError, EntryId, LogIndex, Output, Role, Setup, Term, Tuning};
 
 pub(crate) struct Consensus {
@@ -46,6 +45,8 @@ pub(crate) struct Consensus {
     accepted_loss: Option<Term>,
     /// The latest advice for the operator, and when to log it if it still stands.
     advised: (Option<String>, Option<Moment>),
+    /// Since when the other members have been saying that this log is another group's.
+    foreign_since: Option<Moment>,
     stop: Option<Stop>,
     syncs: Syncs,
     tick_at: Moment,
@@ -60,13 +61,6 @@ pub(crate) struct Consensus {
     pub store: StoreCondition,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
-}
-
-/// What a message from another member means for the rest of the node.
-pub(crate) enum News {
-    Errand(Incarnation, Errand),
-    /// That member has restarted, and needs an entry proposed from now on.
-    WantsAdmission(Incarnation),
 }
 
 impl Consensus {
@@ -101,6 +95,7 @@ impl Consensus {
             lost_members: setup.lost_members.clone(),
             accepted_loss: setup.accepted_loss,
             advised: (None, None),
+            foreign_since: None,
             stop: None,
             random,
             syncs,
@@ -122,6 +117,11 @@ impl Consensus {
     /// The current run of `member`, which may be this node.
     pub fn incarnation_of(&self, member: u8) -> Option<Incarnation> {
         if member == self.node.member { Some(self.incarnation()) } else { self.members.incarnation_of(member) }
+    }
+
+    /// Whether a message `from` an incarnation of `member`, `to` one of this node, is between the current ones.
+    pub fn is_current(&self, member: u8, from: Incarnation, to: Option<Incarnation>) -> bool {
+        self.members.is_current(member, from, to)
     }
 
     pub fn term(&self) -> Term {
@@ -187,10 +187,6 @@ impl Consensus {
         message.set_entries(vec![eraftpb::Entry { data, ..Default::default() }].into());
         self.raft.raft.step(message).expect("a leader takes proposals");
         LogIndex(self.raft.raft.raft_log.last_index())
-    }
-
-    pub fn send_errand(&mut self, member: u8, errand: Errand) {
-        self.send(member, Letter::Errand(errand));
     }
 
     fn send(&mut self, member: u8, letter: Letter) {

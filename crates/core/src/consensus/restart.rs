@@ -99,7 +99,7 @@ impl Consensus {
         if self.is_voter() {
             return Ok(());
         }
-        self.check_group()?;
+        self.check_group(now)?;
         if !self.recovery.has_joined() && !self.recovery.has_stopped() && self.has_voucher() {
             tracing::info!("another node confirms that this disk is as a graceful stop left it, so it votes at once");
             self.recovery.resume_after_graceful_stop();
@@ -179,16 +179,21 @@ impl Consensus {
         others.chain([(self.node.member, self.report())]).collect()
     }
 
-    fn check_group(&self) -> Result<(), DiskError> {
+    /// A node with another group's log never joins, so there is no hurry to have that log set aside. It takes more than
+    /// one report: the members within reach must go on saying so for longer than any one hello counts.
+    fn check_group(&mut self, now: Moment) -> Result<(), DiskError> {
         #[cfg(debug_assertions)]
         if crate::Mistake::JoinWithForeignDisk.is_planted() {
             return Ok(());
         }
-        match (self.recovery.state().log_id, census::group_of(&self.reports(), self.members.size())) {
-            (Some(own), Some(group)) if own != group => {
-                Err(DiskError::Foreign("the site's other nodes have the data of another cluster than this".into()))
-            }
-            _ => Ok(()),
+        let mut reports = self.reports();
+        reports.retain(|&(member, _)| member == self.node.member || self.members.is_reachable(now, member));
+        let ids = self.recovery.state().log_id.zip(census::group_of(&reports, self.members.size()));
+        let since = self.foreign_since.unwrap_or(now);
+        self.foreign_since = ids.is_some_and(|(own, group)| own != group).then_some(since);
+        match self.foreign_since.is_some() && now.since(since) > self.tuning.silence {
+            true => Err(DiskError::Foreign("the site's other nodes have the data of another cluster".into())),
+            false => Ok(()),
         }
     }
 

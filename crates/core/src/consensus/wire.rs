@@ -8,7 +8,6 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::members::Hello;
-use crate::message::Errand;
 use crate::{EntryId, LogEntry, LogId, LogIndex, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +25,6 @@ pub(super) enum Letter {
         term: Term,
         base: EntryId,
     },
-    Errand(Errand),
     /// The leader expects large transactions, which may keep any member silent within this time.
     Strain(Duration),
 }

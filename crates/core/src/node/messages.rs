@@ -1,12 +1,14 @@
 //! Passes each message to the part of the node that it is for. Errands between a node's own gateway and its own leader
 //! go the same way, without the network.
 
+use std::time::Duration;
+
 use tidemark_base::{Moment, NodeId};
 
 use super::Node;
-use crate::DiskError;
-use crate::consensus::{Incarnation, News};
+use crate::consensus::Incarnation;
 use crate::message::{Body, Errand};
+use crate::{DiskError, Output};
 
 impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
@@ -14,21 +16,25 @@ impl Node {
         let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
         let is_misdirected = match body {
             Body::Survey(_) => false,
-            Body::Member(_) => from.site != self.id.site,
+            Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
             _ => from.site == self.id.site,
         };
         if !exists || from == self.id || is_misdirected {
             return Ok(());
         }
         match body {
-            Body::Member(addressed) => {
-                let is_congested = self.is_congested();
-                match self.consensus.handle_message(now, from.member, addressed, &mut self.time, is_congested) {
-                    Some(News::Errand(incarnation, errand)) => {
-                        self.handle_errand(now, from.member, incarnation, errand)
-                    }
-                    Some(News::WantsAdmission(incarnation)) => self.admit(from.member, incarnation),
-                    None => {}
+            Body::Member { addressed, time } => {
+                let (is_congested, (sender, to)) = (self.is_congested(), addressed.incarnations());
+                if let Some(restarted) = self.consensus.handle_message(now, from.member, addressed, is_congested) {
+                    self.admit(from.member, restarted);
+                }
+                if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
+                    self.time.hear(now, time, Duration::ZERO);
+                }
+            }
+            Body::Gateway { from: sender, to, errand } => {
+                if self.consensus.is_current(from.member, sender, Some(to)) {
+                    self.handle_errand(now, from.member, sender, errand);
                 }
             }
             Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
@@ -69,8 +75,20 @@ impl Node {
     pub(super) fn send_errand(&mut self, now: Moment, member: u8, errand: Errand) {
         if member == self.id.member {
             self.handle_errand(now, member, self.consensus.incarnation(), errand);
-        } else {
-            self.consensus.send_errand(member, errand);
+        } else if let Some(to) = self.consensus.incarnation_of(member) {
+            let body = Body::Gateway { from: self.consensus.incarnation(), to, errand };
+            self.outbox.push(body.to(NodeId { member, ..self.id }));
+        }
+    }
+
+    /// Passes on what the Raft group wants sent and written.
+    pub(super) fn drain_consensus(&mut self, now: Moment, outputs: &mut Vec<Output>) {
+        let first = outputs.len();
+        self.consensus.drain(outputs);
+        for output in &mut outputs[first..] {
+            if let Output::Send { message: crate::Message(Body::Member { addressed, time }), .. } = output {
+                *time = self.time.shared(now).filter(|_| addressed.is_hello());
+            }
         }
     }
 

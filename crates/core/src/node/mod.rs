@@ -156,7 +156,7 @@ impl Node {
     pub fn poll(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         self.note_running(now);
         self.tend_disks(now)?;
-        self.consensus.tick(now, self.time)?;
+        self.consensus.tick(now)?;
         self.resign_if_deposed(now);
         self.take_office(now);
         self.hand_over_if_cut_off(now);
@@ -172,7 +172,7 @@ impl Node {
         if let Some(span) = self.leader.as_mut().and_then(|leader| leader.take_strain_news(now)) {
             self.consensus.announce_strain(now, span);
         }
-        self.consensus.drain(outputs);
+        self.drain_consensus(now, outputs);
         // What was decided about the store goes ahead of any new batch.
         outputs.append(&mut self.outbox);
         self.apply(now, outputs)?;
