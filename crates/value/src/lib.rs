@@ -41,8 +41,8 @@ pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
 pub use modifier::Modifier;
 pub use numeric::Numeric;
 pub use resolve::{
-    Body, BuiltinForm, Function, Volatility, builtin_forms, is_function, parameter_names, resolve_function,
-    resolve_operator,
+    Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, parameter_names,
+    resolve_function, resolve_operator,
 };
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};

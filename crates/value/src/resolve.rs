@@ -110,6 +110,32 @@ pub fn resolve_function(name: &str, types: &[Type]) -> Result<Function> {
     }
 }
 
+/// Chooses among users' functions, given as the types of the parameters that a call supplies, and the built-in ones of
+/// the same `name` if those are `visible`. Returns the index of a user's, or `None` if none of those is the best.
+pub fn choose_user_function(
+    name: &str,
+    visible: bool,
+    users: &[(usize, &[Type])],
+    types: &[Type],
+) -> Result<Option<usize>> {
+    let builtins = CATALOG.get(name).iter().filter(|_| visible);
+    let mut all: Vec<_> = builtins
+        .map(|one| Signature { variadic: one.variadic, ..Signature::new(&one.parameters, one.result, None) })
+        .collect();
+    for &(index, parameters) in users {
+        let parameters: Vec<_> = parameters.iter().map(|&of| Slot::Is(of)).collect();
+        // A built-in function hides a user's that has the same parameters.
+        if !all.iter().any(|other| other.payload.is_none() && other.parameters == parameters) {
+            all.push(Signature::new(&parameters, Slot::Any, Some(index)));
+        }
+    }
+    match choose(&all, types) {
+        Ok(chosen) => Ok(chosen.payload),
+        Err(Miss::NoneFits) => Ok(None),
+        Err(miss) => Err(function_error(name, types, miss)),
+    }
+}
+
 /// For a function that takes `name => value`, its parameters' names in order. One that is left out is the integer 0.
 pub fn parameter_names(function: &str) -> Option<&'static [&'static str]> {
     (function == "make_interval").then_some(&["years", "months", "weeks", "days", "hours", "mins", "secs"])

@@ -3,7 +3,8 @@
 use std::cmp::Ordering;
 
 use tidemark_value::{
-    Cast, CastContext, Type, Value, is_aggregate, is_function, parameter_names, resolve_function, resolve_operator,
+    CastContext, Type, Value, choose_user_function, is_aggregate, is_function, parameter_names, resolve_function,
+    resolve_operator,
 };
 
 use super::{Compiler, Typed, types_of};
@@ -53,18 +54,13 @@ impl Compiler<'_> {
         }
     }
 
-    /// A built-in function comes before a user's, unless only the user's fits exactly.
+    /// Users' functions compete with the built-in ones of their name on equal terms.
     pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
         let mut functions = if is_public(name) { self.catalog.functions(&name.name)? } else { vec![] };
         let types = types_of(&arguments);
-        let Some(overload) = best_overload(&functions, &types)? else { return Ok(Resolved::Other(arguments)) };
+        let Some(overload) = best_overload(name, &functions, &types)? else { return Ok(Resolved::Other(arguments)) };
         let function = functions.swap_remove(overload);
         let wanted = function.input_types();
-        if is_builtin_schema(name)
-            && resolve_function(&name.name, &types).is_ok_and(|builtin| builtin.arguments == types || wanted != types)
-        {
-            return Ok(Resolved::Other(arguments));
-        }
         let mut arguments = self.convert_all(arguments, &wanted)?;
         for argument in function.inputs().skip(types.len()) {
             arguments.push(self.argument_default(argument)?);
@@ -120,7 +116,9 @@ impl Compiler<'_> {
             ("nullif", [_, _]) => self.null_if(arguments.remove(0), arguments.remove(0))?,
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
             ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
-            ("pg_typeof", [of]) => Typed::constant(of.to_string(), Type::Text),
+            ("pg_typeof", [of]) => {
+                self.with_value(arguments.remove(0), |_, _| Ok(Typed::constant(of.to_string(), Type::Text)))?
+            }
             ("version", []) => Typed::constant(VERSION, Type::Text),
             ("current_schema", []) => Typed::constant("public", Type::Text),
             ("current_database" | "current_catalog", []) => Typed::constant("tidemark", Type::Text),
@@ -203,28 +201,16 @@ pub fn is_builtin_schema(name: &Name) -> bool {
     matches!(name.qualifier.as_deref(), None | Some("pg_catalog"))
 }
 
-/// Of those that can take the arguments: the most exact matches, then the most preferred types.
-fn best_overload(functions: &[catalog::Function], types: &[Type]) -> Checked<Option<usize>> {
-    let score = |function: &catalog::Function| {
-        let wanted = function.input_types();
-        let pairs = || types.iter().copied().zip(wanted.iter().copied());
-        let fits = types.len() <= wanted.len()
-            && function.inputs().skip(types.len()).all(|argument| argument.default.is_some())
-            && pairs().all(|(from, to)| Cast::resolve(from, to, CastContext::Implicit).is_some());
-        let exact = pairs().filter(|(from, to)| from == to).count();
-        let text = pairs().filter(|&pair| pair == (Type::Unknown, Type::Text)).count();
-        fits.then_some((exact, text, pairs().filter(|&(from, to)| from != to && to == Type::Float8).count()))
-    };
-    let scores: Vec<_> = functions.iter().map(score).collect();
-    let Some(best) = scores.iter().copied().max().flatten() else { return Ok(None) };
-    let mut winners = (0..scores.len()).filter(|&index| scores[index] == Some(best));
-    match (winners.next(), winners.next()) {
-        (Some(_), Some(_)) => Err(fail(
-            sqlstate::AMBIGUOUS_FUNCTION,
-            format!("function {} is not unique", signature(&functions[0].name, types)),
-        )),
-        (winner, _) => Ok(winner),
+/// Which of the user's `functions` a call means, if any.
+fn best_overload(name: &Name, functions: &[catalog::Function], types: &[Type]) -> Checked<Option<usize>> {
+    let inputs: Vec<_> = functions.iter().map(catalog::Function::input_types).collect();
+    let may_omit_rest = |at: usize| functions[at].inputs().skip(types.len()).all(|argument| argument.default.is_some());
+    let candidate = |at: usize| Some((at, inputs[at].get(..types.len()).filter(|_| may_omit_rest(at))?));
+    let candidates: Vec<_> = (0..functions.len()).filter_map(candidate).collect();
+    if candidates.is_empty() {
+        return Ok(None);
     }
+    choose_user_function(&name.name, is_builtin_schema(name), &candidates, types)
 }
 
 /// The settings that are the same in every session.

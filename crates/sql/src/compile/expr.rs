@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
+use super::operator::simplified;
 use super::{Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
@@ -112,8 +113,8 @@ impl Compiler<'_> {
             Written::Default => return Err(syntax_error("DEFAULT is not allowed in this context").into()),
             Written::Row(_) => return Err(unsupported("a row as a value", "Rows can only be compared.").into()),
             Written::Not(operand) => Typed::boolean(Expr::Not(Box::new(self.expr_as(operand, Type::Bool, "NOT")?))),
-            Written::And(operands) => Typed::boolean(Expr::And(self.conditions(operands, "AND")?)),
-            Written::Or(operands) => Typed::boolean(Expr::Or(self.conditions(operands, "OR")?)),
+            Written::And(operands) => Typed::boolean(simplified(Expr::And(self.conditions(operands, "AND")?))),
+            Written::Or(operands) => Typed::boolean(simplified(Expr::Or(self.conditions(operands, "OR")?))),
             Written::IsNull(operand) => Typed::boolean(self.null_test(operand, true)?),
             Written::IsNotNull(operand) => Typed::boolean(self.null_test(operand, false)?),
             Written::Is(operand, truth) => {

@@ -16,7 +16,7 @@ impl Compiler<'_> {
         if operands.iter().any(|operand| operand.of == Type::Unknown) {
             refuse_real_only(&operands)?;
         }
-        Ok(Typed::boolean(Expr::Compare(comparison, self.pair(operands, &function)?)))
+        Ok(Typed::boolean(simplified(Expr::Compare(comparison, self.pair(operands, &function)?))))
     }
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
@@ -28,7 +28,10 @@ impl Compiler<'_> {
         }
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
-        Ok(Typed::new(self.fold(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments })))?, of))
+        Ok(Typed::new(
+            self.fold(simplified(Expr::Builtin(Box::new(Builtin { name: name.to_owned(), function, arguments }))))?,
+            of,
+        ))
     }
 
     /// Two operands, cast so that they can be tested for equality, and the type that the first then has.
@@ -39,7 +42,17 @@ impl Compiler<'_> {
 
     pub fn binary(&mut self, operator: &str, left: &Written, right: &Written) -> Result<Typed> {
         if let (Written::Row(left), Written::Row(right)) = (left, right) {
-            return self.compare_rows(operator, left, right).map(Typed::boolean);
+            let volatile_calls = self.volatile_calls;
+            let comparison = self.compare_rows(operator, left, right)?;
+            // An ordering repeats the earlier fields.
+            if self.volatile_calls > volatile_calls && !matches!(operator, "=" | "<>") {
+                return Err(unsupported(
+                    "a volatile function in an ordering of rows",
+                    "If it only reads, declare it STABLE.",
+                )
+                .into());
+            }
+            return Ok(Typed::boolean(comparison));
         }
         let operands = self.exprs([left, right])?;
         self.operator(operator, operands)
@@ -141,4 +154,24 @@ impl Compiler<'_> {
 pub fn refuse_real_only(operands: &[Typed]) -> Checked<()> {
     let mut known = operands.iter().map(|operand| operand.of).filter(|&of| of != Type::Unknown).peekable();
     if known.peek().is_some() && known.all(|of| of == Type::Real) { Err(Type::real_unsupported()) } else { Ok(()) }
+}
+
+/// Drops the operands of an operation that a constant decides, as PostgreSQL does: `book(id) AND false` books nothing.
+pub fn simplified(expr: Expr) -> Expr {
+    let has = |truth: Option<bool>| {
+        expr.children()
+            .iter()
+            .filter_map(Expr::as_constant)
+            .any(|value| truth.map_or(value.is_null(), |truth| value.as_bool() == Some(truth)))
+    };
+    match (&expr, expr.children()) {
+        (Expr::And(_), _) if has(Some(false)) => Expr::Constant(false.into()),
+        (Expr::Or(_), _) if has(Some(true)) => Expr::Constant(true.into()),
+        (Expr::Compare(..), _) if has(None) => Expr::NULL,
+        (Expr::Builtin(builtin), _) if builtin.function.strict && has(None) => Expr::NULL,
+        (Expr::Compare(comparison, _), [Expr::Constant(left), Expr::Constant(right)]) => {
+            Expr::Constant(comparison.holds(left.cmp(right)).into())
+        }
+        _ => expr,
+    }
 }

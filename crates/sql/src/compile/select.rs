@@ -9,13 +9,20 @@ use tidemark_value::Type;
 use super::Compiler;
 use super::aggregate::require_order;
 use super::join::Joined;
-use super::output::{Output, default_name};
+use super::output::{Item, Output, default_name};
 use super::scope::Scope;
-use super::terms::{cheapest_first, push_down};
+use super::terms::{having_to_where, push_down};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Name, Order};
+
+/// What a query computes for each row: its select list, and then the keys that it only sorts by.
+struct Outputs {
+    exprs: Vec<Expr>,
+    /// Those keys as they were written.
+    unlisted: Vec<(Item, Type)>,
+}
 
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
@@ -46,10 +53,19 @@ impl Compiler<'_> {
         let listed = self.expand(&written.items)?;
         let keys = self.group_keys(&written.group_by, &listed)?;
         self.scope().clause = None;
-        let (mut outputs, columns) = self.outputs(&listed, hints)?;
-        let having = self.condition(written.having.as_ref(), "HAVING")?.map(cheapest_first);
+        let (exprs, columns) = self.outputs(&listed, hints)?;
+        let mut outputs = Outputs { exprs, unlisted: vec![] };
+        let having = self.condition(written.having.as_ref(), "HAVING")?;
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
         let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
+
+        // The keys of DISTINCT ON come first in the sort, in any order.
+        let leading = sort.iter().take_while(|key| distinct_on.contains(&key.index)).count();
+        if leading < sort.len() && distinct_on.iter().any(|&index| sort[..leading].iter().all(|key| key.index != index))
+        {
+            let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
+        }
 
         let Scope { aggregates, ungrouped, .. } = self.scopes.pop().expect("pushed above");
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
@@ -61,6 +77,13 @@ impl Compiler<'_> {
         if written.locks_rows && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
+        let needs_group = |slot| {
+            let is_computed_key = keys.iter().any(|(key, at)| *at == slot && key.as_slot() != Some(slot));
+            is_computed_key || aggregates.iter().any(|call| call.result == slot)
+        };
+        // Without keys there is a group even if no row passes.
+        let [filter, having] =
+            if keys.is_empty() { [filter, having] } else { having_to_where(filter, having, needs_group) };
         let (source, row, filter) = self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
             keeps_snapshot: false,
@@ -76,7 +99,7 @@ impl Compiler<'_> {
             source,
             row,
             filter,
-            outputs,
+            outputs: outputs.exprs,
             sort,
             limit,
             offset,
@@ -108,7 +131,7 @@ impl Compiler<'_> {
         written: &tree::Select,
         listed: &[Output],
         columns: &[Column],
-        outputs: &mut Vec<Expr>,
+        outputs: &mut Outputs,
     ) -> Result<Vec<SortKey>> {
         let by_all_columns = written.distinct && written.distinct_on.is_empty();
         if by_all_columns {
@@ -132,7 +155,7 @@ impl Compiler<'_> {
         written: &tree::Select,
         listed: &[Output],
         columns: &[Column],
-        outputs: &mut Vec<Expr>,
+        outputs: &mut Outputs,
     ) -> Result<Vec<usize>> {
         let mut keys = Vec::new();
         for key in &written.distinct_on {
@@ -149,17 +172,21 @@ impl Compiler<'_> {
         clause: &str,
         listed: &[Output],
         columns: &[Column],
-        outputs: &mut Vec<Expr>,
+        outputs: &mut Outputs,
     ) -> Result<(usize, Type)> {
         let item = self.as_item(key);
         let named = self.find_output(key, listed, clause)?;
         if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
             return Ok((index, columns[index].of));
         }
+        if let Some(at) = outputs.unlisted.iter().position(|(known, _)| *known == item) {
+            return Ok((listed.len() + at, outputs.unlisted[at].1));
+        }
         let typed = self.item(&item)?;
         let typed = self.settle(typed, None)?;
-        outputs.push(typed.expr);
-        Ok((outputs.len() - 1, typed.of))
+        outputs.exprs.push(typed.expr);
+        outputs.unlisted.push((item, typed.of));
+        Ok((outputs.exprs.len() - 1, typed.of))
     }
 
     /// Turns `SELECT unnest(a)` into `SELECT * FROM unnest(a)`, which means the same when there is no other source.
@@ -191,12 +218,16 @@ pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {
 
 /// Rows that are sorted or grouped are all projected before a limit drops some, which only a volatile output can tell.
 fn postpone_volatile_outputs(select: &mut Select) {
-    if select.distinct || select.sort.is_empty() && select.grouping.is_none() {
+    let compares_all = select.distinct && (select.distinct_on.is_empty() || select.sort.is_empty());
+    if compares_all || select.sort.is_empty() && select.grouping.is_none() {
         return;
     }
     let (mut outputs, mut carried) = (Vec::new(), BTreeSet::new());
     for (index, output) in select.outputs.iter_mut().enumerate() {
-        if output.is_volatile() && select.sort.iter().all(|key| key.index != index) {
+        if output.is_volatile()
+            && select.sort.iter().all(|key| key.index != index)
+            && !select.distinct_on.contains(&index)
+        {
             output.add_slots_read(&mut carried);
             outputs.push((index, std::mem::replace(output, Expr::NULL)));
         }

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::plan::{Expr, Slot, Source};
+use crate::plan::{Expr, Select, Slot, Source};
+use crate::syntax::tree::SetOperator;
 
 pub fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
     match condition {
@@ -26,36 +27,73 @@ pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
     if terms.len() > 1 { Some(Expr::And(terms)) } else { terms.pop() }
 }
 
-pub fn cheapest_first(condition: Expr) -> Expr {
-    let mut terms = Vec::new();
-    split_terms(condition, &mut terms);
-    conjunction(terms).unwrap_or(Expr::And(vec![]))
-}
-
 /// Moves into a subquery the terms that do not need its volatile outputs, and returns the rest. As in PostgreSQL,
 /// `SELECT * FROM (SELECT id, book(id) FROM requests) s WHERE id = 1` then books once. `row` has the subquery's result.
 pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -> Option<Expr> {
     let mut terms = Vec::new();
     split_terms(filter?, &mut terms);
-    let Source::Select(inner) = source else { return conjunction(terms) };
-    let is_late = |index: usize| inner.late.iter().flat_map(|late| &late.outputs).any(|(at, _)| *at == index);
-    let volatile: Vec<_> = (0..inner.width).map(|index| is_late(index) || inner.outputs[index].is_volatile()).collect();
-    if !volatile.contains(&true) || inner.limit.is_some() || inner.offset.is_some() || !inner.distinct_on.is_empty() {
-        return conjunction(terms);
+    let mut queries = match source {
+        _ if !has_volatile_output(source) => vec![],
+        Source::Select(inner) => vec![&mut **inner],
+        Source::Combination(union)
+            if union.operator == SetOperator::Union && union.branches.iter().all(|branch| branch.casts.is_empty()) =>
+        {
+            union.branches.iter_mut().map(|branch| &mut branch.select).collect()
+        }
+        _ => vec![],
+    };
+    let picks_rows =
+        |query: &&mut Select| query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty();
+    if !queries.is_empty() && !queries.iter().any(picks_rows) {
+        let varies =
+            |slot: Slot| row.contains(&slot) && queries.iter().any(|query| is_volatile_output(query, slot - row.start));
+        let moved: Vec<_> = terms.extract_if(.., |term| term.is_steady(&varies)).collect();
+        queries.iter_mut().for_each(|query| add_terms(query, &moved, row));
     }
-    let can_move = |term: &mut Expr| term.is_steady(&|slot| row.contains(&slot) && volatile[slot - row.start]);
-    let with_outputs = |term: Expr| {
+    conjunction(terms)
+}
+
+/// Moves to `WHERE` the terms of `HAVING` that need no group, as PostgreSQL does. Returns both conditions.
+pub fn having_to_where(
+    filter: Option<Expr>,
+    having: Option<Expr>,
+    needs_group: impl Fn(Slot) -> bool,
+) -> [Option<Expr>; 2] {
+    let mut terms = Vec::new();
+    having.into_iter().for_each(|having| split_terms(having, &mut terms));
+    let moved = terms.extract_if(.., |term| term.is_steady(&needs_group) && term.reads_no_table());
+    [conjunction(filter.into_iter().chain(moved).collect()), conjunction(terms)]
+}
+
+fn has_volatile_output(source: &Source) -> bool {
+    let of_query = |query: &Select| {
+        (0..query.width).any(|index| is_volatile_output(query, index)) || has_volatile_output(&query.source)
+    };
+    match source {
+        Source::Select(inner) => of_query(inner),
+        Source::Combination(combination) => combination.branches.iter().any(|branch| of_query(&branch.select)),
+        _ => false,
+    }
+}
+
+fn is_volatile_output(query: &Select, index: usize) -> bool {
+    query.outputs[index].is_volatile() || query.late.iter().flat_map(|late| &late.outputs).any(|(at, _)| *at == index)
+}
+
+/// `terms` read the query's result from the slots of `row`, so each is given the outputs that it needs.
+fn add_terms(query: &mut Select, terms: &[Expr], row: &Range<Slot>) {
+    let with_outputs = |term: &Expr| {
         let mut slots = BTreeSet::new();
         term.add_slots_read(&mut slots);
-        let bind = |term, &slot: &Slot| Expr::Let(slot, Box::new([inner.outputs[slot - row.start].clone(), term]));
-        slots.range(row.clone()).fold(term, bind)
+        let bind = |term, &slot: &Slot| Expr::Let(slot, Box::new([query.outputs[slot - row.start].clone(), term]));
+        slots.range(row.clone()).fold(term.clone(), bind)
     };
-    let moved: Vec<_> = terms.extract_if(.., can_move).map(with_outputs).collect();
-    let condition = match (&mut inner.grouping, &mut inner.source) {
+    let terms: Vec<_> = terms.iter().map(with_outputs).collect();
+    let condition = match (&mut query.grouping, &mut query.source) {
         (Some(grouping), _) => &mut grouping.having,
         (None, Source::Join(inputs)) => &mut inputs.last_mut().expect("a join has inputs").after,
-        (None, _) => &mut inner.filter,
+        (None, _) => &mut query.filter,
     };
-    *condition = conjunction(condition.take().into_iter().chain(moved).collect()).map(cheapest_first);
-    conjunction(terms)
+    *condition = conjunction(condition.take().into_iter().chain(terms).collect());
+    query.filter = push_down(query.filter.take(), &mut query.source, &query.row);
 }

@@ -65,7 +65,8 @@ impl Compiler<'_> {
         let (index, field) = self.find_variable(name)?;
         Some(self.place_in(index, field).map(|place| match self.variables[index].kind {
             Kind::Record { slot, current: Some(shape), .. } => {
-                guarded(place, slot, shape, Expr::Fail(unassigned(&self.variables[index].name)))
+                let name = &self.variables[index].name;
+                guarded(place, (slot, name), shape, Expr::Fail(unassigned(name)))
             }
             _ => place.value(),
         }))
@@ -101,9 +102,7 @@ impl Compiler<'_> {
         let fields = self.fields(index)?.iter();
         Ok(match self.variables[index].kind {
             Kind::Record { slot, current: Some(shape), .. } => {
-                let unset = Expr::Same(Box::new([Expr::Slot(slot), Expr::NULL]));
-                let otherwise = Expr::Case(vec![unset, Expr::NULL, Expr::Fail(unassigned(record))]);
-                fields.map(|place| guarded(place, slot, shape, otherwise.clone())).collect()
+                fields.map(|place| guarded(place, (slot, record), shape, Expr::NULL)).collect()
             }
             _ => fields.map(Place::value).collect(),
         })
@@ -158,10 +157,19 @@ impl Compiler<'_> {
     }
 }
 
-/// The value in `place` if the record in `record` has that shape.
-fn guarded(place: &Place, record: Slot, shape: usize, otherwise: Expr) -> Typed {
-    let has_shape = Expr::Same(Box::new([Expr::Slot(record), Expr::Constant((shape as i64).into())]));
-    Typed { expr: Expr::Case(vec![has_shape, Expr::Slot(place.slot), otherwise]), ..place.value() }
+/// The value in `place` if the record, given by its slot and name, has that shape, or `if_unset` while it has none.
+fn guarded(place: &Place, (record, name): (Slot, &str), shape: usize, if_unset: Expr) -> Typed {
+    let holds = |value: Expr| Expr::Same(Box::new([Expr::Slot(record), value]));
+    let other_shape =
+        unsupported(format!("using record \"{name}\" for rows of several shapes"), "Declare a record for each.");
+    let parts = vec![
+        holds(Expr::Constant((shape as i64).into())),
+        Expr::Slot(place.slot),
+        holds(Expr::NULL),
+        if_unset,
+        Expr::Fail(other_shape),
+    ];
+    Typed { expr: Expr::Case(parts), ..place.value() }
 }
 
 fn unassigned(record: &str) -> SqlError {

@@ -17,14 +17,24 @@ use crate::syntax::schema_tree::{Alteration, ColumnDefinition, IndexKind};
 
 pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let first_new = table.columns.len();
+    let mut alterations: Vec<_> = alterations.iter().collect();
+    // As in PostgreSQL, whatever the order in which they are written.
+    alterations.sort_by_key(|alteration| match alteration {
+        Alteration::DropConstraint { .. }
+        | Alteration::DropNotNull { .. }
+        | Alteration::SetDefault { default: None, .. } => 0,
+        Alteration::AddColumn { .. } => 1,
+        Alteration::AddUnique(_) | Alteration::AddCheck(_) | Alteration::SetDefault { .. } => 2,
+    });
     for alteration in alterations {
         match alteration {
             Alteration::AddColumn { column, if_not_exists, .. } if table.column(&column.name).is_some() => {
                 let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, table.name);
                 excuse(*if_not_exists, fail(sqlstate::DUPLICATE_COLUMN, message), statement.notices)?;
             }
-            Alteration::AddColumn { column, checks, .. } => {
-                add_column(&mut table, column, checks, statement.context, catalog)?
+            Alteration::AddColumn { column, checks, uniques, .. } => {
+                add_column(&mut table, column, checks, statement.context, catalog)?;
+                uniques.iter().try_for_each(|unique| unique::add(&mut table, unique, first_new, statement, catalog))?;
             }
             Alteration::AddUnique(unique) => unique::add(&mut table, unique, first_new, statement, catalog)?,
             Alteration::AddCheck(_) if table.checks.len() >= COLUMNS_MAX => return Err(too_many_parts().into()),

@@ -86,7 +86,10 @@ pub enum Head {
         bounds: [Expr; 3],
         found: Slot,
     },
+    /// The statement runs to its end before the first turn.
     Rows(Box<Rows>),
+    /// A query that calls a user's function, and so runs only as far as the loop gets.
+    Cursor(Box<Rows>),
     Elements {
         target: Target,
         array: Expr,

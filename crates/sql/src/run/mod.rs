@@ -11,10 +11,11 @@
 //! - Queries: `select` filters, sorts and limits them, and `group` aggregates them.
 //! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
-//! - `expr` evaluates expressions, and `routine` the steps of a function.
+//! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
 mod combination;
 mod constraints;
+mod cursor;
 mod explain;
 mod expr;
 mod generator;
@@ -73,6 +74,7 @@ struct Machine<'run> {
     /// The frames of all the calls under way. The current one starts at `frame`.
     slots: Vec<Value>,
     frame: usize,
+    frame_slots: usize,
     /// The current function's or statement's.
     links: &'run [usize],
     call_depth: usize,
@@ -164,6 +166,7 @@ impl<'run> Machine<'run> {
             context,
             slots,
             frame: 0,
+            frame_slots: plan.frame_slots,
             links: &plan.links,
             call_depth: 0,
             owed: 0,

@@ -10,7 +10,7 @@ use crate::stack;
 use crate::{Notice, Severity};
 
 const CALL_DEPTH_MAX: usize = 1000;
-const SLOTS_MAX: usize = 400_000;
+pub const SLOTS_MAX: usize = 400_000;
 /// Printing a value may take this many times as long as copying it.
 const PRINTING_EFFORTS: usize = 10;
 /// An error names only the innermost calls.
@@ -77,7 +77,8 @@ impl<'run> Machine<'run> {
         }
         let skipped = routine.strict && self.slots[frame..].iter().any(Value::is_null);
         self.slots.resize_with(frame + routine.unit.frame_slots, Value::default);
-        let caller = (self.frame, self.links, self.call_depth, self.snapshots.in_use);
+        let caller = (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use);
+        self.frame_slots = routine.unit.frame_slots;
         self.snapshots.in_use &= !routine.volatile;
         (self.frame, self.links, self.call_depth) = (frame, links, self.call_depth + 1);
         let outcome = if skipped {
@@ -87,7 +88,7 @@ impl<'run> Machine<'run> {
             stack::with_room(|| self.steps(&routine.body, set))
         };
         let outcome = outcome.and_then(|_| result(self, routine));
-        (self.frame, self.links, self.call_depth, self.snapshots.in_use) = caller;
+        (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;
         self.slots.truncate(frame);
         outcome.map_err(|error| match error {
             Error::Sql(error) if error.context.as_ref().is_none_or(|context| context.len() < CONTEXT_BYTES_MAX) => {
@@ -122,6 +123,7 @@ impl<'run> Machine<'run> {
             Step::Block { label, body } => {
                 return self.steps(body, set).map(|flow| if flow == Flow::Exit(*label) { Flow::Next } else { flow });
             }
+
             Step::Loop { label, head, body } => return self.repeat(*label, head, body, set),
             Step::Exit(label) => return Ok(Flow::Exit(*label)),
             Step::Continue(label) => return Ok(Flow::Continue(*label)),
@@ -152,7 +154,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Targets beyond the row's end get NULL.
-    fn assign_row(&mut self, rows: &Rows, row: &mut [Value]) -> Result {
+    pub fn assign_row(&mut self, rows: &Rows, row: &mut [Value]) -> Result {
         for (index, target) in rows.targets.iter().enumerate() {
             self.assign(target, row.get_mut(index).map(std::mem::take).unwrap_or_default())?;
         }
@@ -219,6 +221,7 @@ impl<'run> Machine<'run> {
                     None => Ok(false),
                 })
             }
+            Head::Cursor(rows) => self.follow_cursor(label, rows, body, set),
             Head::Rows(rows) => {
                 // The body may change the variables and the rows that the statement reads, so that runs to its end first.
                 let mut buffer = Buffer::new(self.memory);

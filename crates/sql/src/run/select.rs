@@ -206,7 +206,7 @@ impl<'run> Machine<'run> {
     }
 
     /// Runs a query until `offer` has had enough, when nobody can tell ahead how many rows that takes.
-    fn while_wanted(
+    pub fn while_wanted(
         &mut self,
         offer: Offer<'_, 'run>,
         query: impl FnOnce(&mut Self, Sink<'_, 'run>) -> Result,

@@ -20,7 +20,7 @@ pub fn alter(cursor: &mut Cursor) -> Checked<Schema> {
     let if_exists = cursor.eat("if exists");
     cursor.eat("only");
     let name = cursor.name()?;
-    let alterations = cursor.list(|cursor| alteration(cursor, &name))?.into_iter().flatten().collect();
+    let alterations = cursor.list(|cursor| alteration(cursor, &name))?;
     Ok(Schema::AlterTable { name, if_exists, alterations })
 }
 
@@ -72,14 +72,14 @@ fn columns<'text>(
     cursor.expect_token(Token::RParen).map(|()| columns)
 }
 
-fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
+fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Alteration> {
     if cursor.eat("drop constraint") {
         let (if_exists, name) = (cursor.eat("if exists"), cursor.identifier()?);
         cursor.eat_any(&["cascade", "restrict"]);
-        return Ok(vec![Alteration::DropConstraint { name, if_exists }]);
+        return Ok(Alteration::DropConstraint { name, if_exists });
     }
     if cursor.eat("alter") {
-        return Ok(vec![column_alteration(cursor)?]);
+        return column_alteration(cursor);
     }
     if !cursor.eat("add") {
         return Err(match cursor.peek(0) {
@@ -91,8 +91,8 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
     if let Some(words) = cursor.eat_any(&["primary key", "foreign key", "exclude using"]) {
         return Err(unsupported(format!("ALTER TABLE ... ADD {}", words.to_uppercase()), ALTER_HINT));
     }
-    let alterations = match name {
-        _ if cursor.eat("unique") => vec![Alteration::AddUnique(unique(cursor, name, None)?)],
+    let alteration = match name {
+        _ if cursor.eat("unique") => Alteration::AddUnique(unique(cursor, name, None)?),
         _ if cursor.eat("check") => {
             let check = check(cursor, name)?;
             if !cursor.eat("not valid") {
@@ -100,7 +100,7 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
                     "Older rows at other sites cannot be checked from here. Add NOT VALID to check only new writes.";
                 return Err(unsupported("ALTER TABLE ... ADD CHECK", hint));
             }
-            vec![Alteration::AddCheck(check)]
+            Alteration::AddCheck(check)
         }
         Some(_) => return Err(cursor.unexpected()),
         None => {
@@ -110,11 +110,11 @@ fn alteration(cursor: &mut Cursor, table: &Name) -> Checked<Vec<Alteration>> {
             if !added.primary_keys.is_empty() {
                 return Err(unsupported("adding a column to the primary key", ALTER_HINT));
             }
-            let column = Alteration::AddColumn { column: added.columns.remove(0), if_not_exists, checks: added.checks };
-            [column].into_iter().chain(added.uniques.into_iter().map(Alteration::AddUnique)).collect()
+            let (column, checks, uniques) = (added.columns.remove(0), added.checks, added.uniques);
+            Alteration::AddColumn { column, if_not_exists, checks, uniques }
         }
     };
-    cursor.refuse_any(OTHER_CONSTRAINTS, CONSTRAINTS_HINT).map(|()| alterations)
+    cursor.refuse_any(OTHER_CONSTRAINTS, CONSTRAINTS_HINT).map(|()| alteration)
 }
 
 /// What follows `ALTER [COLUMN]`. Only what no existing row can contradict.

@@ -54,6 +54,7 @@ pub enum Alteration {
         column: ColumnDefinition,
         if_not_exists: bool,
         checks: Vec<Check>,
+        uniques: Vec<IndexDefinition>,
     },
     AddUnique(IndexDefinition),
     /// `ADD CHECK ... NOT VALID`, which holds only for rows that are written from now on.

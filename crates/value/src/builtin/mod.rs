@@ -148,7 +148,7 @@ pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
         make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident quote_ident rank dense_rank \
         row_number row_to_json to_regclass set_bit setseed setval similar_to_escape string_to_table substring timeofday timezone \
         to_char to_date to_json to_jsonb to_number to_timestamp to_tsquery to_tsvector unnest variance width_bucket \
-        sinh cosh tanh cot factorial convert unistr date_trunc";
+        sinh cosh tanh cot factorial convert unistr date_trunc current_timestamp localtimestamp";
     const PREFIXES: [&str; 9] =
         ["pg_", "json_", "jsonb_", "regexp_", "regr_", "percentile_", "stddev", "var_", "txid_"];
     NAMES.split(' ').any(|known| known == name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))

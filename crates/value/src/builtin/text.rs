@@ -10,7 +10,7 @@ use crate::cast::to_text;
 use crate::overload::Slot;
 use crate::value::check_size;
 use crate::work::{self, Rate};
-use crate::{Context, Result, SqlError, Value, sqlstate};
+use crate::{Context, Result, SqlError, Type, Value, sqlstate};
 
 pub(super) fn register(catalog: &mut Catalog) {
     let (one, two, three) = (&[TEXT], &[TEXT, TEXT], &[TEXT, TEXT, TEXT]);
@@ -117,6 +117,7 @@ fn overlay(_: &mut Context, a: &[Value]) -> Result<Value> {
         return Err(negative_length());
     }
     let count = a.get(3).map_or(Ok(length(new)), Value::int)?;
+    Type::Int4.fit(start + 1 + count)?;
     join(&[characters(text, 0, start), new, characters(text, start + count, i64::MAX)])
 }
 

@@ -4,9 +4,10 @@ use tidemark_value::{Modifier, Type};
 
 use super::{Body, Enclosing, plain_target, target};
 use crate::catalog::resolve_type;
+use crate::compile::Uses;
 use crate::compile::variable::{Kind, Place};
 use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
-use crate::plan::{Expr, Head, Rows, Step};
+use crate::plan::{Data, Expr, Head, Rows, Step};
 use crate::syntax::procedure_tree::{self as tree, Block, Declaration, Declared, LoopHead};
 use crate::syntax::tree::{Expr as Written, Name};
 
@@ -58,7 +59,16 @@ impl Body<'_, '_> {
             LoopHead::Rows { targets, statement } => {
                 // A FOR loop leaves ROW_COUNT as it was.
                 let row_count = self.compiler.allocate(1);
-                Head::Rows(Box::new(Rows { row_count, ..self.rows(statement, targets)?.0 }))
+                let Uses { calls, reads } = self.compiler.uses;
+                let mut rows = Box::new(Rows { row_count, ..self.rows(statement, targets)?.0 });
+                match &mut rows.statement {
+                    Data::Select(select) if self.compiler.uses.calls > calls => {
+                        // The body may write while it is still reading.
+                        select.keeps_snapshot = self.compiler.uses.reads > reads;
+                        Head::Cursor(rows)
+                    }
+                    _ => Head::Rows(rows),
+                }
             }
             LoopHead::Integers { variable, reverse, from, to, by } => {
                 let by = by.as_ref().map_or(Ok(Expr::Constant(1.into())), |by| self.value(by, Type::Int4))?;

@@ -216,7 +216,7 @@ impl Explainer<'_, '_, '_> {
                 match &**head {
                     Head::While(expr) | Head::Elements { array: expr, .. } => self.expr(expr)?,
                     Head::Integers { bounds, .. } => self.exprs(bounds)?,
-                    Head::Rows(rows) => self.data(&rows.statement)?,
+                    Head::Rows(rows) | Head::Cursor(rows) => self.data(&rows.statement)?,
                 }
                 self.node("Loop", |this| this.steps(body))
             }
