@@ -45,3 +45,27 @@ tests:
           - { labels: '{alertname="TidemarkClockOffset",site="Slow"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFilling",site="B"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskFull",site="C"}', value: 1 }
+
+  - name: damage and copies that differ raise their alerts, and a healthy site H raises none
+    interval: 15s
+    input_series:
+      - { series: 'tidemark_damage_found_total{site="H",node="H-1"}', values: 0x80 }
+      - { series: 'tidemark_outvoted{site="H",node="H-1"}', values: 0x80 }
+      - { series: 'tidemark_copy_differs{site="H",node="H-1"}', values: 0x80 }
+      - { series: 'tidemark_scrub_age_seconds{site="H",node="H-1"}', values: 0+15x80 }
+      - { series: 'tidemark_compare_age_seconds{site="H",node="H-1"}', values: 0+15x80 }
+      - { series: 'tidemark_damage_found_total{site="A",node="A-1"}', values: 0x10 1x69 }
+      - { series: 'tidemark_outvoted{site="A",node="A-2",table="t",owner="A"}', values: 1x80 }
+      - { series: 'tidemark_copy_differs{site="B",node="B-1",table="t",owner="A"}', values: 1x80 }
+      - { series: 'tidemark_copy_differs{site="B",node="B-2",table="t",owner="A"}', values: 1x80 }
+      - { series: 'tidemark_scrub_age_seconds{site="C",node="C-1"}', values: 259000+15x80 }
+      - { series: 'tidemark_compare_age_seconds{site="C",node="C-1"}', values: 259000+15x80 }
+    promql_expr_test:
+      - expr: count by (alertname, site, table, owner) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="TidemarkDamageFound",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkNodeOutvoted",site="A",table="t",owner="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkCopiesDiffer",site="B",table="t",owner="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkScrubOverdue",site="C"}', value: 1 }
+          - { labels: '{alertname="TidemarkCompareOverdue",site="C"}', value: 1 }

@@ -86,3 +86,39 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is out of disk space"
           runbook: A disk is full
+
+      # The node mends itself, but its machine needs looking at. This and the next stay on until the node is restarted.
+      - alert: TidemarkDamageFound
+        expr: tidemark_damage_found_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has found its own data damaged; check its disk"
+          runbook: A node has found damage
+
+      - alert: TidemarkNodeOutvoted
+        expr: tidemark_outvoted > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} had wrong rows of {{ $labels.table }}, owner {{ $labels.owner }}"
+          runbook: Copies differ
+
+      - alert: TidemarkCopiesDiffer
+        expr: max by (site, table, owner) (tidemark_copy_differs) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Copies of {{ $labels.table }}, owner {{ $labels.owner }}, differ at {{ $labels.site }}"
+          runbook: Copies differ
+
+      - alert: TidemarkScrubOverdue
+        expr: tidemark_scrub_age_seconds > 3 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not read all of its files back for three days"
+          runbook: Finding damage early
+
+      - alert: TidemarkCompareOverdue
+        expr: max by (site) (tidemark_compare_age_seconds) > 3 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} has not compared all of its copies for three days"
+          runbook: Finding damage early

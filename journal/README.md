@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Damaged disks and snapshots](damaged-disks.md)
 - [Checking files, and disk quotas](checking-files.md)
+- [Comparing copies](comparing-copies.md)
 - [Ten minutes without a port, and a power cut](long-outages.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md)

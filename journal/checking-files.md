@@ -24,6 +24,19 @@ show it after an upgrade. In return:
 - The receiver reads every file back with direct I/O before the snapshot can be installed.
 - Every byte is covered, filters and indexes too, with no decompression.
 
+## Scrubbing
+
+The same checksums make scrubbing cheap: one sequential direct read of each table file, and of each log segment, whose
+frames have checksums of their own. A pass holds no checkpoint. A file that fails counts as damaged only if it is still part
+of the store afterwards, and a segment only if a live entry lies at or before the damage. That is how a compaction or a trim
+under the scrub is told from damage.
+
+Trimming past a damaged entry did not at first cure it, because a restart read trimmed frames too and refused the whole log.
+Every frame records the state before it, so recovery now starts again after damage, and fails only if live entries are missing.
+
+The first test on real nodes damaged a short entry, and no scrub ever found it. The entry lay in the log's last block, which
+the next append writes again from memory, and so had mended.
+
 ## A quota is not a full disk
 
 **The problem.** After a quota had been exceeded for a few seconds, a site never took a write again. We treated `EDQUOT`

@@ -84,6 +84,12 @@ pub trait Access {
 pub trait Executor: Send + Sync {
     /// Given the same reads, this must do and answer the same: time and random seeds belong in the program.
     fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop>;
+
+    /// What to call a fragment's table in a message to an operator. It may read only the schema.
+    fn table_name(&self, fragment: Fragment, access: &mut dyn Access) -> String {
+        let named = access.placement().layout_name(fragment.table.layout);
+        named.map_or_else(|| format!("#{}", fragment.table.serial), str::to_owned)
+    }
 }
 
 /// How a run ended of its own accord.

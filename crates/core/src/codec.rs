@@ -90,7 +90,7 @@ mod tests {
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
         let pinned = "010204ac020001010702000000000000000000000000010803c801000000000000000000000001000101010000\
-                      0000010119000000000000000000ffff03ffffffff0f000000000000000100010100ac02000100";
+                      0000010119000000000000000000ffff03ffffffff0f000000000000000100010100ac0200010000";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }
 

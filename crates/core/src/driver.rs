@@ -18,8 +18,8 @@ use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
 #[cfg(doc)]
 use crate::DiskError;
 use crate::{
-    AsideJob, AsideResult, Batch, Damage, Log, LogIndex, LogWrite, LostLog, Message, Outcome, Part, Request,
-    SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
+    AsideJob, AsideResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, Log, LogIndex, LogWrite, LostLog,
+    Message, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
 };
 
 /// All that a node starts from.
@@ -69,6 +69,9 @@ pub enum Input {
     /// The answer to [`Output::ReplaceStore`]: this is now the node's store, durably.
     StoreReplaced(Arc<dyn Store>),
     AsideFinished(AsideResult),
+    Digested(DigestResult),
+    /// An operator wants the site's copies compared now. [`crate::Status::comparison`] shows how that goes.
+    Check(CheckRequest),
     /// The bytes that are free on the disk. To be reported about twice a second.
     FreeSpace(u64),
     /// A write of this kind was refused for lack of room, and is being tried again.
@@ -123,6 +126,8 @@ pub enum Output {
     DeleteSetAside(Part),
     /// Run this on another thread, and then report [`Input::AsideFinished`].
     RunAside(AsideJob),
+    /// Run this on a thread that no transaction waits for, and then report [`Input::Digested`].
+    Digest(DigestJob),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

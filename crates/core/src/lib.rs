@@ -7,6 +7,7 @@
 mod aside;
 mod client;
 mod codec;
+mod compare;
 mod consensus;
 mod context;
 mod disk;
@@ -33,6 +34,7 @@ mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
 pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
+pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
 pub use disk::{
     Batch, Damage, DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, Part,
     RecordWrite, RecoveryState, Remedy, Store, Term, Version, Visit, WriteKind,

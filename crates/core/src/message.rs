@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Moment, NodeId, Tick};
 
+use crate::compare::CompareMessage;
 use crate::consensus::{Addressed, Incarnation};
 use crate::leader::{StrainWarning, TimetableNews};
 use crate::link_survey::SurveyMessage;
@@ -30,6 +31,8 @@ pub(crate) enum Body {
     },
     /// Between any two nodes, while a leader's links to other sites are in doubt.
     Survey(SurveyMessage),
+    /// Between any two nodes that hold the same rows.
+    Compare(CompareMessage),
     /// The rest go between the leaders of different sites.
     Ping(Ping),
     Packet(Packet),

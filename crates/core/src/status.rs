@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
 
-use crate::View;
+use crate::{ComparisonStatus, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -31,13 +31,14 @@ pub struct Status {
     pub copies: Vec<CopyStatus>,
     /// The fences that this site has granted and that are not lifted.
     pub fences: Vec<FenceStatus>,
-    /// Snapshots kept for stalled copies.
+    /// Snapshots kept for stalled copies, and for those that differ from their owner's.
     pub pins: usize,
     /// Requests from this node's clients that have no outcome yet.
     pub requests_open: usize,
     /// The size of the stream that is kept for holders.
     pub stream_bytes: u64,
     pub storage: StorageStatus,
+    pub comparison: ComparisonStatus,
     /// From here on, known only to the leader.
     pub streams: Vec<StreamStatus>,
     pub clock_offsets: Vec<ClockOffset>,

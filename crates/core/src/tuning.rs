@@ -91,6 +91,12 @@ pub struct Tuning {
     pub step_versions_max: usize,
     /// A page of a scan or of the change feed ends with the row that brings it to this size.
     pub page_bytes: usize,
+    /// The pace at which a site's leader has its rows compared with their other copies. 0 compares only on demand.
+    pub compare_rows_per_second: u64,
+    /// From the end of one pass of that to the start of the next.
+    pub compare_interval: Duration,
+    /// The most rows that one digest covers.
+    pub compare_step_rows: u32,
     pub feed_age_max: Duration,
     pub feed_bytes_max: u64,
     pub request_age_max: Duration,
@@ -140,6 +146,9 @@ impl Default for Tuning {
             recent_bytes: 4 << 20,
             step_versions_max: 1024,
             page_bytes: 256 << 10,
+            compare_rows_per_second: 5000,
+            compare_interval: Duration::from_secs(600),
+            compare_step_rows: 8192,
             feed_age_max: Duration::from_secs(3600),
             feed_bytes_max: 1 << 30,
             request_age_max: Duration::from_secs(25 * 3600),

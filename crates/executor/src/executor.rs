@@ -60,6 +60,10 @@ impl Executor for SqlExecutor {
         let report = self.run_once(&program, access)?;
         Ok(Verdict { commit: program.commit && matches!(report.end, End::Done), answer: encode(&report) })
     }
+
+    fn table_name(&self, fragment: tidemark_base::Fragment, access: &mut dyn Access) -> String {
+        tidemark_sql::table_name(fragment, access)
+    }
 }
 
 /// A compare-and-set that has lost since the client saw it succeed dooms the transaction. That is looked for first,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{AsideJob, Input};
+use tidemark_core::{AsideJob, DigestJob, Input};
 
 use crate::mailbox::{Event, Mailbox};
 use crate::queue::Queue;
@@ -15,16 +15,37 @@ const WARMING_THREADS: usize = 8;
 pub struct AsidePool {
     long: Arc<Queue<AsideJob>>,
     brief: Arc<Queue<AsideJob>>,
+    digests: Arc<Queue<DigestJob>>,
 }
 
 impl AsidePool {
     pub fn start(threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Self> {
-        Ok(Self { long: spawn("aside", threads, mailbox)?, brief: spawn("warming", WARMING_THREADS, mailbox)? })
+        Ok(Self {
+            long: spawn("aside", threads, mailbox)?,
+            brief: spawn("warming", WARMING_THREADS, mailbox)?,
+            digests: spawn_digests(mailbox.clone())?,
+        })
     }
 
     pub fn run(&self, job: AsideJob) {
         if job.is_brief() { &self.brief } else { &self.long }.push(job);
     }
+
+    pub fn digest(&self, job: DigestJob) {
+        self.digests.push(job);
+    }
+}
+
+/// One thread, so that comparing copies never takes more than one core, or one read of the disk at a time.
+fn spawn_digests(mailbox: Arc<Mailbox>) -> std::io::Result<Arc<Queue<DigestJob>>> {
+    let jobs = Arc::<Queue<DigestJob>>::default();
+    let queue = jobs.clone();
+    process::spawn_background("compare", move || {
+        loop {
+            mailbox.post(Event::Input(Input::Digested(queue.take_one().run())));
+        }
+    })?;
+    Ok(jobs)
 }
 
 fn spawn(name: &'static str, threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Arc<Queue<AsideJob>>> {

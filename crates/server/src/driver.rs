@@ -152,6 +152,7 @@ impl Driver {
             }
             Output::ReplaceStore(Replacement::Empty) => self.around.writers.replace_damaged_store(),
             Output::DeleteSetAside(part) => self.around.writers.delete_set_aside(part),
+            Output::Digest(job) => self.around.aside.digest(job),
             Output::RunAside(job) => self.around.aside.run(job),
         }
     }

@@ -32,11 +32,12 @@ mod poller;
 pub mod private_files;
 mod process;
 mod queue;
+mod scrub;
 mod secrets;
 mod start;
 mod tls;
 
-pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus};
+pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus, ScrubStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;

@@ -23,6 +23,7 @@ pub const STACK_BYTES: usize = 16 << 20;
 pub const CLIENT_THREAD: &str = "client";
 
 const URGENT_NICENESS: i32 = -15;
+const BACKGROUND_NICENESS: i32 = 10;
 
 const PREDECESSOR_PAUSE: Duration = Duration::from_millis(50);
 const PREDECESSOR_TRIES: u32 = 40;
@@ -92,6 +93,14 @@ pub fn spawn_urgent(name: &str, work: impl FnOnce() + Send + 'static) -> std::io
     spawn(name, || {
         // On Linux this is the calling thread's alone. Without the right to, it simply stays as it is.
         let _ = rustix::process::setpriority_process(None, URGENT_NICENESS);
+        work();
+    })
+}
+
+/// As [`spawn`], for a thread that no client waits on. Linux derives its priority at the disk from its niceness too.
+pub fn spawn_background(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    spawn(name, || {
+        let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
         work();
     })
 }

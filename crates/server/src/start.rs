@@ -1,7 +1,7 @@
 //! Starts a node: checks all that can be checked, opens the disk, and then puts the threads to work.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tidemark_core::{Input, Node, Part, Setup, Term, Tuning};
@@ -22,6 +22,7 @@ use crate::listeners::Listeners;
 use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
+use crate::scrub::Scrubber;
 use crate::secrets::random_bytes;
 use crate::{DiskStatus, NodeArguments, NodeSecrets, clock, process};
 
@@ -113,6 +114,7 @@ impl Parts {
             injector: injector.clone(),
             views: views.clone(),
             disk: disk_watch,
+            scrubber: Scrubber::start(disk.clone(), arguments.scrub_kib_per_second << 10, check_interval(&arguments))?,
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             started: Instant::now(),
@@ -154,11 +156,17 @@ impl Parts {
 fn tuning(arguments: &NodeArguments, config: &Config) -> Tuning {
     let mut default = Tuning::default();
     config.memory.limit_core(&mut default);
+    default.compare_rows_per_second = arguments.compare_rows_per_second;
+    default.compare_interval = check_interval(arguments);
     let log_bytes_max = arguments.log_kept_mib << 20;
     // The log is trimmed only after a flush.
     let flush_bytes = default.flush_bytes.min(log_bytes_max / 8);
     let (reserve_bytes, stream_bytes_max) = (arguments.disk_reserve_mib << 20, arguments.stream_kept_mib << 20);
     Tuning { log_bytes_max, flush_bytes, reserve_bytes, stream_bytes_max, ..default }
+}
+
+fn check_interval(arguments: &NodeArguments) -> Duration {
+    Duration::from_secs(arguments.check_interval_seconds.into())
 }
 
 /// Clients may not take the file descriptors that the store and the peers need: a store that cannot open a file

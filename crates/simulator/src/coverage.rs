@@ -27,6 +27,7 @@ paths! {
     ReadMetDamage, WriteMetDamage, StoreSetAside, EverythingSetAside, SetAsideDeleted, DamagedLogTrimmed, TornLogCaughtUp,
     WriteHung, WriteRefused, WriteFailed, OutcomesReleased,
     SnapshotFromFollower, SnapshotDiscarded, SnapshotHung, SnapshotDamaged, SnapshotBehindLog,
+    ComparedUnderFaults, MemberOutvoted, CopyKept,
     Pinned, LeftBehind, Bypassed, Reseeded,
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     Shed, Warmed, WallClockJumped,

@@ -4,9 +4,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_core::{
     Batch, EntryId, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Part, Retention, SnapshotPoint, Store,
-    WriteKind,
+    Version, WriteKind,
 };
 
 use crate::dice::Dice;
@@ -27,6 +28,8 @@ pub struct Disk {
     /// Counts the replacements of the store.
     pub generation: u64,
     pub rot: Rot,
+    /// Whether a row of this store has been overwritten behind the node's back.
+    has_changed_row: bool,
     pub set_aside: Vec<SetAside>,
     /// The room that the log shares with the node's reserve, if that is limited. The store's size is not modelled.
     pub capacity_bytes: Option<u64>,
@@ -121,6 +124,19 @@ impl Disk {
         self.unflushed.push_back(batch);
     }
 
+    /// Changes a row behind the node's back, durably and with no checksum to show it.
+    pub fn overwrite(&mut self, key: Bytes, version: Version) {
+        self.flush(self.unflushed.len());
+        let batch = Batch { versions: vec![(key, version)], ..Batch::default() };
+        self.flushed.write(&batch);
+        self.store.write(&batch);
+        self.has_changed_row = true;
+    }
+
+    pub fn has_wrong_store(&self) -> bool {
+        self.rot.is_in_store() || self.has_changed_row
+    }
+
     pub fn batches_written(&self) -> usize {
         self.batches_flushed + self.unflushed.len()
     }
@@ -153,6 +169,7 @@ impl Disk {
         self.flushed = store;
         self.unflushed.clear();
         self.generation += 1;
+        self.has_changed_row = false;
         self.rot.store = Arc::default();
     }
 

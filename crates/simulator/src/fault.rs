@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId, Tick};
+use tidemark_base::{Fragment, NodeId, SiteId, Tick};
 use tidemark_core::{Input, Log, LostLog, Node, Outcome, Setup, Term, WriteKind};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
 use crate::coverage::Path;
 use crate::disk::saved_in;
+use crate::divergence::RowChange;
 use crate::machine::{Process, Task};
 use crate::program::Interpreter;
 use crate::rot::Harm;
@@ -45,6 +46,8 @@ pub enum Fault {
     FailWrite(NodeId, WriteKind),
     /// Damages the node's disk. Nothing shows until that part is read.
     Damage(NodeId, Harm),
+    /// Changes a row in the node's store so that only a comparison with other copies can tell.
+    ChangeRow(NodeId, Fragment, RowChange),
     /// The node's cache lets go of its sound copy of a damaged block.
     EmptyCache(NodeId),
     /// The node reads all that is on its disk, past any cache.
@@ -79,6 +82,7 @@ impl Simulation {
         tracing::info!("fault: {}", self.describe(&fault));
         match fault {
             Fault::Crash(node) => self.crash(node),
+            Fault::ChangeRow(node, fragment, change) => self.change_row(node, fragment, change),
             Fault::Kill(node) => {
                 self.crash(node);
                 for other in self.placement().nodes(node.site).filter(|&other| other != node) {
@@ -249,6 +253,9 @@ impl Simulation {
         let names = |nodes: &[NodeId]| nodes.iter().map(|&node| self.name(node)).collect::<Vec<_>>().join(",");
         match fault {
             Fault::Crash(node) => format!("{} loses power", self.name(*node)),
+            Fault::ChangeRow(node, fragment, change) => {
+                format!("a row of {fragment:?} at {} is {change:?}", self.name(*node))
+            }
             Fault::Kill(node) => format!("{} is killed", self.name(*node)),
             Fault::Start(node, disk) => format!("{} starts, disk {disk:?}", self.name(*node)),
             Fault::Pause(node) => format!("{} pauses", self.name(*node)),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Tick};
-use tidemark_core::{AsideJob, DiskError, Input, LogIndex, Node, Output, Part, Remedy, Retention, View};
+use tidemark_core::{AsideJob, DigestJob, DiskError, Input, LogIndex, Node, Output, Part, Remedy, Retention, View};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::clock::Clock;
@@ -66,7 +66,6 @@ pub struct Process {
     spins: u32,
 }
 
-#[expect(clippy::large_enum_variant, reason = "most tasks are inputs, and each event is boxed whole")]
 pub enum Task {
     Input(Input),
     Wake(Duration),
@@ -78,6 +77,7 @@ pub enum Task {
         generation: u64,
     },
     RunAside(AsideJob),
+    Digest(DigestJob),
     Read(Box<Reader>),
 }
 
@@ -149,6 +149,11 @@ impl Simulation {
                 self.assign(node, took.get(), Task::Input(Input::AsideFinished(result)));
                 Ok(())
             }
+            Task::Digest(job) => {
+                let delay = self.digest_time();
+                self.assign(node, delay, Task::Input(Input::Digested(job.run())));
+                Ok(())
+            }
             Task::Read(reader) => self.advance_reader(node, reader),
         };
         self.notice_failed_reads(node);
@@ -215,6 +220,12 @@ impl Simulation {
         self.poll(node)
     }
 
+    /// Now and then, long enough for the store to be collected or replaced under the job.
+    fn digest_time(&mut self) -> Duration {
+        let longest = if !self.is_healed && self.dice.chance(0.02) { 2000 } else { 2 };
+        self.dice.millis(0..=longest)
+    }
+
     fn wake_by(&mut self, node: NodeId, at: Duration) {
         if self.process(node).wake.is_none_or(|wake| at < wake) {
             self.process(node).wake = Some(at);
@@ -235,6 +246,10 @@ impl Simulation {
             Output::DiscardSnapshot(id) => self.discard_transfer(node, id),
             Output::ReplaceStore(replacement) => self.replace_store(node, replacement)?,
             Output::DeleteSetAside(part) => self.delete_set_aside(node, part),
+            Output::Digest(job) => {
+                let delay = self.digest_time();
+                self.assign(node, delay, Task::Digest(job));
+            }
             Output::RunAside(job) => {
                 self.coverage.reach(if job.is_brief() { Path::Warmed } else { Path::RanAside });
                 let delay = self.dice.millis(0..=30);

@@ -96,6 +96,9 @@ impl Mix {
             Theme::Disks => mix.arrange_disks(dice),
             Theme::HotRows => mix.arrange_hot_rows(dice),
         }
+        mix.tuning.compare_rows_per_second = dice.pick(&[0, 5000, 20_000]);
+        mix.tuning.compare_interval = dice.millis(100..=3000);
+        mix.tuning.compare_step_rows = dice.pick(&[mix.tuning.compare_step_rows, 32, 3]);
         mix
     }
 

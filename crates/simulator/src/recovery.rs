@@ -72,7 +72,8 @@ impl Simulation {
         }
         self.settle()?;
         self.check_rooms_clear()?;
-        self.check_receipts_are_kept()
+        self.check_receipts_are_kept()?;
+        self.exercise_comparison()
     }
 
     /// Memory that a run never gave back would only make readers wait, which nothing else would notice.
@@ -88,7 +89,7 @@ impl Simulation {
     }
 
     /// Runs until `complaint` has none.
-    fn eventually(
+    pub(crate) fn eventually(
         &mut self,
         mut complaint: impl FnMut(&mut Self) -> Result<Option<String>, Violation>,
     ) -> Result<(), Violation> {

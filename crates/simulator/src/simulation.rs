@@ -33,6 +33,8 @@ pub struct Simulation {
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
     pub(crate) is_healed: bool,
+    /// Whether a fault has made copies differ.
+    pub(crate) has_changed_rows: bool,
     /// The furthest that any wall clock has been from the truth.
     pub(crate) wall_error_max: Duration,
     events: BTreeMap<(Duration, u64), Box<Event>>,
@@ -89,6 +91,7 @@ impl Simulation {
             members: Members::default(),
             coverage: Coverage::default(),
             is_healed: false,
+            has_changed_rows: false,
             wall_error_max: Duration::ZERO,
             events: BTreeMap::new(),
             events_made: 0,
@@ -254,6 +257,7 @@ impl Simulation {
             self.watch_disk(node)?;
             let Some(status) = self.status(node) else { continue };
             self.members.check_status(node, &status)?;
+            self.check_for_false_alarms(&status)?;
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
                 self.tempt_fate(node);
             }

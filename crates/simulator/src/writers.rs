@@ -108,7 +108,7 @@ impl Simulation {
     pub(crate) fn replace_store(&mut self, node: NodeId, replacement: Replacement) -> Result<(), Violation> {
         let job = match replacement {
             Replacement::Snapshot(id) => StoreJob::Install(self.take_staged(node, id)?),
-            Replacement::Empty if self.machine(node).disk.rot.is_in_store() => StoreJob::ReplaceDamaged,
+            Replacement::Empty if self.machine(node).disk.has_wrong_store() => StoreJob::ReplaceDamaged,
             Replacement::Empty => {
                 return Err(Violation::new(Concern::Stopped, format!("{} set a sound store aside", self.name(node))));
             }

@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::commands::{backup, demo, deploy, down, fault, guard, load, plan, status, up};
+use crate::commands::{backup, check, demo, deploy, down, fault, guard, load, plan, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -37,6 +37,8 @@ enum Command {
     Down(down::Arguments),
     /// Show leaders, voters, the lag of every copy, routes, queues and open fences
     Status(status::Arguments),
+    /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
+    Check(check::Arguments),
     /// Serve a live map of the cluster for a browser: lag, leaders, load, hot rows, and what is refused and why
     Page(commands::page::Arguments),
     /// Kill, pause, cut off or slow down parts of a cluster that `up` started
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => block_on(status::run(arguments)),
+        Command::Check(arguments) => block_on(check::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),
         Command::Fault(arguments) => block_on(fault::run(arguments)),
         Command::Load(arguments) => load::run(arguments),

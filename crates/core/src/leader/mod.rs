@@ -163,6 +163,11 @@ impl Leader {
         None
     }
 
+    /// Puts an event in the log that concerns neither rows nor the clock.
+    pub fn propose(&mut self, event: Event) {
+        self.ahead.record(event);
+    }
+
     pub fn note_admitted(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
         if let Some(admission) = self.admissions.get_mut(&member).filter(|(known, _)| *known == incarnation) {
             admission.1 = Some(entry);

@@ -15,8 +15,8 @@ impl Node {
         let placement = self.context.placement();
         let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
         let is_misdirected = match body {
-            Body::Survey(_) => false,
             Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
+            Body::Survey(_) | Body::Compare(_) => false,
             _ => from.site == self.id.site,
         };
         if !exists || from == self.id || is_misdirected {
@@ -38,6 +38,7 @@ impl Node {
                 }
             }
             Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
+            Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Ping(ping) => {
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
                 self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;

@@ -1,5 +1,6 @@
 //! One node: the parts that every member has, and the leader while it is one.
 
+mod comparing;
 mod disks;
 mod messages;
 mod office;
@@ -12,6 +13,7 @@ use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
 
 use crate::aside::Done;
 use crate::codec::decode;
+use crate::compare::Comparison;
 use crate::consensus::{Consensus, Incarnation};
 use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
@@ -38,6 +40,7 @@ pub struct Node {
     storage: Storage,
     gateway: Gateway,
     survey: LinkSurvey,
+    comparison: Comparison,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
     /// The last term in which it took office. It does so once a term, since only that leader knows which requests it ran.
@@ -77,6 +80,7 @@ impl Node {
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             survey: LinkSurvey::new(context.clone(), setup.node),
+            comparison: Comparison::new(setup.seed),
             context,
             time,
             replica,
@@ -132,6 +136,8 @@ impl Node {
                 self.announced.push((now + self.context.tuning.heartbeat / 2, result));
             }
             Input::AsideFinished(result) => self.finish_aside(now, result)?,
+            Input::Digested(result) => self.handle_digest(now, result)?,
+            Input::Check(request) => self.start_check(now, request)?,
             Input::FreeSpace(bytes) => self.note_free_space(now, bytes),
             Input::NoRoom(kind) => self.note_no_room(now, kind),
             Input::Damaged { damage, reason } => self.note_damage(damage, reason)?,
@@ -167,6 +173,7 @@ impl Node {
         for errand in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, errand);
         }
+        self.poll_comparison(now)?;
         let led = self.lead(now);
         self.check_store(led)?;
         if let Some(span) = self.leader.as_mut().and_then(|leader| leader.take_strain_news(now)) {
@@ -188,7 +195,8 @@ impl Node {
         if self.has_entries_to_apply() {
             return Moment(0);
         }
-        self.consensus.wake_at().min(self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at))
+        let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
+        self.consensus.wake_at().min(leader).min(self.comparison.wake_at())
     }
 
     pub fn status(&self, now: Moment) -> Status {
@@ -216,6 +224,7 @@ impl Node {
             requests_open: self.gateway.open_count(),
             stream_bytes: self.replica.state.outbox.bytes(),
             storage: self.storage_status(now),
+            comparison: self.comparison_status(now),
             streams: Vec::new(),
             left_behind: Vec::new(),
             transactions_waiting: 0,

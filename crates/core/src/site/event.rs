@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Position, SiteId, Tick};
+use tidemark_base::{Fragment, Position, SiteId, Tick};
 
+use super::KeptCopy;
 use crate::Outcome;
 use crate::consensus::Incarnation;
 use crate::message::Origin;
@@ -47,6 +48,10 @@ pub(crate) enum Event {
         is_marked: bool,
     },
     Tidy(Tidy),
+    /// This site's copy of a fragment differs from its writer's.
+    KeepCopy(Fragment, KeptCopy),
+    /// It agrees again, and an operator has no more use for the kept rows.
+    ReleaseCopy(Fragment),
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, Keys, Operation, Placement, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Holding, Keys, Operation, Placement, Position, SiteId, TableId, Tick};
 
 use super::Event;
 use super::inboxes::Inboxes;
@@ -137,6 +137,13 @@ impl Frontier {
             at = limit.through;
         }
         at
+    }
+
+    /// Whether `table` is known to have been dropped, at any position.
+    pub fn is_dropped(&self, table: TableId) -> bool {
+        let mut dropped = self.schema.range(Fragment::DROPPED.span().start..).map(|(key, _)| key);
+        dropped
+            .any(|key| key.get(Fragment::BYTES..2 * Fragment::BYTES).is_some_and(|id| Fragment::of(id).table == table))
     }
 
     /// Whether a reseed has left a gap at `at` in any copy.

@@ -1,14 +1,14 @@
-//! Decides how much history a site keeps: a window of the last few seconds, and a pin for each stalled copy.
+//! Decides how much history a site keeps: a window of the last few seconds, and a pin for each stalled or kept copy.
 //!
 //! A reader of a stalled copy must read everything else at the same old position. Keeping every version since then
 //! would fill the disk in a long outage, so only the snapshot at that position is kept.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Placement, Position};
+use tidemark_base::{Fragment, Placement, Position, SiteId};
 
 use super::{Frontier, Tidy};
 use crate::Retention;
@@ -20,9 +20,28 @@ pub(crate) struct History {
     pub age: Duration,
     /// Where the site stood at some earlier ages, to tell which request ids are old enough to forget.
     milestones: VecDeque<(Duration, Position)>,
+    pub kept_copies: BTreeMap<Fragment, KeptCopy>,
+}
+
+/// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a
+/// reseed would cover its rows. So the snapshot at `position` is pinned until an operator releases it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct KeptCopy {
+    /// Its name at the time, as the table may be dropped later.
+    pub table: String,
+    pub writer: SiteId,
+    pub position: Position,
 }
 
 impl History {
+    /// If the position has left the window on its way through the log, the oldest one in the window stands in for it.
+    pub fn keep_copy(&mut self, fragment: Fragment, mut kept: KeptCopy) {
+        if self.retention.readable_at_or_before(kept.position) != Some(kept.position) {
+            kept.position = self.retention.horizon;
+        }
+        self.kept_copies.entry(fragment).or_insert(kept);
+    }
+
     /// `unsettled_from` is the oldest position that another site may still need from this one.
     pub fn tidy(&mut self, tidy: &Tidy, placement: &Placement, frontier: &mut Frontier, unsettled_from: Position) {
         self.age += tidy.elapsed;
@@ -41,7 +60,8 @@ impl History {
         let limits = limits(placement, frontier);
         // A limit that is already outside the window keeps the pin that its readers have been using.
         let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
-        let mut pins: BTreeSet<_> = stalled.filter(|&pin| pin < horizon).collect();
+        let kept = self.kept_copies.values().map(|kept| kept.position);
+        let mut pins: BTreeSet<_> = stalled.chain(kept).filter(|&pin| pin < horizon).collect();
         // A reader that one copy sends back into another's gap goes on back to the start of that gap.
         // That may be inside a third gap, so they are taken from the one that ends last.
         let mut gapped: Vec<_> = frontier.inboxes.iter_mut().filter_map(|inbox| Some((inbox.gap?, inbox))).collect();

@@ -26,6 +26,7 @@ pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
 pub(crate) use self::frontier::Inbox;
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
+pub(crate) use self::history::KeptCopy;
 pub(crate) use self::outbox::Outbox;
 use crate::codec::{decode, encode};
 use crate::stream::Record;
@@ -101,6 +102,8 @@ impl SiteState {
             self.frontier.apply(&event, &mut items);
             match event {
                 Event::Publish(item) => items.push(item),
+                Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
+                Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::Tidy(limits) => tidy = Some(limits),
                 _ => {}
             }

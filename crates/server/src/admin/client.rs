@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
+use tidemark_core::CheckRequest;
 use tokio::net::TcpStream;
 
 use crate::tls::Stream;
@@ -55,6 +56,11 @@ impl AdminClient {
         self.request(Method::GET, "/ready", Vec::new()).await.is_ok()
     }
 
+    /// Asks a site's leader to compare the site's copies. Its status shows whether it has begun, and then the report.
+    pub async fn start_check(&self, request: CheckRequest) -> anyhow::Result<()> {
+        self.request(Method::POST, "/check", serde_json::to_vec(&request)?).await.map(drop)
+    }
+
     pub async fn faults(&self) -> anyhow::Result<Faults> {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/faults", Vec::new()).await?)?)
     }
@@ -65,7 +71,7 @@ impl AdminClient {
     }
 
     async fn request(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
-        let token = if method == Method::GET { &self.token } else { &self.fault_token };
+        let token = if method == Method::PUT { &self.fault_token } else { &self.token };
         let request = Request::builder()
             .method(method)
             .uri(path)

@@ -11,7 +11,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tidemark_base::{NodeId, Plan};
-use tidemark_core::{Role, StreamStatus};
+use tidemark_core::{Mismatch, Role, StreamStatus};
 use tidemark_front::{LATENCY_BOUNDS_MS, Traffic, Transactions};
 
 use super::{NodeStatus, PeerStatus};
@@ -133,6 +133,31 @@ impl Reading {
         out.gauges("tidemark_stream_round_trip_seconds", "The measured round trip to the holder.", round_trips)
     }
 
+    /// Scrubbing, comparing copies, and what they have found.
+    fn integrity(&self, out: &mut Metrics) -> Result {
+        let NodeStatus { core, scrub, .. } = &self.status;
+        let (comparison, plain) = (&core.comparison, |count: u64| ([], count as f64));
+        out.counters("tidemark_scrubbed_bytes", "Read back from the disk and checked.", [plain(scrub.bytes)])?;
+        out.gauges("tidemark_scrub_age_seconds", "Time since all files were checked.", scrub.age_seconds.map(plain))?;
+        out.counters(
+            "tidemark_damage_found",
+            "Times that its own data was wrong.",
+            [plain(core.storage.damage_found)],
+        )?;
+        out.gauge("tidemark_store_rebuilding", "Whether its store is being replaced.", core.storage.rebuilding)?;
+        out.counters("tidemark_compared_rows", "Read here to compare copies.", [plain(comparison.rows_read)])?;
+        let age = comparison.compared_age_seconds.map(plain);
+        out.gauges("tidemark_compare_age_seconds", "Time since the leader had all copies compared.", age)?;
+
+        // A sample with empty labels stands for "none", so that the metric is there before it is needed.
+        let mut differing = BTreeMap::from([([("table", ""), ("owner", "")], 0.0)]);
+        differing.extend(comparison.mismatches.iter().map(|found| (labels_of(found), 1.0)));
+        out.gauges("tidemark_copy_differs", "A mismatch that needs an operator.", differing)?;
+        let labels = comparison.last_outvoted.as_ref().map_or([("table", ""), ("owner", "")], labels_of);
+        let outvoted = [(labels, comparison.times_outvoted as f64)];
+        out.gauges("tidemark_outvoted", "Times that its site agreed against it, and over what last.", outvoted)
+    }
+
     fn network(&self, out: &mut Metrics) -> Result {
         let placement = &self.plan.placement;
         let by_site = |value: fn(&PeerStatus) -> u64| {
@@ -167,7 +192,15 @@ impl Reading {
 
 impl Collector for Reading {
     fn encode(&self, encoder: DescriptorEncoder) -> Result {
-        let parts = [Self::transactions, Self::consensus, Self::copies, Self::streams, Self::network, Self::machine];
+        let parts = [
+            Self::transactions,
+            Self::consensus,
+            Self::copies,
+            Self::streams,
+            Self::integrity,
+            Self::network,
+            Self::machine,
+        ];
         let mut out = Metrics(encoder);
         parts.iter().try_for_each(|part| part(self, &mut out))
     }
@@ -223,6 +256,10 @@ impl Metrics<'_> {
             )
         })
     }
+}
+
+fn labels_of(mismatch: &Mismatch) -> [(&'static str, &str); 2] {
+    [("table", &mismatch.table), ("owner", &mismatch.owner)]
 }
 
 fn seconds(milliseconds: u64) -> f64 {

@@ -7,20 +7,21 @@ use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use tidemark_core::View;
+use tidemark_core::{CheckRequest, Input, View};
 use tidemark_front::Connections;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::{Monitor, monitor};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
+use crate::scrub::Scrubber;
 use crate::secrets::TokenDigest;
 use crate::tls::Stream;
 use crate::{DiskStatus, Faults, NodeStatus, limited_port};
@@ -36,6 +37,7 @@ pub struct Admin {
     pub injector: Arc<Injector>,
     pub views: watch::Receiver<Option<Arc<View>>>,
     pub disk: watch::Receiver<DiskStatus>,
+    pub scrubber: Arc<Scrubber>,
     pub clients: Connections,
     pub stopping: watch::Receiver<bool>,
     pub started: Instant,
@@ -51,6 +53,7 @@ impl Admin {
         let router = Router::new()
             .route("/status", get(status))
             .route("/activity", get(monitor::activity))
+            .route("/check", post(start_check))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
@@ -75,6 +78,7 @@ impl Admin {
             client_connections: self.clients.count(),
             peers,
             disk: *self.disk.borrow(),
+            scrub: self.scrubber.status(),
         }
     }
 }
@@ -93,6 +97,7 @@ async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     let (name, wanted) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", Some(&admin.token)),
+        Method::POST if request.uri().path() == "/check" => ("admin_token", Some(&admin.token)),
         _ => ("fault_token", admin.fault_token.as_ref()),
     };
     if !wanted.zip(token).is_some_and(|(wanted, token)| wanted.matches(token)) {
@@ -118,6 +123,12 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
     Json(admin.status().await)
+}
+
+/// Only a leader acts on it. The caller follows the check in `/status`.
+async fn start_check(State(admin): State<Arc<Admin>>, Json(request): Json<CheckRequest>) -> StatusCode {
+    admin.mailbox.post(Event::Input(Input::Check(request)));
+    StatusCode::ACCEPTED
 }
 
 async fn faults(State(admin): State<Arc<Admin>>) -> Json<Faults> {

@@ -13,6 +13,16 @@ pub struct NodeStatus {
     /// The nodes that this one has sent to or heard from.
     pub peers: Vec<PeerStatus>,
     pub disk: DiskStatus,
+    pub scrub: ScrubStatus,
+}
+
+/// How far the node has got, since it started, with reading its own files back. What that finds is in `storage`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ScrubStatus {
+    pub bytes: u64,
+    pub passes: u64,
+    /// The time since a pass ended, or else since the node started. `None` if scrubbing is turned off.
+    pub age_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

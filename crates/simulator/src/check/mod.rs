@@ -43,6 +43,8 @@ pub enum Concern {
     Ownership,
     /// A site's nodes agree, and one that restarts neither votes nor answers early.
     Membership,
+    /// Comparing copies finds a row that has changed, and raises no other alarm.
+    Comparison,
     /// The core keeps its side of its contract with drivers.
     Contract,
     /// No node stops of its own accord.

@@ -5,6 +5,7 @@ mod between_sites;
 mod bugs;
 mod clocks;
 mod cluster;
+mod comparing;
 mod hot_rows;
 mod leaders_links;
 mod neighbours_load;

@@ -1,6 +1,7 @@
 //! One file for each command: its arguments, and a `run`.
 
 pub mod backup;
+pub mod check;
 pub mod demo;
 pub mod deploy;
 pub mod down;

@@ -122,6 +122,9 @@ fn show_site(name: &str, site: &Site) {
     show_list("nodes", site.nodes.iter().map(describe_node));
     let advice: BTreeSet<_> = site.statuses().filter_map(|status| status.core.advice.clone()).collect();
     show_list("WAITING", advice.into_iter());
+    let comparisons = site.statuses().map(|status| &status.core.comparison);
+    let mismatches: BTreeSet<_> = comparisons.flat_map(|it| it.mismatches.iter().chain(&it.last_outvoted)).collect();
+    show_list("MISMATCH", mismatches.into_iter().map(ToString::to_string));
     let best = leader(site.statuses()).or_else(|| site.statuses().max_by_key(|status| status.core.applied));
     if let Some(NodeStatus { core, .. }) = best {
         let left_behind = core.left_behind.iter().map(|site| format!("has left {site} behind"));
@@ -169,6 +172,8 @@ fn describe_node(node: &Node) -> String {
         (!core.voter, ", NO VOTE YET"),
         (!core.serving, ", NOT SERVING"),
         (disk.full, ", DISK FULL"),
+        (core.storage.rebuilding, ", REBUILDING ITS STORE"),
+        (core.storage.damage_found > 0, ", HAS FOUND DAMAGE"),
     ];
     format!("{} {role}{}", node.name, those_that_apply(&remarks))
 }

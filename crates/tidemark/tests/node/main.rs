@@ -2,9 +2,12 @@
 
 #[cfg(debug_assertions)]
 mod disk_faults;
+mod integrity;
 mod quota;
 mod rolling_restart;
 mod site;
+#[path = "../support/mod.rs"]
+mod support;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,0 +1,222 @@
+//! Decides when a site's leader compares, and acts on what it finds.
+//!
+//! A pass in the background takes one step at a time, at the configured pace. A check, which an operator has asked for,
+//! replaces it and walks over all owners at once, without pauses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_base::{Fragment, Moment, NodeId, OwnerId, Position, SiteId};
+
+use super::message::Answer;
+use super::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind, table_name};
+use super::walk::{Finding, Walk};
+use super::{Effect, NodeState, QuestionIds};
+use crate::site::{Event, KeptCopy};
+
+/// Even a step that finds no row takes some messages and a seek.
+const STEP_COST_MIN: u64 = 250;
+
+pub(super) struct Coordinator {
+    pass: Option<Pass>,
+    next_pass_at: Moment,
+    /// When a pass last ended that left nothing out, or else when this node began to lead.
+    compared_at: Moment,
+    /// Those of the last pass that ended.
+    disputes: BTreeSet<Mismatch>,
+    last_check: Option<CheckReport>,
+}
+
+/// One comparison of all that the site holds.
+struct Pass {
+    /// `None` in the background.
+    request: Option<CheckRequest>,
+    /// Those that have not ended.
+    walks: Vec<Walk>,
+    /// The pace allows no step before this.
+    rest_until: Moment,
+    report: CheckReport,
+    /// The fragments that it has found to differ from their writer's.
+    differing: BTreeMap<Fragment, KeptCopy>,
+    /// The owners of which some range could not be compared with their writer's.
+    owners_not_compared: BTreeSet<OwnerId>,
+}
+
+impl Coordinator {
+    pub fn new(node: NodeState) -> Self {
+        let tuning = &node.context().tuning;
+        // Soon, in case leaders change more often than the interval; but not while the site recovers from the change.
+        let first_pass_at = node.now + tuning.compare_interval / 10;
+        Self {
+            pass: None,
+            next_pass_at: if tuning.compare_rows_per_second > 0 { first_pass_at } else { Moment::MAX },
+            compared_at: node.now,
+            disputes: BTreeSet::new(),
+            last_check: None,
+        }
+    }
+
+    pub fn start_check(&mut self, node: NodeState, request: CheckRequest) {
+        if self.pass.as_ref().is_none_or(|pass| pass.request.is_none()) {
+            self.pass = Some(Pass::new(node, Some(request)));
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: Answer) {
+        for walk in self.pass.iter_mut().flat_map(|pass| &mut pass.walks) {
+            walk.handle_answer(now, from, question, &answer);
+        }
+    }
+
+    pub fn poll(&mut self, node: NodeState, ids: &mut QuestionIds, effects: &mut Vec<Effect>) {
+        if node.now < self.wake_at() {
+            return;
+        }
+        self.pass.get_or_insert_with(|| Pass::new(node, None)).step(node, ids, effects);
+        if let Some(pass) = self.pass.take_if(|pass| pass.walks.is_empty()) {
+            self.finish(node, pass, effects);
+        }
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.pass.as_ref().map_or(self.next_pass_at, Pass::wake_at)
+    }
+
+    pub fn describe(&self, node: NodeState, status: &mut ComparisonStatus) {
+        status.mismatches.extend(self.disputes.iter().cloned());
+        status.mismatches.extend(self.pass.iter().flat_map(Pass::disputes));
+        let is_on = node.context().tuning.compare_rows_per_second > 0;
+        status.compared_age_seconds = is_on.then(|| node.now.since(self.compared_at).as_secs());
+        status.running_check = self.pass.as_ref().filter(|pass| pass.request.is_some()).map(|pass| pass.report.clone());
+        status.last_check.clone_from(&self.last_check);
+    }
+
+    fn finish(&mut self, node: NodeState, mut pass: Pass, effects: &mut Vec<Effect>) {
+        if pass.request.is_some_and(|request| request.releases) {
+            pass.release_copies_that_agree(node, effects);
+        }
+        if pass.report.not_compared.is_empty() {
+            self.compared_at = node.now;
+        }
+        let tuning = &node.context().tuning;
+        if tuning.compare_rows_per_second > 0 {
+            self.next_pass_at = node.now + tuning.compare_interval;
+        }
+        self.disputes = pass.disputes().collect();
+        let CheckReport { rows, mismatches, not_compared, .. } = &pass.report;
+        tracing::debug!(rows, mismatches = mismatches.len(), ?not_compared, "compared this site's copies");
+        if pass.request.is_some() {
+            self.last_check = Some(pass.report);
+        }
+    }
+}
+
+impl Pass {
+    fn new(node: NodeState, request: Option<CheckRequest>) -> Self {
+        Self {
+            request,
+            walks: Walk::all(node.context().placement(), node.id.site),
+            rest_until: node.now,
+            report: CheckReport { id: request.map_or(0, |request| request.id), ..CheckReport::default() },
+            differing: BTreeMap::new(),
+            owners_not_compared: BTreeSet::new(),
+        }
+    }
+
+    /// How many of the first walks may run.
+    fn concurrency(&self) -> usize {
+        if self.request.is_some() { self.walks.len() } else { self.walks.len().min(1) }
+    }
+
+    fn due_at(&self, walk: &Walk) -> Moment {
+        if walk.is_asking() { walk.due_at() } else { walk.due_at().max(self.rest_until) }
+    }
+
+    fn wake_at(&self) -> Moment {
+        self.walks[..self.concurrency()].iter().map(|walk| self.due_at(walk)).min().expect("a pass ends with its walks")
+    }
+
+    fn step(&mut self, node: NodeState, ids: &mut QuestionIds, effects: &mut Vec<Effect>) {
+        for index in 0..self.concurrency() {
+            if node.now < self.due_at(&self.walks[index]) {
+                continue;
+            }
+            if !self.walks[index].is_asking() {
+                self.walks[index].ask(node, ids.next(), effects);
+                continue;
+            }
+            let outcome = self.walks[index].conclude(node, effects);
+            self.report.rows += outcome.rows_compared;
+            for (fragment, finding) in outcome.findings {
+                self.note(node, fragment, finding, effects);
+            }
+            if self.request.is_none() {
+                let pace = node.context().tuning.compare_rows_per_second;
+                let cost = outcome.cost.max(STEP_COST_MIN);
+                self.rest_until = node.now + Duration::from_micros(cost.saturating_mul(1_000_000) / pace);
+            }
+        }
+        self.walks.retain(|walk| !walk.has_ended());
+    }
+
+    fn note(&mut self, node: NodeState, fragment: Fragment, finding: Finding, effects: &mut Vec<Effect>) {
+        let (context, placement) = (node.context(), node.context().placement());
+        let mismatch = match finding {
+            Finding::MemberNotCompared(member) => {
+                self.report.not_compared.insert(placement.node_name(member));
+                return;
+            }
+            Finding::WriterNotCompared(writer) => {
+                self.report.not_compared.insert(context.name(writer).to_owned());
+                self.owners_not_compared.insert(fragment.owner);
+                return;
+            }
+            Finding::Outvoted(member) => {
+                Mismatch::new(node, fragment, MismatchKind::Outvoted { node: placement.node_name(member) })
+            }
+            Finding::Disputed => {
+                Mismatch::new(node, fragment, MismatchKind::Disputed { site: context.name(context.site).to_owned() })
+            }
+            Finding::Differs { writer, at } => {
+                Mismatch::of_kept_copy(context, fragment, self.keep_copy(node, fragment, writer, at, effects))
+            }
+        };
+        if !self.report.mismatches.contains(&mismatch) {
+            tracing::error!(table = mismatch.table, owner = mismatch.owner, "copies differ: {mismatch}");
+            self.report.mismatches.insert(mismatch);
+        }
+    }
+
+    /// The earliest kept copy of a fragment stays: later writes by the owner may have covered good rows since.
+    fn keep_copy(
+        &mut self,
+        node: NodeState,
+        fragment: Fragment,
+        writer: SiteId,
+        position: Position,
+        effects: &mut Vec<Effect>,
+    ) -> &KeptCopy {
+        self.differing.entry(fragment).or_insert_with(|| {
+            node.site.history.kept_copies.get(&fragment).cloned().unwrap_or_else(|| {
+                let kept = KeptCopy { table: table_name(node, fragment), writer, position };
+                effects.push(Effect::Propose(Event::KeepCopy(fragment, kept.clone())));
+                kept
+            })
+        })
+    }
+
+    fn release_copies_that_agree(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
+        for (&fragment, kept) in &node.site.history.kept_copies {
+            if !self.differing.contains_key(&fragment) && !self.owners_not_compared.contains(&fragment.owner) {
+                let mismatch = Mismatch::of_kept_copy(node.context(), fragment, kept);
+                tracing::info!(table = mismatch.table, owner = mismatch.owner, "releasing a copy that agrees again");
+                self.report.released.insert(mismatch);
+                effects.push(Effect::Propose(Event::ReleaseCopy(fragment)));
+            }
+        }
+    }
+
+    fn disputes(&self) -> impl Iterator<Item = Mismatch> {
+        self.report.mismatches.iter().filter(|found| matches!(found.kind, MismatchKind::Disputed { .. })).cloned()
+    }
+}

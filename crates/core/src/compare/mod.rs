@@ -1,0 +1,155 @@
+//! Compares copies of the same rows, so that one that has silently diverged is found.
+//!
+//! A site's leader is the [`coordinator`]. It goes through every fragment that the site holds, one bounded key range at
+//! a time ([`walk`]). For each range it picks a position through which its own copy is complete, and asks for a
+//! [`digest`] of the rows at that position: from every member of the site, and from the owner's site if that is another.
+//! Every node is a [`responder`]. It waits until its own copy is complete through the position too, and keeps the
+//! position's versions only while it reads that one range.
+//!
+//! The read rule makes every correct copy give the same rows at one position. So two digests differ only if a copy is
+//! wrong, however far apart the nodes are in their logs, and whatever they have collected. What follows is:
+//!
+//! | finding | what happens |
+//! | --- | --- |
+//! | A majority of the site agrees against a member. | The member checks that for itself, stops serving and is rebuilt. |
+//! | Members differ, and no digest has a majority. | It is reported. Nobody is taken to be wrong. |
+//! | The site's majority differs from the owner's. | Either may be right. The site logs a [`crate::site::KeptCopy`], which keeps its rows as they were until an operator releases them. |
+//!
+//! Apart from kept copies nothing here is durable, and no transaction waits for any of it.
+
+mod coordinator;
+mod digest;
+mod message;
+mod report;
+mod responder;
+mod walk;
+
+use std::sync::Arc;
+
+use tidemark_base::{Moment, NodeId};
+
+use self::coordinator::Coordinator;
+pub use self::digest::{DigestJob, DigestResult};
+pub(crate) use self::message::CompareMessage;
+pub use self::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind};
+use self::responder::Responder;
+use crate::context::Context;
+use crate::site::{Event, SiteState};
+use crate::{DiskError, View};
+
+/// One node's part in comparing copies.
+pub(crate) struct Comparison {
+    /// Present while this node leads its site.
+    coordinator: Option<Coordinator>,
+    responder: Responder,
+    question_ids: QuestionIds,
+}
+
+/// What the comparison may see of its node.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeState<'a> {
+    pub now: Moment,
+    pub id: NodeId,
+    pub is_serving: bool,
+    pub is_leading: bool,
+    /// What the store is known to hold.
+    pub view: &'a Arc<View>,
+    /// As of the last entry applied, which the store may not have reached. The store is never ahead of it.
+    pub site: &'a SiteState,
+}
+
+/// What the comparison asks of its node.
+pub(crate) enum Effect {
+    /// It may be addressed to this node itself.
+    Send(NodeId, CompareMessage),
+    Digest(DigestJob),
+    /// Put this in the site's log.
+    Propose(Event),
+    /// This node's store is wrong, for this reason.
+    Outvoted(String),
+}
+
+/// Counts on from a random number, so that a late answer to an earlier run of this node matches no question.
+struct QuestionIds(u64);
+
+impl Comparison {
+    pub fn new(random: u64) -> Self {
+        Self { coordinator: None, responder: Responder::default(), question_ids: QuestionIds(random) }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        node: NodeState,
+        from: NodeId,
+        message: CompareMessage,
+        effects: &mut Vec<Effect>,
+    ) {
+        match message {
+            CompareMessage::Ask(question) => self.responder.handle_question(node, from, question, None, effects),
+            CompareMessage::Outvoted(question, majority) if from.site == node.id.site => {
+                self.responder.handle_question(node, from, question, Some(majority), effects);
+            }
+            CompareMessage::Outvoted(..) => {}
+            CompareMessage::Answer { question, answer } => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.handle_answer(node.now, from, question, answer);
+                }
+            }
+        }
+    }
+
+    /// Fails if the store could not be read.
+    pub fn handle_digest(
+        &mut self,
+        node: NodeState,
+        result: DigestResult,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), DiskError> {
+        self.responder.handle_digest(node, result, effects)
+    }
+
+    /// Ignored unless this node leads, and no other check is running. The caller sees that in the status, and asks again.
+    pub fn start_check(&mut self, node: NodeState, request: CheckRequest) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.start_check(node, request);
+        }
+    }
+
+    pub fn poll(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
+        self.responder.poll(node, effects);
+        if node.is_leading && node.is_serving {
+            let coordinator = self.coordinator.get_or_insert_with(|| Coordinator::new(node));
+            coordinator.poll(node, &mut self.question_ids, effects);
+        } else {
+            self.coordinator = None;
+        }
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.responder.wake_at().min(self.coordinator.as_ref().map_or(Moment::MAX, Coordinator::wake_at))
+    }
+
+    pub fn status(&self, node: NodeState) -> ComparisonStatus {
+        let mut status = ComparisonStatus::default();
+        let kept = node.site.history.kept_copies.iter();
+        status.mismatches.extend(kept.map(|(&fragment, kept)| Mismatch::of_kept_copy(node.context(), fragment, kept)));
+        self.responder.describe(&mut status);
+        if let Some(coordinator) = &self.coordinator {
+            coordinator.describe(node, &mut status);
+        }
+        status
+    }
+}
+
+impl NodeState<'_> {
+    fn context(&self) -> &Context {
+        &self.view.context
+    }
+}
+
+impl QuestionIds {
+    fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(1);
+        self.0
+    }
+}

@@ -1,0 +1,144 @@
+//! Answers questions about this node's rows, and accepts that it is outvoted only after it has looked again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Fragment, Keys, LayoutId, Moment, NodeId, Position};
+
+use super::digest::{DigestJob, DigestResult, Task};
+use super::message::{Answer, CompareMessage, Digest, Question};
+use super::report::{ComparisonStatus, Mismatch, MismatchKind};
+use super::{Effect, NodeState};
+use crate::{DiskError, View};
+
+/// Waiting and running together. Each holder of this site's rows asks one question at a time for each owner.
+const TASKS_MAX: usize = 256;
+const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Responder {
+    /// For this node's copy to become complete through the question's position, each until a deadline.
+    waiting: Vec<(Task, Moment)>,
+    recheck_at: Moment,
+    jobs_running: usize,
+    rows_read: u64,
+    times_outvoted: u64,
+    last_outvoted: Option<Mismatch>,
+}
+
+impl Responder {
+    pub fn handle_question(
+        &mut self,
+        node: NodeState,
+        asker: NodeId,
+        question: Question,
+        majority: Option<Digest>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let holds = |site| node.context().placement().holding(site, question.fragment()).is_some();
+        let is_valid = question.is_well_formed()
+            && holds(node.id.site)
+            && holds(asker.site)
+            && question.span.end <= question.fragment().span().end;
+        let task = Task { asker, question, majority };
+        if is_valid && self.waiting.len() + self.jobs_running < TASKS_MAX {
+            self.try_to_start(node, task, node.now + node.context().tuning.wait_max, effects);
+        } else {
+            reply(task, Answer::Unavailable, effects);
+        }
+    }
+
+    pub fn handle_digest(
+        &mut self,
+        node: NodeState,
+        DigestResult { task, view, answer }: DigestResult,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), DiskError> {
+        self.jobs_running -= 1;
+        // What was read from a store that has been replaced since says nothing about this node.
+        if !node.is_serving || !Arc::ptr_eq(&view.readers, &node.view.readers) {
+            reply(task, Answer::Unavailable, effects);
+            return Ok(());
+        }
+        // A pin keeps neither dropped tables nor expired request ids, so these may have gone while the job was reading.
+        let fragment = task.question.fragment();
+        let answer = match answer? {
+            _ if node.site.frontier.is_dropped(fragment.table) => Answer::Dropped,
+            _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,
+            answer => answer,
+        };
+        if let Answer::Digest { digest, .. } = &answer {
+            self.rows_read += u64::from(digest.rows);
+            if task.majority.as_ref().is_some_and(|majority| majority != digest) {
+                self.accept_being_outvoted(node, fragment, effects);
+            }
+        }
+        reply(task, answer, effects);
+        Ok(())
+    }
+
+    pub fn poll(&mut self, node: NodeState, effects: &mut Vec<Effect>) {
+        if node.now >= self.wake_at() {
+            for (task, deadline) in std::mem::take(&mut self.waiting) {
+                self.try_to_start(node, task, deadline, effects);
+            }
+        }
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        if self.waiting.is_empty() { Moment::MAX } else { self.recheck_at }
+    }
+
+    pub fn describe(&self, status: &mut ComparisonStatus) {
+        status.rows_read = self.rows_read;
+        status.times_outvoted = self.times_outvoted;
+        status.last_outvoted.clone_from(&self.last_outvoted);
+    }
+
+    fn try_to_start(&mut self, node: NodeState, task: Task, deadline: Moment, effects: &mut Vec<Effect>) {
+        let (view, at) = (node.view, task.question.at);
+        let is_ready = node.is_serving && is_complete(view, task.question.fragment(), at);
+        if is_ready && let Some(pin) = view.readers.pin(at) {
+            self.jobs_running += 1;
+            effects.push(Effect::Digest(DigestJob { task, view: view.clone(), pin }));
+        } else if !is_ready && node.is_serving && node.now < deadline {
+            if self.waiting.is_empty() {
+                self.recheck_at = node.now + RECHECK_INTERVAL;
+            }
+            self.waiting.push((task, deadline));
+        } else {
+            reply(task, Answer::Unavailable, effects);
+        }
+    }
+
+    fn accept_being_outvoted(&mut self, node: NodeState, fragment: Fragment, effects: &mut Vec<Effect>) {
+        let kind = MismatchKind::Outvoted { node: node.context().placement().node_name(node.id) };
+        let mismatch = Mismatch::new(node, fragment, kind);
+        effects.push(Effect::Outvoted(mismatch.to_string()));
+        self.times_outvoted += 1;
+        self.last_outvoted = Some(mismatch);
+    }
+}
+
+/// From which position on this node is sure to have every row of `fragment` that has not been deleted.
+pub(super) fn written_from(node: NodeState, fragment: Fragment) -> Position {
+    match fragment.table.layout {
+        LayoutId::REQUESTS => node.site.history.retention.requests_from,
+        _ => Position::MIN,
+    }
+}
+
+/// The read rule, for a whole fragment. The second half refuses a position inside the gap that a reseed left.
+fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
+    let (placement, span) = (view.context.placement(), fragment.span());
+    let holding = view.context.holding(fragment).expect("the question was checked");
+    view.frontier.complete_through(placement, holding, fragment) >= at
+        && view.frontier.limit(placement, holding, Keys::Span(&span.start, &span.end), at).is_none()
+}
+
+/// Whoever says that this node is outvoted wants no answer.
+fn reply(task: Task, answer: Answer, effects: &mut Vec<Effect>) {
+    if task.majority.is_none() {
+        effects.push(Effect::Send(task.asker, CompareMessage::Answer { question: task.question.id, answer }));
+    }
+}

@@ -1,0 +1,274 @@
+//! Goes through one owner's rows at one site, range by range, and judges the answers about each range.
+//!
+//! The ranges cover the whole key space, and the next table is the first that *any* node has rows of. So a row or a
+//! table that the coordinator itself lacks is compared like any other.
+//!
+//! All members are asked about each range, but at first only one node of the owner's site, which may have many holders.
+//! If it agrees, that is enough: its own site compares it with the other members. Otherwise the range is asked about
+//! again, and of all that site's nodes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, TableId};
+
+use super::digest::BYTES_PER_ROW;
+use super::message::{Answer, CompareMessage, Digest, Question};
+use super::responder::written_from;
+use super::{Effect, NodeState};
+
+/// How often a range is asked about before the walk goes on without those who give no digest.
+const TRIES_MAX: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct Walk {
+    owner: OwnerId,
+    /// The other site whose rows this site's are compared with, if there is one.
+    writer: Option<SiteId>,
+    /// What is left of the current fragment. `None` once the walk has ended.
+    span: Option<Span>,
+    layouts_left: VecDeque<LayoutId>,
+    tries: u32,
+    round: Option<Round>,
+    /// When the round times out or, between rounds, when the next may begin.
+    due_at: Moment,
+    /// These have given no digest in all the tries at some range. They are still asked, but nobody waits for them until
+    /// they give one again.
+    unresponsive: BTreeSet<NodeId>,
+}
+
+/// One question, and the nodes that were asked it.
+struct Round {
+    question: Question,
+    answers: BTreeMap<NodeId, Option<Answer>>,
+}
+
+/// What came of one round.
+#[derive(Default)]
+pub(super) struct RoundOutcome {
+    pub rows_compared: u64,
+    /// The work that it took each node, in rows.
+    pub cost: u64,
+    pub findings: Vec<(Fragment, Finding)>,
+}
+
+pub(super) enum Finding {
+    Outvoted(NodeId),
+    Disputed,
+    Differs { writer: SiteId, at: Position },
+    MemberNotCompared(NodeId),
+    WriterNotCompared(SiteId),
+}
+
+impl Walk {
+    /// A walk for each owner of which `site` holds anything. The site's own also has the request ids, and the schema has
+    /// its own. Those two are compared only among the members.
+    pub fn all(placement: &Placement, site: SiteId) -> Vec<Self> {
+        let mut layouts = BTreeMap::from([(placement.owner_of(site), VecDeque::from([LayoutId::REQUESTS]))]);
+        for (layout, owner, _) in placement.holdings(site) {
+            layouts.entry(owner).or_default().push_back(layout);
+        }
+        let of_owner = |(owner, layouts)| Self::new(owner, writer_to_compare_with(placement, site, owner), layouts);
+        let schema = Self::new(Fragment::SCHEMA.owner, None, [LayoutId::SCHEMA].into());
+        [schema].into_iter().chain(layouts.into_iter().map(of_owner)).collect()
+    }
+
+    fn new(owner: OwnerId, writer: Option<SiteId>, layouts_left: VecDeque<LayoutId>) -> Self {
+        let unresponsive = BTreeSet::new();
+        let mut walk =
+            Self { owner, writer, span: None, layouts_left, tries: 0, round: None, due_at: Moment(0), unresponsive };
+        walk.go_to_table(None);
+        walk
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.span.is_none()
+    }
+
+    pub fn is_asking(&self) -> bool {
+        self.round.is_some()
+    }
+
+    /// When to call [`Walk::ask`] or, while it is asking, [`Walk::conclude`].
+    pub fn due_at(&self) -> Moment {
+        self.due_at
+    }
+
+    pub fn ask(&mut self, node: NodeState, id: u64, effects: &mut Vec<Effect>) {
+        let (context, view) = (node.context(), node.view);
+        let span = self.span.clone().expect("a walk that has ended asks nothing");
+        let fragment = span.fragment();
+        let holding = context.holding(fragment).expect("it walks over what the site holds");
+        let complete = view.frontier.complete_through(context.placement(), holding, fragment);
+        // A copy that has stalled can be read only at its pin.
+        let at = view.retention.readable_at_or_before(complete).unwrap_or(complete);
+        let rows_max = context.tuning.compare_step_rows;
+        let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max };
+
+        let asked = context.placement().nodes(node.id.site).chain(self.nodes_to_ask_at_writer(context.placement(), id));
+        let answers: BTreeMap<_, _> = asked.map(|asked| (asked, None)).collect();
+        effects.extend(answers.keys().map(|&to| Effect::Send(to, CompareMessage::Ask(question.clone()))));
+        let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
+        // A node may wait for its copy to become complete, and then as long again for its disk.
+        self.due_at = node.now + 2 * context.tuning.wait_max + round_trip;
+        self.round = Some(Round { question, answers });
+    }
+
+    pub fn handle_answer(&mut self, now: Moment, from: NodeId, question: u64, answer: &Answer) {
+        if matches!(answer, Answer::Digest { .. }) {
+            self.unresponsive.remove(&from);
+        }
+        let Some(round) = self.round.as_mut().filter(|round| round.question.id == question) else { return };
+        if let Some(slot) = round.answers.get_mut(&from).filter(|_| round.question.admits(answer)) {
+            slot.get_or_insert_with(|| answer.clone());
+        }
+        if round.answers.iter().all(|(asked, answer)| answer.is_some() || self.unresponsive.contains(asked)) {
+            self.due_at = now;
+        }
+    }
+
+    /// Ends the round, with the answers that have come.
+    pub fn conclude(&mut self, node: NodeState, effects: &mut Vec<Effect>) -> RoundOutcome {
+        let round = self.round.take().expect("it is asking");
+        let (fragment, answers) = (round.question.fragment(), || round.answers.values().flatten());
+        self.due_at = node.now;
+        if answers().any(|answer| *answer == Answer::Dropped) {
+            self.go_to_table(fragment.table.serial.checked_add(1));
+            return RoundOutcome::default();
+        }
+        let shortened = answers().filter_map(|answer| if let Answer::Shorten(end) = answer { Some(end) } else { None });
+        if let Some(end) = shortened.min() {
+            self.span = Some(Span { start: round.question.span.start.clone(), end: end.clone() });
+            return RoundOutcome { cost: round.question.rows_max.into(), ..RoundOutcome::default() };
+        }
+
+        let placement = node.context().placement();
+        let mut findings = judge(placement, node.id.site, self.writer, &round);
+        let agreed = round.majority(placement, node.id.site);
+        for finding in &findings {
+            if let (Finding::Outvoted(member), Some(agreed)) = (finding, agreed) {
+                effects.push(Effect::Send(*member, CompareMessage::Outvoted(round.question.clone(), agreed.clone())));
+            }
+        }
+        let digest = agreed.or_else(|| round.digests().map(|(_, digest)| digest).min_by_key(|digest| &digest.end));
+        let cost = digest.map_or(0, |digest| u64::from(digest.rows).max(digest.bytes / BYTES_PER_ROW));
+        self.tries += 1;
+        let mut rows_compared = 0;
+        if self.tries < TRIES_MAX && findings.iter().any(|finding| self.is_worth_a_retry(placement, finding)) {
+            findings.retain(|finding| matches!(finding, Finding::Outvoted(_) | Finding::Differs { .. }));
+            self.due_at = node.now + RETRY_DELAY;
+        } else {
+            rows_compared = digest.map_or(0, |digest| digest.rows.into());
+            self.go_past(&round, digest.map(|digest| digest.end.clone()));
+        }
+        RoundOutcome { rows_compared, cost, findings: findings.into_iter().map(|found| (fragment, found)).collect() }
+    }
+
+    fn nodes_to_ask_at_writer(&self, placement: &Placement, question: u64) -> Vec<NodeId> {
+        let all: Vec<_> = self.writer.into_iter().flat_map(|writer| placement.nodes(writer)).collect();
+        let responsive: Vec<_> = all.iter().copied().filter(|node| !self.unresponsive.contains(node)).collect();
+        if self.tries > 0 || responsive.is_empty() {
+            return all;
+        }
+        vec![responsive[(question % responsive.len() as u64) as usize]]
+    }
+
+    fn is_worth_a_retry(&self, placement: &Placement, finding: &Finding) -> bool {
+        match *finding {
+            // The message that tells it so may be lost.
+            Finding::Outvoted(_) | Finding::Disputed => true,
+            Finding::Differs { .. } => false,
+            Finding::MemberNotCompared(member) => !self.unresponsive.contains(&member),
+            Finding::WriterNotCompared(writer) => {
+                placement.nodes(writer).any(|node| !self.unresponsive.contains(&node))
+            }
+        }
+    }
+
+    /// `end` is how far the round got. Without any digest, there is no telling what else the layout holds.
+    fn go_past(&mut self, round: &Round, end: Option<Bytes>) {
+        let has_no_digest = |answer: &Option<Answer>| !matches!(answer, Some(Answer::Digest { .. }));
+        if self.tries == TRIES_MAX {
+            let failed = round.answers.iter().filter(|(_, answer)| has_no_digest(answer));
+            self.unresponsive.extend(failed.map(|(&node, _)| node));
+        }
+        let fragment_end = round.question.fragment().span().end;
+        match end {
+            Some(start) if start < fragment_end => {
+                (self.span, self.tries) = (Some(Span { start, end: fragment_end }), 0)
+            }
+            _ => {
+                let next_tables = round.answers.values().filter_map(|answer| match answer {
+                    Some(Answer::Digest { next_table, .. }) => *next_table,
+                    _ => None,
+                });
+                self.go_to_table(next_tables.min());
+            }
+        }
+    }
+
+    /// To the table with this serial in the current layout, or else to the start of the next layout.
+    fn go_to_table(&mut self, serial: Option<u32>) {
+        let table = match serial.zip(self.span.as_ref()) {
+            Some((serial, span)) => Some(TableId { serial, ..span.fragment().table }),
+            None => self.layouts_left.pop_front().map(|layout| TableId { layout, serial: 0 }),
+        };
+        self.span = table.map(|table| Fragment { table, owner: self.owner }.span());
+        self.tries = 0;
+    }
+}
+
+impl Round {
+    fn digests(&self) -> impl Iterator<Item = (NodeId, &Digest)> {
+        self.answers.iter().filter_map(|(&node, answer)| match answer {
+            Some(Answer::Digest { digest, .. }) => Some((node, digest)),
+            _ => None,
+        })
+    }
+
+    fn digests_from(&self, site: SiteId) -> impl Iterator<Item = &Digest> {
+        self.digests().filter(move |(node, _)| node.site == site).map(|(_, digest)| digest)
+    }
+
+    /// The digest that more than half of all of a site's members have given, whether or not the rest have answered.
+    fn majority(&self, placement: &Placement, site: SiteId) -> Option<&Digest> {
+        let votes_for = |digest: &Digest| self.digests_from(site).filter(|&other| other == digest).count();
+        self.digests_from(site).find(|digest| votes_for(digest) > placement.nodes(site).len() / 2)
+    }
+}
+
+/// All that keeps a round from showing that every copy is the same.
+fn judge(placement: &Placement, site: SiteId, writer: Option<SiteId>, round: &Round) -> Vec<Finding> {
+    let (agreed, mut findings) = (round.majority(placement, site), Vec::new());
+    for member in placement.nodes(site) {
+        match round.digests().find(|&(node, _)| node == member) {
+            None => findings.push(Finding::MemberNotCompared(member)),
+            Some((_, digest)) if agreed.is_some_and(|agreed| agreed != digest) => {
+                findings.push(Finding::Outvoted(member));
+            }
+            Some(_) => {}
+        }
+    }
+    let first = round.digests_from(site).next();
+    if agreed.is_none() && round.digests_from(site).any(|digest| Some(digest) != first) {
+        findings.push(Finding::Disputed);
+    }
+    if let Some(writer) = writer {
+        match (agreed, round.majority(placement, writer)) {
+            (Some(ours), Some(theirs)) if ours != theirs => {
+                findings.push(Finding::Differs { writer, at: round.question.at });
+            }
+            (Some(ours), _) if round.digests_from(writer).any(|theirs| theirs == ours) => {}
+            _ => findings.push(Finding::WriterNotCompared(writer)),
+        }
+    }
+    findings
+}
+
+/// The next of the owner's writers after `site`, going round. So a group's members form a ring, in which each is
+/// compared with two others and none is taken to be the one that is right.
+fn writer_to_compare_with(placement: &Placement, site: SiteId, owner: OwnerId) -> Option<SiteId> {
+    let others = || placement.writers(owner).iter().copied().filter(|&writer| writer != site);
+    others().find(|&writer| writer > site).or_else(|| others().next())
+}

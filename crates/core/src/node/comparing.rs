@@ -1,0 +1,61 @@
+//! Joins [`crate::compare`] to the rest of the node.
+
+use tidemark_base::{Moment, NodeId};
+
+use super::Node;
+use crate::compare::{CompareMessage, Comparison, Effect, NodeState};
+use crate::message::Body;
+use crate::{CheckRequest, ComparisonStatus, Damage, DigestResult, DiskError, Output};
+
+impl Node {
+    pub(super) fn poll_comparison(&mut self, now: Moment) -> Result<(), DiskError> {
+        self.with_comparison(now, Comparison::poll)
+    }
+
+    pub(super) fn handle_compare(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        message: CompareMessage,
+    ) -> Result<(), DiskError> {
+        self.with_comparison(now, |comparison, node, effects| comparison.handle_message(node, from, message, effects))
+    }
+
+    pub(super) fn handle_digest(&mut self, now: Moment, result: DigestResult) -> Result<(), DiskError> {
+        let read =
+            self.with_comparison(now, |comparison, node, effects| comparison.handle_digest(node, result, effects))?;
+        self.check_store(read)
+    }
+
+    pub(super) fn start_check(&mut self, now: Moment, request: CheckRequest) -> Result<(), DiskError> {
+        self.with_comparison(now, |comparison, node, _| comparison.start_check(node, request))
+    }
+
+    pub(super) fn comparison_status(&self, now: Moment) -> ComparisonStatus {
+        let (is_serving, is_leading) = (self.is_serving(), self.leader.is_some());
+        let (view, site) = (&self.replica.view, &self.replica.state);
+        self.comparison.status(NodeState { now, id: self.id, is_serving, is_leading, view, site })
+    }
+
+    /// Lets the comparison act, and carries out what it asks for.
+    fn with_comparison<T>(
+        &mut self,
+        now: Moment,
+        act: impl FnOnce(&mut Comparison, NodeState, &mut Vec<Effect>) -> T,
+    ) -> Result<T, DiskError> {
+        let (is_serving, is_leading, mut effects) = (self.is_serving(), self.leader.is_some(), Vec::new());
+        let (view, site) = (&self.replica.view, &self.replica.state);
+        let node = NodeState { now, id: self.id, is_serving, is_leading, view, site };
+        let result = act(&mut self.comparison, node, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Send(to, message) if to == self.id => self.handle_compare(now, to, message)?,
+                Effect::Send(to, message) => self.outbox.push(Body::Compare(message).to(to)),
+                Effect::Digest(job) => self.outbox.push(Output::Digest(job)),
+                Effect::Propose(event) => self.leader.as_mut().expect("only a leader coordinates").propose(event),
+                Effect::Outvoted(reason) => self.note_damage(Damage::Store, reason)?,
+            }
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,124 @@
+//! Copies are compared, and what is done when they differ.
+
+use tidemark_base::{Fragment, NodeId, Position};
+use tidemark_core::{Mismatch, MismatchKind};
+use tidemark_simulator::{Fault, Place, Return, RowChange, Simulation, Violation};
+
+use crate::cluster::*;
+
+/// A cluster in which TOP has five berths, and those have reached every copy and every disk.
+fn start_with_berths(mix: tidemark_simulator::Mix) -> Result<(Simulation, Place, Fragment), Violation> {
+    let mut simulation = start_with(mix)?;
+    let berths @ Place::Fixed(fragment) = simulation.place("berths", "TOP") else { unreachable!() };
+    for key in 0..5 {
+        simulation.commit(simulation.roles(TOP)[0], berths, key)?;
+    }
+    simulation.run_for(millis(2500))?;
+    Ok((simulation, berths, fragment))
+}
+
+fn times_outvoted(simulation: &Simulation, node: NodeId) -> u64 {
+    simulation.status(node).unwrap().comparison.times_outvoted
+}
+
+fn mismatches(simulation: &Simulation, node: NodeId) -> Vec<Mismatch> {
+    simulation.status(node).unwrap().comparison.mismatches.into_iter().collect()
+}
+
+#[test]
+fn a_member_that_its_site_outvotes_stops_serving_and_is_rebuilt_with_no_operator() -> Script {
+    for role in [0, 1] {
+        let mut mix = mix();
+        (mix.tuning.compare_interval, mix.tuning.compare_step_rows) = (millis(1000), 2);
+        let (mut simulation, berths, fragment) = start_with_berths(mix)?;
+        let wrong = simulation.roles(TOP)[role];
+        simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Lost))?;
+        assert!(simulation.run_until(millis(10_000), |simulation| times_outvoted(simulation, wrong) > 0)?);
+        let status = simulation.status(wrong).unwrap();
+        let Mismatch { table, owner, .. } = status.comparison.last_outvoted.unwrap();
+        assert_eq!((status.serving, &table[..], &owner[..]), (false, "berths", "TOP"));
+
+        simulation.run_for(millis(5000))?;
+        simulation.settle()?;
+        assert_eq!(keys(&simulation.scan(wrong, berths)), [0, 1, 2, 3, 4]);
+        for node in simulation.nodes() {
+            assert_eq!(times_outvoted(&simulation, node), u64::from(node == wrong));
+            assert_eq!(mismatches(&simulation, node), [], "one wrong member does not make its holders differ");
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn without_a_majority_against_it_no_member_is_taken_to_be_wrong() -> Script {
+    let (mut simulation, _, fragment) = start_with_berths(mix())?;
+    let [leader, wrong, absent] = simulation.roles(TOP);
+    simulation.inject(Fault::Kill(absent))?;
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Altered))?;
+    let report = simulation.check_copies(TOP, false)?;
+    let kind = MismatchKind::Disputed { site: "TOP".into() };
+    assert_eq!(mismatches(&simulation, leader), [Mismatch { table: "berths".into(), owner: "TOP".into(), kind }]);
+    assert!(report.not_compared.contains(&simulation.placement().node_name(absent)));
+    assert_eq!([leader, wrong].map(|node| times_outvoted(&simulation, node)), [0, 0]);
+
+    simulation.inject(Fault::Start(absent, Return::Intact))?;
+    simulation.settle()?;
+    simulation.check_copies(TOP, false)?;
+    simulation.settle()?;
+    assert_eq!([leader, wrong, absent].map(|node| times_outvoted(&simulation, node)), [0, 1, 0]);
+    assert!(simulation.check_copies(TOP, false)?.mismatches.is_empty());
+    assert_eq!(mismatches(&simulation, leader), []);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_table_that_only_another_member_has_is_compared_too() -> Script {
+    let (mut simulation, _, mut fragment) = start_with_berths(mix())?;
+    fragment.table.serial += 7;
+    let wrong = simulation.roles(MIDDLE)[1];
+    simulation.inject(Fault::ChangeRow(wrong, fragment, RowChange::Invented))?;
+    simulation.check_copies(MIDDLE, false)?;
+    simulation.settle()?;
+    assert_eq!(simulation.stored_rows(wrong, fragment, Position::MAX), []);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_holder_keeps_the_last_good_rows_through_new_writes_a_reseed_and_a_failover_until_they_are_released() -> Script {
+    let mut mix = mix();
+    (mix.tuning.stream_bytes_max, mix.collection) = (200, 0.2);
+    let (mut simulation, berths, fragment) = start_with_berths(mix)?;
+    let good_rows = simulation.stored_rows(members(LOW)[0], fragment, Position::MAX);
+    members(TOP)
+        .into_iter()
+        .try_for_each(|node| simulation.inject(Fault::ChangeRow(node, fragment, RowChange::Altered)))?;
+    let found = Vec::from_iter(simulation.check_copies(LOW, true)?.mismatches);
+    let [Mismatch { table, owner, kind: MismatchKind::Differs { site, writer, kept_at } }] = &found[..] else {
+        panic!("{found:?}")
+    };
+    assert_eq!([table, owner, site, writer], ["berths", "TOP", "LOW", "TOP"]);
+    assert!(simulation.check_copies(LOW, true)?.released.is_empty(), "it still differs");
+
+    simulation.separate(members(LOW), everyone_but(LOW))?;
+    simulation.run_for(millis(1000))?;
+    assert!(simulation.check_copies(LOW, true)?.released.is_empty(), "it could not be compared");
+    for key in (0..30).map(|count| count % 5) {
+        simulation.commit(simulation.roles(TOP)[0], berths, key)?;
+        simulation.run_for(millis(200))?;
+    }
+    simulation.inject(Fault::Kill(simulation.roles(LOW)[0]))?;
+    simulation.heal()?;
+    simulation.run_for(millis(30_000))?;
+    assert!(simulation.coverage().count(tidemark_simulator::Path::Reseeded) > 0);
+    assert!(simulation.check_copies(LOW, false)?.mismatches.is_empty(), "the owner has written every row again");
+    for node in members(LOW) {
+        assert_eq!(mismatches(&simulation, node), found);
+        assert_eq!(simulation.stored_rows(node, fragment, kept_at.parse().unwrap()), good_rows);
+    }
+
+    assert_eq!(Vec::from_iter(simulation.check_copies(LOW, true)?.released), found);
+    simulation.settle()?;
+    assert_eq!(simulation.stored_rows(members(LOW)[0], fragment, kept_at.parse().unwrap()), []);
+    Ok(())
+}
