@@ -26,6 +26,8 @@ pub enum Mistake {
     VoteWithEmptyDisk,
     /// A restarted majority goes on from its best log, although a disk shows that later entries were committed.
     ForgetWhatWasCommitted,
+    /// The same, and a node counts as emptied only while its log has no entry at all.
+    TrustHalfFilledLog,
     /// A member that is declared lost is taken to have had nothing that the others lack.
     TrustLostMember,
     /// A node joins its site with the log of another cluster.
@@ -38,6 +40,24 @@ pub enum Mistake {
     StartAfreshUnasked,
     /// A leader that cannot reach another site hands over, although its followers cannot either.
     HandOverWhenCutOff,
+    /// A node that was stopped gracefully waits to be admitted like any other.
+    IgnoreGracefulStop,
+    /// A snapshot that is no longer needed is installed, and the node goes on from the entry that it had reached before.
+    InstallLateSnapshot,
+    /// A snapshot's files are checked through the cache, which may hold a sound copy of a damaged block.
+    CheckSnapshotInCache,
+    /// A node asks only the leader for a snapshot.
+    AskOnlyLeaderForSnapshot,
+    /// A node waits for as long as a snapshot's source keeps the connection open.
+    WaitForSnapshotForever,
+    /// A node with a damaged store neither stands for election nor starts to rebuild until another leads.
+    WaitForSuccessorWhenDamaged,
+    /// The log is kept for a member that is catching up whatever room is left.
+    KeepLogRegardlessOfRoom,
+    /// Only a hung log makes a leader hand over, and not a hung store.
+    OverlookHungStore,
+    /// Damaged data is deleted as soon as its node votes.
+    DeleteSetAsideEarly,
     /// A holder acts on a lift at once, and takes the updates that it covered later.
     LiftBeforeUpdate,
     /// A writer goes on using a fence for a little of the time by which it has postponed it.
@@ -63,7 +83,7 @@ impl Mistake {
         result
     }
 
-    pub(crate) fn is_planted(self) -> bool {
+    pub fn is_planted(self) -> bool {
         PLANTED.get() == Some(self)
     }
 }

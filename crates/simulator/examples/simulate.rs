@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidemark_simulator::{run_seed, run_seeds, with_trace};
+use tidemark_simulator::{Mix, run_seed, run_seeds, with_trace};
 
 /// Runs the core through seeded faults, and checks every answer.
 #[derive(Parser)]
@@ -17,6 +17,9 @@ struct Arguments {
     /// Show the first seed's run: info (faults, elections), debug (transactions too) or trace (every message).
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     trace: Option<String>,
+    /// Run only the seeds that are about misbehaving disks, which are one in five.
+    #[arg(long)]
+    disks: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -26,12 +29,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, threads, failures_max } = Arguments::parse();
+    let Arguments { seed, seeds, trace, disks, threads, failures_max } = Arguments::parse();
     let has_passed = match trace {
         Some(filter) => with_trace(&filter, || run_seed(seed)).inspect_err(|failure| println!("{failure}")).is_ok(),
         None => {
             let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-            let summary = run_seeds(seed..seed + seeds, threads, failures_max);
+            let chosen = (seed..).filter(|&seed| !disks || Mix::is_about_disks(seed)).take(seeds as usize);
+            let summary = run_seeds(chosen, threads, failures_max);
             println!("{summary}");
             summary.failures.is_empty()
         }

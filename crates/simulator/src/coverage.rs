@@ -25,6 +25,8 @@ paths! {
     LogWritesLost, BatchesLost, LogTrimmed, StoreCopied, VersionsCollected, TableReclaimed,
     OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,
     ReadMetDamage, WriteMetDamage, StoreSetAside, EverythingSetAside, SetAsideDeleted, DamagedLogTrimmed, TornLogCaughtUp,
+    ForeignDiskCaughtUp, MajorityOfDisksAtFault, MajorityHealedUnaided, OperatorMendedDisks,
+    RestartedBesideDeadNode, MemberDeclaredLost, RollbackFoundOut, SiteEmptied,
     WriteHung, WriteRefused, WriteFailed, OutcomesReleased,
     SnapshotFromFollower, SnapshotDiscarded, SnapshotHung, SnapshotDamaged, SnapshotBehindLog,
     ComparedUnderFaults, MemberOutvoted, CopyKept,

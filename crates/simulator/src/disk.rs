@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_core::{
-    Batch, EntryId, Log, LogIndex, LogState, LogWrite, MemoryLog, MemoryStore, Part, Retention, SnapshotPoint, Store,
-    Version, WriteKind,
+    Batch, EntryId, Input, Log, LogIndex, LogState, LogWrite, LostLog, MemoryLog, MemoryStore, Part, Retention,
+    SnapshotPoint, Store, Version, WriteKind,
 };
 
 use crate::dice::Dice;
@@ -27,6 +27,10 @@ pub struct Disk {
     backups: Vec<(MemoryLog, MemoryStore)>,
     /// Counts the replacements of the store.
     pub generation: u64,
+    /// Whether the log and the store come from another cluster.
+    pub is_foreign: bool,
+    /// Whether the store has been set aside, and the node has not served since.
+    pub is_rebuilding: bool,
     pub rot: Rot,
     /// Whether a row of this store has been overwritten behind the node's back.
     has_changed_row: bool,
@@ -50,6 +54,9 @@ pub struct SetAside {
     /// `None` if only the store was set aside.
     pub log: Option<MemoryLog>,
     pub store: MemoryStore,
+    /// If not, nothing can be told of what it held, and nobody can mend it.
+    pub is_readable: bool,
+    pub is_foreign: bool,
 }
 
 const BACKUPS_MAX: usize = 4;
@@ -57,9 +64,26 @@ const BACKUPS_MAX: usize = 4;
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
 
 impl SetAside {
+    pub fn is_mendable(&self) -> bool {
+        self.is_readable && !self.is_foreign
+    }
+
+    /// What the node is told of this when it starts.
+    pub fn input(&self) -> Input {
+        match &self.log {
+            Some(log) if self.is_readable => Input::DataSetAside(state_of(log).into()),
+            Some(_) => Input::DataSetAside(LostLog::default()),
+            None => Input::StoreSetAside,
+        }
+    }
+
     pub fn part(&self) -> Part {
         if self.log.is_some() { Part::Everything } else { Part::Store }
     }
+}
+
+pub fn state_of(log: &MemoryLog) -> LogState {
+    log.state().expect("memory does not fail")
 }
 
 /// The entry from which a node would replay its log onto `store`.
@@ -69,7 +93,7 @@ pub fn saved_in(store: &MemoryStore) -> LogIndex {
 
 impl Disk {
     pub fn log_state(&self) -> LogState {
-        self.log.state().expect("memory does not fail")
+        state_of(&self.log)
     }
 
     /// The log as the node reads it.
@@ -90,6 +114,11 @@ impl Disk {
         let entries = self.log.entries(LogIndex(trimmed.index.0 + 1), LogIndex(last.index.0 + 1), usize::MAX);
         let sizes = entries.into_iter().flatten().map(|entry| ENTRY_OVERHEAD_BYTES + entry.data.len() as u64);
         capacity.saturating_sub(sizes.sum())
+    }
+
+    /// Whether the log has entries that the node itself would not need after a power cut.
+    pub fn has_spare_log(&self) -> bool {
+        self.log_state().trimmed.index < saved_in(&self.flushed)
     }
 
     pub fn is_holding_up_writes(&self) -> bool {
@@ -175,13 +204,37 @@ impl Disk {
 
     /// What had not been flushed is not in the files that are moved.
     pub fn set_store_aside(&mut self) {
-        self.set_aside.push(SetAside { log: None, store: self.flushed.clone() });
+        let (store, is_foreign) = (self.flushed.clone(), self.is_foreign);
+        self.set_aside.push(SetAside { log: None, store, is_readable: true, is_foreign });
         self.install(MemoryStore::default());
+        self.is_rebuilding = true;
     }
 
-    pub fn set_everything_aside(&mut self) {
-        self.set_aside.push(SetAside { log: Some((*self.log).clone()), store: self.flushed.clone() });
+    pub fn set_everything_aside(&mut self, is_readable: bool) {
+        let (log, store, is_foreign) = (Some((*self.log).clone()), self.flushed.clone(), self.is_foreign);
+        self.set_aside.push(SetAside { log, store, is_readable, is_foreign });
         self.replace(MemoryLog::default(), MemoryStore::default());
+    }
+
+    /// Every log of this cluster, sound or damaged.
+    pub fn mendable_logs(&self) -> impl Iterator<Item = &MemoryLog> {
+        let kept = self.set_aside.iter().filter(|kept| kept.is_mendable()).filter_map(|kept| kept.log.as_ref());
+        kept.chain(Some(&*self.log).filter(|_| !self.is_foreign))
+    }
+
+    /// Every store of this cluster that would outlast a power cut, sound or damaged.
+    pub fn mendable_stores(&self) -> impl Iterator<Item = &MemoryStore> {
+        let kept = self.set_aside.iter().filter(|kept| kept.is_mendable()).map(|kept| &kept.store);
+        kept.chain(Some(&self.flushed).filter(|_| !self.is_foreign))
+    }
+
+    /// What an operator does to a stopped node: puts back the most advanced log and store, with their damage mended,
+    /// and takes away what belongs to another cluster.
+    pub fn mend(&mut self) {
+        let log = self.mendable_logs().max_by_key(|log| state_of(log).last).cloned().unwrap_or_default();
+        let store = self.mendable_stores().max_by_key(|store| saved_in(store)).cloned().unwrap_or_default();
+        self.replace(log, store);
+        self.set_aside.retain(|kept| !kept.is_readable);
     }
 
     /// Damages the log's last write, which nothing can tell from one that a power cut has torn: the log is just shorter.
@@ -195,7 +248,15 @@ impl Disk {
         }
     }
 
+    /// A copy of the log and the store as they are now.
+    pub fn image(&self) -> (MemoryLog, MemoryStore) {
+        ((*self.log).clone(), (*self.store).clone())
+    }
+
     pub fn back_up(&mut self, dice: &mut Dice) {
+        if self.is_foreign {
+            return;
+        }
         if self.backups.len() == BACKUPS_MAX {
             self.backups.remove(dice.below(BACKUPS_MAX));
         }
@@ -208,6 +269,7 @@ impl Disk {
         let Some(newest) = self.backups.len().checked_sub(1) else { return self.wipe() };
         let (mut log, mut store) = self.backups[dice.below(newest + 1)].clone();
         match dice.below(6) {
+            _ if self.is_foreign => {}
             0 => log = (*self.log).clone(),
             1 => store = self.flushed.clone(),
             2 => store = self.backups[dice.below(newest + 1)].1.clone(),
@@ -223,7 +285,7 @@ impl Disk {
     }
 
     pub fn replace(&mut self, log: MemoryLog, store: MemoryStore) {
-        (self.log, self.rot.log) = (Arc::new(log), Arc::default());
+        (self.log, self.rot.log, self.is_foreign) = (Arc::new(log), Arc::default(), false);
         self.install(store);
     }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, NodeId, SiteId, Tick};
-use tidemark_core::{Input, Log, LostLog, Node, Outcome, Setup, Term, WriteKind};
+use tidemark_core::{Input, Node, Outcome, Setup, Term, Tuning, WriteKind};
 
 use crate::check::Violation;
 use crate::clock::{Clock, EPOCH};
 use crate::coverage::Path;
-use crate::disk::saved_in;
+use crate::disk::{SetAside, saved_in};
 use crate::divergence::RowChange;
 use crate::machine::{Process, Task};
 use crate::program::Interpreter;
@@ -75,6 +75,10 @@ pub enum Return {
     /// Its log has lost the last few entries that it had synced.
     Torn,
     Empty,
+    /// Its log is so damaged that nothing can be told of what it held.
+    Unreadable,
+    /// The disk that this machine had in an earlier cluster.
+    Foreign,
 }
 
 impl Simulation {
@@ -161,7 +165,7 @@ impl Simulation {
         self.coverage.reach_if(!machine.disk.unflushed.is_empty(), Path::BatchesLost);
 
         machine.disk.lose_power(&mut self.dice);
-        self.members.note_durable(node, self.machine(node).disk.log_state().last.index);
+        self.note_synced(node);
         let members = &self.machines[node.site.index()];
         let down = members.iter().filter(|machine| machine.process.is_none()).count();
         self.coverage.reach_if(down > 1 && down == members.len() / 2 + 1, Path::MajorityRestarted);
@@ -171,7 +175,7 @@ impl Simulation {
         if self.machine(node).process.is_some() {
             return Ok(());
         }
-        self.tamper(node, disk);
+        self.tamper(node, disk)?;
         self.members.note_start(node);
         self.machine_mut(node).starts += 1;
         let clock = self.draw_clock();
@@ -181,10 +185,14 @@ impl Simulation {
         }
         self.open_store(node);
         let applied = saved_in(&self.machine(node).disk.store);
+        let mut tuning = self.mix.tuning.clone();
+        if self.mix.faults.long_logs > 0.0 && self.dice.chance(self.mix.faults.long_logs) {
+            tuning.log_bytes_max = Tuning::default().log_bytes_max;
+        }
         let setup = Setup {
             plan: self.mix.plan.clone(),
             node,
-            tuning: self.mix.tuning.clone(),
+            tuning,
             seed: self.dice.seed(),
             lost_members: self.machine(node).lost_members.clone(),
             accepted_loss: self.machine(node).accepted_loss,
@@ -201,37 +209,12 @@ impl Simulation {
         }
         let disk = &self.machine(node).disk;
         let mut inputs = vec![Input::FreeSpace(disk.free_bytes())];
-        inputs.extend(disk.set_aside.iter().map(|kept| match &kept.log {
-            Some(log) => Input::DataSetAside(LostLog::from(log.state().expect("memory does not fail"))),
-            None => Input::StoreSetAside,
-        }));
+        inputs.extend(disk.set_aside.iter().map(SetAside::input));
         for input in inputs {
             let (now, process) = (self.now, self.process(node));
             process.node.handle(process.clock.read(now), input).expect("these read no disk");
         }
         self.poll(node)
-    }
-
-    /// Swaps a stopped node's disk, unless nothing would be promised after that.
-    fn tamper(&mut self, node: NodeId, disk: Return) {
-        if disk == Return::Intact || !self.may_fault(node) {
-            return;
-        }
-        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
-        match disk {
-            Return::Intact => {}
-            Return::Old => machine.disk.restore(&mut self.dice),
-            Return::Torn => machine.disk.tear(&mut self.dice),
-            Return::Empty => machine.disk.wipe(),
-        }
-        tracing::info!("its disk is now {disk:?}: {:?}", machine.disk.log_state());
-        machine.damage = Some(disk);
-    }
-
-    /// Whether a fault of this disk would leave its site with a majority of sound ones.
-    pub(crate) fn may_fault(&self, node: NodeId) -> bool {
-        let members = &self.machines[node.site.index()];
-        self.machine(node).is_at_fault() || members.iter().filter(|it| it.is_at_fault()).count() < members.len() / 2
     }
 
     fn draw_clock(&mut self) -> Clock {

@@ -15,7 +15,7 @@
 //! | what a seed is | `mix`, `topology`, `dice` |
 //! | the world that a node meets | `simulation` (the event loop), `machine` with its `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `parties` send them |
-//! | trouble, and its end | `nemesis` draws `fault`s; `recovery` heals them |
+//! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
 //!
 //! Tests script rare cases on the same [`Simulation`], and the same checkers judge them.
@@ -28,11 +28,13 @@ mod dice;
 mod disk;
 mod divergence;
 mod fault;
+mod finale;
 mod history;
 mod machine;
 mod mix;
 mod nemesis;
 mod network;
+mod operator;
 mod parties;
 mod program;
 mod readers;
@@ -40,6 +42,7 @@ mod recovery;
 mod rot;
 mod runner;
 mod simulation;
+mod tampering;
 mod topology;
 mod trace;
 mod transfers;

@@ -10,11 +10,11 @@ use std::time::Duration;
 use tidemark_base::{NodeId, Tick};
 use tidemark_core::{AsideJob, DigestJob, DiskError, Input, LogIndex, Node, Output, Part, Remedy, Retention, View};
 
-use crate::check::{Concern, Violation, ensure};
+use crate::check::{Violation, ensure};
 use crate::clock::Clock;
 use crate::coverage::Path;
 use crate::disk::Disk;
-use crate::fault::Return;
+use crate::fault::{Fault, Return};
 use crate::program::STALLED;
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
@@ -38,6 +38,9 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// When it last was paused, or had a disk that was slow, hung or over its quota.
     pub was_slow_until: Duration,
+    /// Since when it has led with a hung disk, and since when it has been out of room, without an excuse.
+    pub hung_leader_since: Option<Duration>,
+    pub full_since: Option<Duration>,
     /// When it has swapped its store for a copy, and so skipped the outcomes in the log.
     pub stores_copied: Vec<Duration>,
     /// Of its tides, when it was last watched. Zero unless it led.
@@ -89,7 +92,7 @@ const SPINS_MAX: u32 = 2000;
 impl Machine {
     /// Whether its disk has lost or damaged anything that it has yet to get back.
     pub fn is_at_fault(&self) -> bool {
-        self.damage.is_some() || self.disk.rot.is_anywhere() || !self.disk.set_aside.is_empty()
+        self.damage.is_some() || self.disk.rot.is_anywhere() || self.disk.is_rebuilding
     }
 }
 
@@ -191,18 +194,22 @@ impl Simulation {
     /// Ends a run of the node as the server would. Only a disk that really is at fault may be found corrupt.
     pub(crate) fn disk_failed(&mut self, node: NodeId, error: &DiskError) -> Result<(), Violation> {
         let remedy = Remedy::of(error, Part::Everything, self.placement().nodes(node.site).len());
-        if remedy != Remedy::SetAside(Part::Everything) || !self.machine(node).disk.rot.is_in_log() {
-            return Err(Violation::new(
-                Concern::Stopped,
-                format!("{} stopped on a sound disk: {error}", self.name(node)),
-            ));
+        let disk = &self.machine(node).disk;
+        let is_at_fault = match error {
+            DiskError::Corrupt(_) => disk.rot.is_in_log(),
+            DiskError::Foreign(_) => disk.is_foreign,
+            DiskError::NeedsReopen(_) => true,
+            DiskError::Full(_) | DiskError::Failed(_) => false,
+        };
+        ensure!(is_at_fault && remedy != Remedy::Stop, Stopped, "{} stopped on a sound disk: {error}", self.name(node));
+        tracing::info!("{remedy:?}, since {error}");
+        self.inject(Fault::Kill(node))?;
+        if remedy == Remedy::SetAside(Part::Everything) {
+            self.coverage.reach(Path::EverythingSetAside);
+            let machine = self.machine_mut(node);
+            machine.disk.set_everything_aside(true);
+            machine.damage.get_or_insert(Return::Empty);
         }
-        self.crash(node);
-        tracing::info!("sets everything aside: {error}");
-        self.coverage.reach(Path::EverythingSetAside);
-        let machine = self.machine_mut(node);
-        machine.disk.set_everything_aside();
-        machine.damage = Some(Return::Empty);
         self.start(node, Return::Intact)
     }
 

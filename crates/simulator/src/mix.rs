@@ -19,6 +19,8 @@ pub struct Mix {
     pub tuning: Tuning,
     /// How long work and faults are drawn for.
     pub length: Duration,
+    /// The room on each disk, if that is limited.
+    pub disk_bytes: Option<u64>,
     pub(crate) habits: Habits,
     pub(crate) faults: Faults,
     pub(crate) weather: Weather,
@@ -51,6 +53,7 @@ impl Mix {
             plan: Arc::new(plan),
             tuning: Tuning::default(),
             length: Duration::ZERO,
+            disk_bytes: None,
             habits: Habits::default(),
             faults: Faults::default(),
             weather: Weather::default(),
@@ -80,6 +83,7 @@ impl Mix {
         let mut mix = Self {
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
+            disk_bytes: None,
             habits: Habits::draw(dice),
             faults: draw_faults(dice),
             weather: draw_weather(dice),
@@ -133,14 +137,33 @@ impl Mix {
 
     fn arrange_disks(&mut self, dice: &mut Dice) {
         use Kind::*;
-        let of_disks = [OldDisk, EmptyDisk, TornLog, DamagedStore, DamagedLog, DiskHang, Quota, WriteError, DiskFull];
+        let losses = [OldDisk, EmptyDisk, TornLog, DamagedStore, DamagedLog, UnreadableLog, ForeignDisk];
+        let plots = [Replacements, DamagedLeader, LateSnapshot, LateSnapshot, HalfFilled];
+        let of_disks = [&losses[..], &plots, &[DiskHang, LongHang, Quota, WriteError, DiskFull]].concat();
         let others = [Crash, SitePower, Pause, NodeCut, Ambush, SlowDisk, HandOver, GracefulStop];
-        self.faults.kinds = [vec![dice.pick(&of_disks)], dice.some(&of_disks, 0.4), dice.some(&others, 0.25)].concat();
+        let share = dice.pick(&[0.1, 0.4]);
+        self.faults.kinds =
+            [vec![dice.pick(&of_disks); 2], dice.some(&of_disks, share), dice.some(&others, 0.25)].concat();
         self.length = dice.millis(8000..=14_000);
         (self.faults.gap_max, self.faults.length_max) = (dice.millis(400..=3000), dice.millis(500..=4000));
         self.faults.spite = dice.pick(&[0.0, 0.0, 0.05, 0.2]);
         self.tuning.log_bytes_max = dice.pick(&[1000, 1000, 20_000, self.tuning.log_bytes_max]);
         self.tuning.flush_bytes = dice.pick(&[1000, 1000, 30_000]);
+        (self.faults.may_exceed_minority, self.faults.has_finale) = (dice.chance(0.6), true);
+        self.faults.long_logs = dice.pick(&[0.0, 0.4]);
+        if self.faults.kinds[0] == LateSnapshot {
+            (self.tuning.log_bytes_max, self.tuning.flush_bytes, self.faults.long_logs) = (1000, 1000, 0.5);
+        }
+        if dice.chance(0.5) {
+            self.weather = Weather::default();
+        }
+        if dice.chance(0.15) {
+            // Room for what is kept for a member that is down, but not for one that is there and does not catch up.
+            (self.disk_bytes, self.tuning.reserve_bytes) = (Some(250_000), 25_000);
+            (self.tuning.log_bytes_max, self.tuning.flush_bytes, self.faults.long_logs) = (60_000, 60_000, 0.0);
+            self.faults.kinds = vec![LongHang, LongHang, dice.pick(&of_disks)];
+            (self.faults.gap_max, self.faults.length_max) = (Duration::from_secs(9), Duration::from_secs(4));
+        }
     }
 
     fn arrange_restarts(&mut self, dice: &mut Dice) {
@@ -205,6 +228,9 @@ fn draw_faults(dice: &mut Dice) -> Faults {
         length_max: Duration::from_millis(dice.pick(&[600, 2000, 2000, 6000])),
         spite: if share > 0.0 { dice.pick(&[0.0, 0.0, 0.05, 0.3]) } else { 0.0 },
         scrubbing: dice.pick(&[0.0, 0.01, 0.1]),
+        may_exceed_minority: false,
+        has_finale: false,
+        long_logs: 0.0,
         wall_skew_max: Duration::from_millis(dice.pick(&[0, 0, 5, 200])),
         wall_jumps: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.05, 0.3]),
         drift_ppm_max: dice.pick(&[0, 0, 100, 5000]),

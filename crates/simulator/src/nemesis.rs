@@ -26,6 +26,12 @@ pub struct Faults {
     pub spite: f64,
     /// The chance, ten times a second, that the scrubber comes to a damaged part of a disk.
     pub scrubbing: f64,
+    /// Whether more than a minority of a site's disks may be at fault at once. See `tampering.rs`.
+    pub may_exceed_minority: bool,
+    /// Whether the run ends with one of the faults in `finale.rs`.
+    pub has_finale: bool,
+    /// The chance that a node starts with the usual length of log, whatever the others keep.
+    pub long_logs: f64,
     pub wall_skew_max: Duration,
     /// The chance that a node starts with its wall clock far off.
     pub wall_jumps: f64,
@@ -56,10 +62,22 @@ pub enum Kind {
     Quota,
     /// One kind of write, or the sending of snapshots, hangs on one disk.
     DiskHang,
+    /// The log or the store hangs for longer than the site may wait for it.
+    LongHang,
     WriteError,
     TornLog,
     DamagedStore,
     DamagedLog,
+    UnreadableLog,
+    ForeignDisk,
+    /// One disk is damaged unnoticed, and the other members' are replaced one after another.
+    Replacements,
+    /// A member falls behind, another restarts, and the leader's disk is damaged.
+    DamagedLeader,
+    /// A member falls behind, and the source of its snapshot hangs or is cut off.
+    LateSnapshot,
+    /// A member falls behind and another is emptied. While they catch up, the leader's log is damaged and it restarts.
+    HalfFilled,
     /// A node is wrongly told that another's connection has closed.
     FalseAlarm,
     /// Only in the seeds that have wrong wall clocks anyway, as it blunts the check of reported lags.
@@ -92,6 +110,7 @@ impl Kind {
         Self::TornLog,
         Self::DamagedStore,
         Self::DamagedLog,
+        Self::UnreadableLog,
         Self::FalseAlarm,
         Self::ClockJump,
         Self::HandOver,
@@ -156,7 +175,14 @@ impl Simulation {
             | Kind::WriteError
             | Kind::TornLog
             | Kind::DamagedStore
-            | Kind::DamagedLog) => self.trouble_disk(kind, node, length)?,
+            | Kind::DamagedLog
+            | Kind::UnreadableLog
+            | Kind::ForeignDisk
+            | Kind::Replacements
+            | Kind::DamagedLeader
+            | Kind::LateSnapshot
+            | Kind::HalfFilled
+            | Kind::LongHang) => self.trouble_disk(kind, node, length)?,
             Kind::FalseAlarm => self.assign(anyone, Duration::ZERO, Task::Input(Input::Disconnected(node))),
             Kind::ClockJump if self.mix.faults.wall_jumps > 0.0 => self.inject(Fault::ClockJump(node))?,
             Kind::ClockJump => {}
@@ -212,6 +238,10 @@ impl Simulation {
                 let kind = self.dice.pick(&WRITE_KINDS);
                 self.during(2 * length, Fault::Hang(node, kind, true), Fault::Hang(node, kind, false));
             }
+            Kind::LongHang => {
+                let (kind, length) = (self.dice.pick(&WRITE_KINDS[..2]), self.dice.millis(3000..=9000));
+                self.during(length, Fault::Hang(node, kind, true), Fault::Hang(node, kind, false));
+            }
             Kind::WriteError => {
                 let kind = self.dice.pick(&WRITE_KINDS);
                 self.during(length, Fault::FailWrite(node, kind), Fault::Start(node, Return::Intact));
@@ -223,9 +253,70 @@ impl Simulation {
                 self.during(4 * length, Fault::Damage(node, harm), Fault::EmptyCache(node));
             }
             Kind::DamagedLog => self.inject(Fault::Damage(node, Harm::LogEntry))?,
+            Kind::UnreadableLog => self.restart(node, Duration::ZERO, length, Return::Unreadable),
+            Kind::ForeignDisk => self.restart(node, Duration::ZERO, length, Return::Foreign),
+            Kind::Replacements => {
+                let harm = self.dice.pick(&[Harm::CachedBlock, Harm::LogEntry]);
+                self.inject(Fault::Damage(node, harm))?;
+                let others = self.members_of(&[node.site]).into_iter().filter(|&other| other != node);
+                (0..)
+                    .zip(others)
+                    .for_each(|(turn, other)| self.restart(other, turn * length, length / 8, Return::Empty));
+            }
+            Kind::DamagedLeader | Kind::LateSnapshot | Kind::HalfFilled => {
+                self.trouble_catching_up(kind, node.site, length)
+            }
             _ => unreachable!("{kind:?} is not a fault of a disk"),
         }
         Ok(())
+    }
+
+    /// Keeps some followers away until the log has been trimmed past them, and strikes as they return.
+    fn trouble_catching_up(&mut self, kind: Kind, site: SiteId, length: Duration) {
+        let mut members = self.members_of(&[site]);
+        let Some(leader) = self.leader(site).filter(|_| members.len() > 1) else { return };
+        members.retain(|&member| member != leader);
+        self.dice.shuffle(&mut members);
+        let (behind, current) = members.split_at(members.len() / 2);
+        let away = self.dice.millis(1200..=2500);
+        self.cut((self.members_of(&[site]), behind.to_vec()), Duration::ZERO, away);
+        match kind {
+            Kind::LateSnapshot => {}
+            Kind::HalfFilled => {
+                current.iter().for_each(|&node| self.restart(node, away, Duration::ZERO, Return::Empty));
+                behind.iter().for_each(|&node| self.restart(node, away, Duration::ZERO, Return::Intact));
+            }
+            _ => {
+                let harm = self.dice.pick(&[Harm::Block, Harm::CachedBlock, Harm::LogEntry]);
+                self.schedule(away, Event::Fault(Fault::Damage(leader, harm)));
+                current.iter().for_each(|&node| self.restart(node, away, length / 8, Return::Intact));
+            }
+        }
+    }
+
+    /// `source` has just been asked for a snapshot. Its disk may hang, or it may lose its lead while the transfer waits.
+    pub(crate) fn tempt_fate_of_source(&mut self, source: NodeId) {
+        if self.is_healed || !self.mix.faults.kinds.contains(&Kind::LateSnapshot) {
+            return;
+        }
+        let length = self.dice.millis(700..=2000);
+        match self.dice.below(8) {
+            0 => self.during(length, Fault::HangSnapshots(source, true), Fault::HangSnapshots(source, false)),
+            1..=4 => self.cut((vec![source], self.members_of(&[source.site])), Duration::ZERO, length),
+            _ => {}
+        }
+    }
+
+    /// `node` has just written to a disk that was emptied, and may have only part of the log.
+    pub(crate) fn tempt_fate_while_filling(&mut self, node: NodeId) {
+        if !self.is_healed
+            && self.mix.faults.kinds.contains(&Kind::HalfFilled)
+            && let Some(leader) = self.leader(node.site)
+            && self.dice.chance(0.3)
+        {
+            self.schedule(Duration::ZERO, Event::Fault(Fault::Damage(leader, Harm::LogEntry)));
+            self.restart(leader, Duration::ZERO, Duration::ZERO, Return::Intact);
+        }
     }
 
     fn draw_length(&mut self) -> Duration {

@@ -15,8 +15,8 @@ use crate::simulation::Simulation;
 use crate::workload::{create_or_drop, named_beside};
 
 /// For each step of getting well. A site that was left behind is taken back slowly, so this is generous.
-const PATIENCE: Duration = Duration::from_secs(60);
-const RETRY: Duration = Duration::from_millis(200);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const RETRY: Duration = Duration::from_millis(200);
 
 impl Simulation {
     /// Ends every fault, and the drawing of faults and of work.
@@ -50,7 +50,10 @@ impl Simulation {
         self.eventually(|simulation| {
             let complaint = |node| match simulation.status(node) {
                 Some(status) => {
-                    unrest(&status).or(simulation.machine(node).is_at_fault().then(|| "has damage left".into()))
+                    let (machine, kept) = (simulation.machine(node), &simulation.machine(node).disk.set_aside);
+                    // Another cluster's data is left for the operator, and with it whatever was set aside beside it.
+                    let has_damage = machine.is_at_fault() || !kept.is_empty() && !kept.iter().any(|it| it.is_foreign);
+                    unrest(&status).or(has_damage.then(|| "has damage left".into()))
                 }
                 None => Some("is down".into()),
             };
@@ -59,11 +62,24 @@ impl Simulation {
         })
     }
 
+    /// Runs until every node serves.
+    pub(crate) fn settle_sites(&mut self) -> Result<(), Violation> {
+        self.eventually(|simulation| {
+            let is_idle = |&node: &NodeId| simulation.status(node).is_none_or(|status| !status.serving);
+            Ok(simulation
+                .nodes()
+                .into_iter()
+                .find(is_idle)
+                .map(|node| format!("{} does not serve", simulation.name(node))))
+        })
+    }
+
     pub(crate) fn recover(&mut self) -> Result<(), Violation> {
         self.heal()?;
         for id in self.history.submissions.keys().copied().collect::<Vec<_>>() {
             self.await_outcome(id)?;
         }
+        std::mem::take(&mut self.majority_at_fault).into_iter().try_for_each(|site| self.attend(site))?;
         self.settle()?;
         self.write_everywhere()?;
         self.contend()?;

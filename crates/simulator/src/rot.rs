@@ -20,6 +20,7 @@ use crate::check::Violation;
 use crate::coverage::Path;
 use crate::machine::Task;
 use crate::simulation::Simulation;
+use crate::tampering::Loss;
 
 const BLOCKS: u64 = 16;
 
@@ -47,6 +48,8 @@ pub struct StoreRot {
     blocks: BTreeSet<u64>,
     cached: BTreeSet<u64>,
     is_in_manifest: bool,
+    /// Whether it came in a snapshot.
+    is_copied: bool,
     /// Whether a read has failed that the node has yet to be told of.
     has_unreported: bool,
 }
@@ -75,6 +78,23 @@ impl Rot {
         store.is_in_manifest || !store.blocks.is_empty()
     }
 
+    /// Whether all the damage to the store is behind sound copies in the cache.
+    #[cfg(debug_assertions)]
+    pub fn is_hidden_by_cache(&self) -> bool {
+        let store = lock(&self.store);
+        !store.is_in_manifest && store.blocks == store.cached
+    }
+
+    /// The damage that a copy of the store's files would have.
+    pub fn of_store_files(&self) -> StoreRot {
+        let blocks = lock(&self.store).blocks.clone();
+        StoreRot { is_copied: !blocks.is_empty(), blocks, ..StoreRot::default() }
+    }
+
+    pub fn is_copied(&self) -> bool {
+        lock(&self.store).is_copied
+    }
+
     pub fn empty_cache(&self) {
         lock(&self.store).cached.clear();
     }
@@ -93,7 +113,7 @@ impl Rot {
 impl Simulation {
     /// Does nothing if nothing would be promised afterwards.
     pub(crate) fn damage(&mut self, node: NodeId, harm: Harm) {
-        if !self.may_fault(node) {
+        if !self.allow_fault(node, if harm == Harm::LogEntry { Loss::Log } else { Loss::Store }) {
             return;
         }
         let disk = &self.machines[node.site.index()][usize::from(node.member)].disk;

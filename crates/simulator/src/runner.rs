@@ -1,6 +1,5 @@
 //! Runs seeds: one, or many on several threads.
 
-use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -46,7 +45,7 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
 }
 
 /// Stops early once `failures_max` seeds have failed.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, failures_max: usize) -> Summary {
+pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, threads: usize, failures_max: usize) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let lock = || shared.lock().expect("panics are caught");
     let next = || {

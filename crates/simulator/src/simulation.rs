@@ -1,12 +1,12 @@
 //! The event loop. Events happen one at a time, in the order of their true times, and ties in the order of their making.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
-use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId};
+use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId, Tick};
 use tidemark_core::{HardState, Input, Message, Party, Role, Status};
 
 use crate::check::{self, Members, Violation};
@@ -37,6 +37,10 @@ pub struct Simulation {
     pub(crate) has_changed_rows: bool,
     /// The furthest that any wall clock has been from the truth.
     pub(crate) wall_error_max: Duration,
+    /// The sites in which more than a minority of the disks has been at fault at once, since all were last well.
+    pub(crate) majority_at_fault: BTreeSet<SiteId>,
+    /// The machines of a cluster that was made from the same file, once a foreign disk has been wanted.
+    pub(crate) earlier_cluster: Option<Vec<Vec<Machine>>>,
     events: BTreeMap<(Duration, u64), Box<Event>>,
     events_made: u64,
     hasher: FxHasher,
@@ -77,6 +81,11 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 impl Simulation {
     /// Starts every node on an empty disk, and with them the mix's workload and faults, if it has any.
     pub fn new(mix: Mix, seed: u64) -> Result<Self, Violation> {
+        Self::founded_at(mix, seed, None)
+    }
+
+    /// As [`Self::new`], with every wall clock set to `wall` if that is given.
+    pub(crate) fn founded_at(mix: Mix, seed: u64, wall: Option<Tick>) -> Result<Self, Violation> {
         let placement = &mix.plan.placement;
         let mut simulation = Self {
             now: Duration::ZERO,
@@ -93,6 +102,8 @@ impl Simulation {
             is_healed: false,
             has_changed_rows: false,
             wall_error_max: Duration::ZERO,
+            majority_at_fault: BTreeSet::new(),
+            earlier_cluster: None,
             events: BTreeMap::new(),
             events_made: 0,
             hasher: FxHasher::default(),
@@ -100,6 +111,8 @@ impl Simulation {
         };
         simulation.network.weather = simulation.mix.weather;
         for node in simulation.nodes() {
+            simulation.machine_mut(node).disk.capacity_bytes = simulation.mix.disk_bytes;
+            wall.map_or(Ok(()), |wall| simulation.inject(Fault::SetWallClock(node, wall)))?;
             simulation.inject(Fault::Start(node, Return::Intact))?;
         }
         simulation.schedule(Duration::ZERO, Event::DrawWork);
@@ -135,6 +148,9 @@ impl Simulation {
         let recovery = self.recover();
         check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?;
         recovery?;
+        if self.mix.faults.has_finale {
+            self.play_finale()?;
+        }
         let trace_hash = self.hasher.finish();
         Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
     }
@@ -241,7 +257,10 @@ impl Simulation {
         if self.machine(node).disk.rot.is_anywhere() && self.dice.chance(chance) {
             self.inject(Fault::Scrub(node))?;
         }
-        Ok(())
+        if !self.is_healed && !self.machines[node.site.index()].iter().any(Machine::is_at_fault) {
+            self.majority_at_fault.remove(&node.site);
+        }
+        self.check_hung_disk_is_borne(node)
     }
 
     fn watch(&mut self) -> Result<(), Violation> {

@@ -9,6 +9,7 @@ use tidemark_core::{Input, MemoryStore, SnapshotEvent, SnapshotId, SnapshotPoint
 use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
 use crate::machine::Task;
+use crate::rot::{Rot, StoreRot};
 use crate::simulation::Simulation;
 
 pub struct Transfer {
@@ -21,14 +22,20 @@ pub struct Transfer {
     stage: Stage,
 }
 
+pub struct Snapshot {
+    pub store: MemoryStore,
+    /// None, unless the check of the source's files has been fooled.
+    pub rot: StoreRot,
+}
+
 enum Stage {
     Asking,
     Sending {
-        copy: MemoryStore,
+        copy: Snapshot,
         chunks_left: u64,
     },
-    Checking(MemoryStore),
-    Staged(MemoryStore),
+    Checking(Snapshot),
+    Staged(Snapshot),
     /// The source's disk never answers, and the connection stays up.
     Hung,
 }
@@ -42,6 +49,7 @@ impl Simulation {
         ensure!(!is_busy, Contract, "{} asked for a snapshot while it was fetching another", self.name(node));
         self.coverage.reach_if(self.leader(node.site) != Some(source), Path::SnapshotFromFollower);
         let pace = Duration::from_millis(self.dice.pick(&[3, 30, 200, 500]));
+        self.tempt_fate_of_source(source);
         let source_start = self.machine(source).starts;
         self.continue_transfer(node, Transfer { id, source, source_start, pace, stage: Stage::Asking });
         Ok(())
@@ -52,7 +60,7 @@ impl Simulation {
         self.process(node).transfer.take_if(|transfer| transfer.id == id);
     }
 
-    pub(crate) fn take_staged(&mut self, node: NodeId, id: SnapshotId) -> Result<MemoryStore, Violation> {
+    pub(crate) fn take_staged(&mut self, node: NodeId, id: SnapshotId) -> Result<Snapshot, Violation> {
         match self.process(node).transfer.take_if(|transfer| transfer.id == id) {
             Some(Transfer { stage: Stage::Staged(copy), .. }) => Ok(copy),
             _ => Err(Violation::new(Concern::Contract, format!("{} installs no staged snapshot", self.name(node)))),
@@ -69,7 +77,7 @@ impl Simulation {
         let is_stalled = is_cut || process.is_some_and(|process| process.backlog.is_some());
         let (stage, event) = match transfer.stage {
             Stage::Checking(copy) => {
-                let point = SnapshotPoint::of(&copy).expect("memory does not fail");
+                let point = SnapshotPoint::of(&copy.store).expect("memory does not fail");
                 (Stage::Staged(copy), Some(SnapshotEvent::Staged(point)))
             }
             Stage::Staged(_) => unreachable!("a staged snapshot takes no more steps"),
@@ -80,13 +88,13 @@ impl Simulation {
                 (Stage::Hung, None)
             }
             Stage::Hung => (Stage::Hung, None),
-            Stage::Asking if machine.disk.rot.is_in_store() => {
+            Stage::Asking if fails_check(&machine.disk.rot) => {
                 self.perform(source, Task::ReportDamage { generation: machine.disk.generation })?;
                 self.coverage.reach(Path::SnapshotDamaged);
                 return self.input(node, Input::Snapshot(id, SnapshotEvent::Failed));
             }
             Stage::Asking => {
-                let copy = (*machine.disk.store).clone();
+                let copy = Snapshot { store: (*machine.disk.store).clone(), rot: machine.disk.rot.of_store_files() };
                 (Stage::Sending { copy, chunks_left: self.dice.within(0..=5) }, Some(SnapshotEvent::Progress))
             }
             Stage::Sending { copy, chunks_left: 0 } => (Stage::Checking(copy), Some(SnapshotEvent::Received)),
@@ -106,4 +114,13 @@ impl Simulation {
         }
         self.process(node).transfer = Some(transfer);
     }
+}
+
+/// The store compares each file that it sends with its checksum.
+fn fails_check(rot: &Rot) -> bool {
+    #[cfg(debug_assertions)]
+    if tidemark_core::Mistake::CheckSnapshotInCache.is_planted() && rot.is_hidden_by_cache() {
+        return false;
+    }
+    rot.is_in_store()
 }

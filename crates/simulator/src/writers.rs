@@ -2,17 +2,20 @@
 //! hung, out of room or failing while the others go on.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position};
-use tidemark_core::{Apply, Batch, Input, LogIndex, LogWrite, MemoryStore, Part, Replacement, Retention, WriteKind};
+use tidemark_core::{Apply, Batch, DiskError, Input, LogIndex, LogWrite, Part, Replacement, Retention, WriteKind};
 
-use crate::check::{Concern, Violation};
+use crate::check::{Concern, Violation, ensure};
 use crate::coverage::Path;
 use crate::disk::saved_in;
 use crate::fault::{Fault, Return};
 use crate::machine::Task;
+use crate::program::receipt_id;
 use crate::simulation::Simulation;
+use crate::transfers::Snapshot;
 
 /// How often a write that is hung or has no room is looked at again.
 const RETRY: Duration = Duration::from_millis(100);
@@ -31,6 +34,7 @@ pub struct Writers {
     has_missed_batch: bool,
     /// Whether the store has been hung or out of room since it last had nothing to do.
     pub is_store_held_up: bool,
+    needs_reopening: bool,
     /// Whether the view was withdrawn and none has been published since.
     pub has_withdrawn: bool,
 }
@@ -50,7 +54,7 @@ enum StoreJob {
     Write(Apply),
     /// The batch has been written, and all but its index taken out.
     Publish(Apply),
-    Install(MemoryStore),
+    Install(Snapshot),
     ReplaceDamaged,
     DeleteSetAside(Part),
 }
@@ -145,13 +149,20 @@ impl Simulation {
         if is_hung || disk.over_quota.contains(&kind) {
             self.coverage.reach(if is_hung { Path::WriteHung } else { Path::WriteRefused });
             self.process(node).writers.is_store_held_up |= kind == WriteKind::Store;
+            // RocksDB does not go on by itself after some of these errors.
+            let is_fatal = !is_hung && kind != WriteKind::Log && self.dice.chance(0.02);
+            self.process(node).writers.needs_reopening |= is_fatal;
             self.assign(node, RETRY, Task::Write(write));
             return if is_hung { Ok(()) } else { self.input(node, Input::NoRoom(kind)) };
+        }
+        if kind != WriteKind::Log && self.process(node).writers.needs_reopening {
+            return self.disk_failed(node, &DiskError::NeedsReopen("its quota was exceeded".into()));
         }
         match write {
             Write::Log(number) => self.synced(node, number),
             Write::Store => self.work_on_store(node),
             Write::Flush { number, through, generation } => {
+                let disk = &mut self.machine_mut(node).disk;
                 if generation == disk.generation {
                     disk.flush_through(through);
                 }
@@ -179,7 +190,10 @@ impl Simulation {
         disk.sync_through(number);
         let is_mended = was_damaged && !disk.rot.is_in_log();
         self.coverage.reach_if(is_mended, Path::DamagedLogTrimmed);
-        self.members.note_durable(node, self.machine(node).disk.log_state().last.index);
+        self.note_synced(node);
+        if self.machine(node).damage == Some(Return::Empty) && self.machine(node).disk.log_state().last.index.0 > 0 {
+            self.tempt_fate_while_filling(node);
+        }
         self.process(node).writers.is_syncing = false;
         self.start_sync(node);
         self.input(node, Input::LogSynced(number))
@@ -236,7 +250,12 @@ impl Simulation {
         let applied = apply.batch.applied;
         // Its entries are committed, and their outcomes are given out, whether or not it is written.
         let before = std::mem::replace(&mut self.process(node).writers.applied, applied);
-        self.check_applied(node, before, applied, apply.view.is_some())?;
+        // Until it finds out, a node with another cluster's disk may apply that cluster's entries. It may not serve them.
+        if self.machine(node).disk.is_foreign && apply.view.is_none() {
+            apply.batch.versions.retain(|(key, _)| receipt_id(key).is_none());
+        } else {
+            self.check_applied(node, before, applied, apply.view.is_some())?;
+        }
         let is_damaged = self.machine(node).disk.rot.is_in_store();
         if self.process(node).writers.has_missed_batch || is_damaged && self.dice.chance(COMPACTION_MEETS_DAMAGE) {
             self.coverage.reach(Path::WriteMetDamage);
@@ -266,6 +285,8 @@ impl Simulation {
 
     fn publish(&mut self, node: NodeId, Apply { batch, view, outcomes }: Apply) -> Result<Input, Violation> {
         if view.is_some() {
+            let is_copied = self.machine(node).disk.rot.is_copied();
+            ensure!(!is_copied, Durability, "{} serves from a copy of another's damaged store", self.name(node));
             let process = self.process(node);
             let served = std::mem::replace(&mut process.writers.served, batch.applied);
             process.writers.has_withdrawn = false;
@@ -279,8 +300,12 @@ impl Simulation {
             } else if self.dice.chance(0.03) {
                 self.process(node).older_view = older;
             }
-            let damage = self.machine_mut(node).damage.take();
+            self.machine_mut(node).disk.is_rebuilding = false;
+            // A restart could not yet tell that the disk has caught up, until the log has recorded that.
+            let is_recorded = self.machine(node).disk.log_state().recovery.is_complete;
+            let damage = self.machine_mut(node).damage.take_if(|_| is_recorded);
             self.coverage.reach_if(damage == Some(Return::Old), Path::OldDiskCaughtUp);
+            self.coverage.reach_if(damage == Some(Return::Foreign), Path::ForeignDiskCaughtUp);
             self.coverage.reach_if(damage == Some(Return::Torn), Path::TornLogCaughtUp);
             self.coverage.reach_if(damage == Some(Return::Empty), Path::EmptyDiskCaughtUp);
         }
@@ -289,16 +314,21 @@ impl Simulation {
     }
 
     /// Installs a snapshot, or else sets the store aside.
-    fn swap_store(&mut self, node: NodeId, snapshot: Option<MemoryStore>) -> Input {
-        let applied = snapshot.as_ref().map_or(LogIndex(0), saved_in);
+    fn swap_store(&mut self, node: NodeId, snapshot: Option<Snapshot>) -> Input {
+        let applied = snapshot.as_ref().map_or(LogIndex(0), |snapshot| saved_in(&snapshot.store));
         tracing::info!("replaces its store with one that is applied to {}", applied.0);
         self.coverage.reach(if snapshot.is_some() { Path::StoreCopied } else { Path::StoreSetAside });
         let is_behind_log = snapshot.is_some() && applied < self.machine(node).disk.log_state().last.index;
         self.coverage.reach_if(is_behind_log, Path::SnapshotBehindLog);
-        self.members.note_durable(node, applied);
+        if !self.machine(node).disk.is_foreign {
+            self.members.note_durable(node, applied);
+        }
         let (now, machine) = (self.now, self.machine_mut(node));
         match snapshot {
-            Some(store) => machine.disk.install(store),
+            Some(Snapshot { store, rot }) => {
+                machine.disk.install(store);
+                machine.disk.rot.store = Arc::new(rot.into());
+            }
             None => machine.disk.set_store_aside(),
         }
         machine.stores_copied.push(now);

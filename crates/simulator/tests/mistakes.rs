@@ -2,10 +2,13 @@
 #![cfg(debug_assertions)]
 
 use tidemark_core::Mistake;
-use tidemark_simulator::Concern::{self, Durability, Feed, Membership, Serializability, Versions};
-use tidemark_simulator::run_seed;
+use tidemark_simulator::Concern::{
+    self, Availability, Durability, Feed, Membership, Progress, Serializability, Versions,
+};
+use tidemark_simulator::{Mix, run_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
+const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
 
 #[test]
 fn ignoring_a_fence_is_caught() {
@@ -57,9 +60,92 @@ fn a_reseed_that_drops_the_rest_of_a_row_is_caught() {
     check(Mistake::ReseedStopsInsideRow, WRONG_ANSWERS);
 }
 
-/// Some seed among the first few hundred must fail for one of `concerns`, and pass without the mistake.
+/// The defects of disks and restarts that once got past every seed. Only the seeds that are about disks are tried.
+mod disks {
+    use super::*;
+
+    #[test]
+    fn going_on_from_before_a_late_snapshot_is_caught() {
+        check_among_disk_seeds(Mistake::InstallLateSnapshot, &[Serializability, Versions, Feed, Durability]);
+    }
+
+    #[test]
+    fn copying_damage_that_a_cache_hides_is_caught() {
+        check_among_disk_seeds(Mistake::CheckSnapshotInCache, &[Durability]);
+    }
+
+    #[test]
+    fn going_on_from_a_half_filled_log_is_caught() {
+        check_among_disk_seeds(Mistake::TrustHalfFilledLog, LOST_WRITES);
+    }
+
+    #[test]
+    fn overlooking_the_trace_of_a_commit_is_caught() {
+        check_among_disk_seeds(Mistake::ForgetWhatWasCommitted, LOST_WRITES);
+    }
+
+    #[test]
+    fn trusting_a_lost_member_is_caught() {
+        check_among_disk_seeds(Mistake::TrustLostMember, LOST_WRITES);
+    }
+
+    #[test]
+    fn joining_with_an_earlier_clusters_disk_is_caught() {
+        check_among_disk_seeds(Mistake::JoinWithForeignDisk, LOST_WRITES);
+    }
+
+    #[test]
+    fn starting_afresh_after_losing_every_disk_is_caught() {
+        check_among_disk_seeds(Mistake::StartAfreshUnasked, &[Durability]);
+    }
+
+    #[test]
+    fn deleting_damaged_data_too_soon_is_caught() {
+        check_among_disk_seeds(Mistake::DeleteSetAsideEarly, &[Durability]);
+    }
+
+    #[test]
+    fn asking_only_a_damaged_leader_for_a_snapshot_is_caught() {
+        check_among_disk_seeds(Mistake::AskOnlyLeaderForSnapshot, &[Progress]);
+    }
+
+    #[test]
+    fn waiting_for_ever_for_a_snapshot_is_caught() {
+        check_among_disk_seeds(Mistake::WaitForSnapshotForever, &[Progress]);
+    }
+
+    #[test]
+    fn leaving_nobody_to_elect_beside_a_damaged_store_is_caught() {
+        check_among_disk_seeds(Mistake::WaitForSuccessorWhenDamaged, &[Progress]);
+    }
+
+    #[test]
+    fn filling_disks_with_log_for_a_hung_member_is_caught() {
+        check_among_disk_seeds(Mistake::KeepLogRegardlessOfRoom, &[Availability]);
+    }
+
+    #[test]
+    fn leading_with_a_hung_store_is_caught() {
+        check_among_disk_seeds(Mistake::OverlookHungStore, &[Availability]);
+    }
+
+    #[test]
+    fn stopping_a_site_by_a_graceful_restart_beside_a_dead_node_is_caught() {
+        check_among_disk_seeds(Mistake::IgnoreGracefulStop, &[Progress]);
+    }
+
+    fn check_among_disk_seeds(mistake: Mistake, concerns: &[Concern]) {
+        check_among((0..).filter(|&seed| Mix::is_about_disks(seed)), mistake, concerns);
+    }
+}
+
 fn check(mistake: Mistake, concerns: &[Concern]) {
-    let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());
+    check_among(0.., mistake, concerns);
+}
+
+/// One of the first few hundred `seeds` must fail for one of `concerns`, and pass without the mistake.
+fn check_among(seeds: impl Iterator<Item = u64>, mistake: Mistake, concerns: &[Concern]) {
+    let mut failures = seeds.take(300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());
     let caught = failures.find(|failure| concerns.contains(&failure.violation.concern)).expect("nothing caught it");
     println!("{mistake:?} is caught by {caught}");
     run_seed(caught.seed).unwrap();

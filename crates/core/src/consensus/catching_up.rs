@@ -22,6 +22,8 @@ pub(crate) struct StoreCondition {
     pub offers: Option<LogIndex>,
     /// The committed entry that a snapshot for it must reach, if it needs one.
     pub needs: Option<EntryId>,
+    /// Whether its log ends before the leader's begins, so that it can acknowledge nothing until it has that snapshot.
+    pub is_behind_leader: bool,
     /// For how long it has been writing one batch that another member has finished.
     pub stalled_for: Duration,
 }
@@ -30,8 +32,12 @@ impl Consensus {
     /// The entry that a snapshot must reach, if a store that has `applied` this much can go no further from the log:
     /// either because the leader's log starts too late for this node's, or because this node's does for its store.
     pub fn snapshot_needed(&self, applied: LogIndex) -> Option<EntryId> {
-        let for_log = self.leader_base.filter(|base| base.index.0 > self.raft.raft.raft_log.committed);
-        for_log.or(Some(self.log_readable_after())).filter(|entry| entry.index > applied)
+        self.missed_base().or(Some(self.log_readable_after())).filter(|entry| entry.index > applied)
+    }
+
+    /// Where the leader's log starts, if this node's ends before that.
+    pub fn missed_base(&self) -> Option<EntryId> {
+        self.leader_base.filter(|base| base.index.0 > self.raft.raft.raft_log.committed)
     }
 
     /// A store can catch up from this node's log if it has applied this entry.
@@ -108,6 +114,10 @@ impl Consensus {
         self.handle_raft(member, RaftMessage::empty_append(term, base));
         if self.leader() == Some(member) {
             self.leader_base = Some(base);
+            // A node that has missed the group's very first entries does not know its id, and could trust no snapshot.
+            if let Some(log_id) = self.members.condition(member).and_then(|it| it.report.state.log_id) {
+                let _ = self.recovery.identify(log_id);
+            }
         }
     }
 }

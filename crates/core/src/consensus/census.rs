@@ -73,6 +73,10 @@ impl Report {
 
     /// Whether the member may once have acknowledged an entry past `best`, as far as its disk can tell.
     fn may_have_held_more(&self, best: EntryId) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::TrustHalfFilledLog.is_planted() && self.last != EntryId::default() {
+            return false;
+        }
         let is_covered = |lost: LostLog| lost.is_complete && lost.last.is_some_and(|last| last <= best);
         !self.state.is_complete && !self.lost_log.is_some_and(is_covered)
     }
@@ -91,7 +95,12 @@ pub(super) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption
     let best = all().map(|it| it.last).max().unwrap_or_default();
     let committed = all().map(Report::committed).max().unwrap_or_default();
     #[cfg(debug_assertions)]
-    let committed = if crate::Mistake::ForgetWhatWasCommitted.is_planted() { best } else { committed };
+    let committed =
+        if crate::Mistake::ForgetWhatWasCommitted.is_planted() || crate::Mistake::TrustHalfFilledLog.is_planted() {
+            best
+        } else {
+            committed
+        };
     let terms = all().flat_map(|it| [it.term, it.lost_log.unwrap_or_default().term]);
     let term = terms.fold(committed.term, Term::max);
 

@@ -21,6 +21,9 @@ impl Consensus {
     pub fn tick(&mut self, now: Moment) -> Result<(), DiskError> {
         self.recover(now)?;
         let may_campaign = self.is_voter() && !self.is_leaving;
+        #[cfg(debug_assertions)]
+        let may_campaign =
+            may_campaign && !(crate::Mistake::WaitForSuccessorWhenDamaged.is_planted() && self.store.offers.is_none());
         if self.campaign_at.take_if(|at| *at <= now).is_some() && may_campaign && self.leader().is_none() {
             self.raft.campaign().expect("a local message is never refused");
         }

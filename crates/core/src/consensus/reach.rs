@@ -36,6 +36,17 @@ impl Consensus {
             || self.reaches_majority(now) && members.others().all(is_accounted_for)
     }
 
+    /// Whether nothing can be committed until some member has its snapshot, which may take many minutes.
+    pub fn awaits_snapshot(&self, now: Moment) -> bool {
+        let members = &self.members;
+        let is_behind = |member| self.store_of(member).is_some_and(|store| store.is_behind_leader);
+        let acknowledges = |&member: &u8| {
+            let is_in_raft = members.is_voter(member) || members.is_admitted(member);
+            members.is_reachable(now, member) && is_in_raft && !is_behind(member)
+        };
+        members.others().any(is_behind) && 1 + members.others().filter(acknowledges).count() < members.majority()
+    }
+
     /// Whether this node, and enough others to make a majority, have room on their disks, as far as it has heard.
     pub fn has_room(&self) -> bool {
         let is_full = |&member: &u8| self.members.condition(member).is_some_and(|it| it.is_disk_full);

@@ -141,9 +141,12 @@ impl Consensus {
         self.raft.store().note_damage(entry);
     }
 
-    /// The entry past which the log must be trimmed to be rid of its damage.
+    /// The entry through which the log must be trimmed next, to be rid of its damage. A damaged entry that is not yet
+    /// committed cannot go, but those before it must: they are no longer read, and a member may need them to commit it.
     pub fn log_damage(&self) -> Option<LogIndex> {
-        self.raft.store().damaged()
+        let window = self.raft.store();
+        let entry = window.damaged()?.min(LogIndex(self.raft.raft.raft_log.applied));
+        Some(entry).filter(|&entry| entry > window.trimmed().index)
     }
 
     pub fn log_synced(&mut self, number: u64) {

@@ -19,6 +19,8 @@
 //! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
 //! a disk that had been rolled back.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::census::Resumption;
@@ -39,6 +41,8 @@ pub(super) struct Recovery {
     /// As the last write left it.
     written: RecoveryState,
     lost_log: Option<LostLog>,
+    /// The groups that the logs set aside here came from.
+    lost_log_ids: BTreeSet<LogId>,
     has_joined: bool,
     is_voter: bool,
     admitted: Option<EntryId>,
@@ -53,6 +57,7 @@ impl Recovery {
             state,
             written: state,
             lost_log: None,
+            lost_log_ids: BTreeSet::new(),
             has_joined: false,
             is_voter: false,
             admitted: None,
@@ -70,9 +75,9 @@ impl Recovery {
         self.lost_log.filter(|_| !self.state.is_complete)
     }
 
-    /// Whether the site's log is the one that was set aside here, or nothing was set aside.
+    /// Whether every log that was set aside here is this site's, and none another cluster's.
     pub fn continues_lost_log(&self) -> bool {
-        self.lost_log.and_then(|lost| lost.log_id).is_none_or(|log_id| Some(log_id) == self.state.log_id)
+        self.lost_log_ids.iter().all(|&log_id| Some(log_id) == self.state.log_id)
     }
 
     /// Whether it may follow a leader.
@@ -110,6 +115,7 @@ impl Recovery {
     }
 
     pub fn note_lost_log(&mut self, lost: LostLog) {
+        self.lost_log_ids.extend(lost.log_id);
         self.lost_log = Some(self.lost_log.map_or(lost, |earlier| earlier.merge(lost)));
     }
 

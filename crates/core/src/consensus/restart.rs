@@ -169,6 +169,10 @@ impl Consensus {
         if crate::Mistake::TrustAnyDiskAfterStop.is_planted() {
             return self.members.vouchers().next().is_some();
         }
+        #[cfg(debug_assertions)]
+        if crate::Mistake::IgnoreGracefulStop.is_planted() {
+            return false;
+        }
         self.members.vouchers().any(|state| state == self.final_state())
     }
 

@@ -222,6 +222,8 @@ impl Leader {
         }
         if let Some(progress) =
             self.contacts.hear(around.now, around.time.wall(around.now), from, ping, &mut self.strain)
+            // An emptied site says why it waits. The progress of its lost stream would only make it stop.
+            && !self.recognition.is_waiting()
         {
             self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
         }

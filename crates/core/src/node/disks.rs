@@ -6,6 +6,8 @@ use std::time::Duration;
 use tidemark_base::{Moment, NodeId};
 
 use super::Node;
+#[cfg(debug_assertions)]
+use crate::Mistake;
 use crate::consensus::StoreCondition;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
@@ -113,6 +115,8 @@ impl Node {
         let is_of_use = self.snapshot_needed().is_some()
             && point.index() > self.replica.state.applied.index
             && point.index() >= self.consensus.log_readable_after().index;
+        #[cfg(debug_assertions)]
+        let is_of_use = is_of_use || Mistake::InstallLateSnapshot.is_planted() && self.leader.is_none();
         if is_of_use {
             self.storage.snapshots.end();
             self.replace_store(Replacement::Snapshot(id));
@@ -128,8 +132,14 @@ impl Node {
             panic!("a store is replaced only when the node asks for that");
         };
         assert!(self.leader.is_none(), "a leader in office keeps its store");
+        #[cfg(debug_assertions)]
+        let before = self.replica.state.applied;
         let damage;
         (self.replica, damage) = load_replica(&self.context, store, self.time)?;
+        #[cfg(debug_assertions)]
+        if Mistake::InstallLateSnapshot.is_planted() && replacement != Replacement::Empty {
+            self.replica.state.applied = self.replica.state.applied.max(before);
+        }
         let applied = self.replica.state.applied;
         match replacement {
             Replacement::Snapshot(_) => tracing::info!(applied = applied.index.0, "installed a snapshot"),
@@ -146,7 +156,12 @@ impl Node {
 
     /// Starts whatever work on the disks is due, and tells the other members how this node's store stands.
     pub(super) fn tend_disks(&mut self, now: Moment) -> Result<(), DiskError> {
-        if self.storage.store == StoreState::Damaged && self.consensus.has_synced(self.replica.state.applied.index) {
+        let is_ready = self.consensus.has_synced(self.replica.state.applied.index);
+        #[cfg(debug_assertions)]
+        let is_ready = is_ready
+            && !(Mistake::WaitForSuccessorWhenDamaged.is_planted()
+                && self.consensus.leader().is_none_or(|it| it == self.id.member));
+        if self.storage.store == StoreState::Damaged && is_ready {
             self.replace_store(Replacement::Empty);
         }
         if self.is_alone() && self.snapshot_needed().is_some() {
@@ -210,6 +225,7 @@ impl Node {
             stored: self.replica.stored,
             offers: is_in_use.then_some(self.replica.saved),
             needs,
+            is_behind_leader: self.consensus.missed_base().is_some(),
             stalled_for: self.storage.stall.length,
         }
     }
@@ -240,6 +256,10 @@ impl Node {
         let (needed, id) = (self.snapshot_needed(), self.id);
         let name = |member| self.context.placement().node_name(NodeId { member, ..id });
         if let Some(fetch) = self.storage.snapshots.fetch() {
+            #[cfg(debug_assertions)]
+            if Mistake::InstallLateSnapshot.is_planted() && needed.is_none() && !self.consensus.is_leader() {
+                return;
+            }
             if needed.is_none() {
                 tracing::info!("the snapshot is no longer wanted");
                 self.storage.snapshots.end();
@@ -254,6 +274,12 @@ impl Node {
             return self.outbox.push(Output::DiscardSnapshot(fetch.id));
         }
         let sources = needed.map(|needed| self.sources(now, needed));
+        #[cfg(debug_assertions)]
+        let sources = sources.map(|mut sources| {
+            sources
+                .retain(|&it| !Mistake::AskOnlyLeaderForSnapshot.is_planted() || self.consensus.leader() == Some(it));
+            sources
+        });
         if self.storage.snapshots.note_sources(now, sources.as_deref()) {
             tracing::error!("{NO_SOURCE}");
         }
@@ -266,6 +292,10 @@ impl Node {
 
     /// Notices a store that hangs or has no room, and keeps clients from waiting for it.
     fn tend_stall(&mut self, now: Moment) {
+        #[cfg(debug_assertions)]
+        if Mistake::OverlookHungStore.is_planted() {
+            return;
+        }
         let tuning = &self.context.tuning;
         let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
         self.storage.stall.sample(now, tuning.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
@@ -314,12 +344,14 @@ impl Node {
 
     /// A node serves only once its site has committed an entry since it started, and its own store has every entry up
     /// to that one and all that the damaged store had. So it is then itself a sound copy of all that was set aside.
+    /// That is not so if any of it came from another cluster, and then all of it is left for the operator.
     fn delete_set_aside_if_safe(&mut self) {
         let stored = self.replica.stored;
-        if !self.storage.set_aside.is_empty() && self.consensus.is_caught_up(stored) && self.storage.is_whole(stored) {
-            // What came from another cluster is left for the operator.
-            let is_covered = |part: &Part| *part == Part::Store || self.consensus.covers_lost_log(stored);
-            self.outbox.extend(self.storage.set_aside.extract_if(.., is_covered).map(Output::DeleteSetAside));
+        let is_sound_copy = self.consensus.covers_lost_log(stored) && self.storage.is_whole(stored);
+        #[cfg(debug_assertions)]
+        let is_sound_copy = is_sound_copy || Mistake::DeleteSetAsideEarly.is_planted() && self.consensus.is_voter();
+        if is_sound_copy {
+            self.outbox.extend(std::mem::take(&mut self.storage.set_aside).into_iter().map(Output::DeleteSetAside));
         }
     }
 

@@ -256,7 +256,11 @@ impl Node {
 
     fn reach(&self, now: Moment) -> Reach {
         let can_run = |member| self.consensus.store_of(member).is_some_and(|store| store.is_usable);
-        let has_leader = self.consensus.reachable_leader(now).is_some_and(can_run) && self.is_serving();
+        // A node that needs a snapshot would never see the outcome of a request, which is in the log that it skips.
+        let can_follow = self.is_serving() && self.consensus.store.is_usable;
+        let has_leader = self.consensus.reachable_leader(now).is_some_and(can_run)
+            && can_follow
+            && !self.consensus.awaits_snapshot(now);
         // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
         let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
         Reach {

@@ -127,6 +127,8 @@ impl Snapshots {
     /// Gives up on a source that has made no progress for too long, and says whether it did.
     pub fn expire(&mut self, now: Moment) -> bool {
         let is_overdue = self.fetch.is_some_and(|fetch| now >= fetch.deadline);
+        #[cfg(debug_assertions)]
+        let is_overdue = is_overdue && !crate::Mistake::WaitForSnapshotForever.is_planted();
         if is_overdue {
             self.timeout_factor = TIMEOUT_FACTOR_MAX.min(2 * self.timeout_factor);
             self.fail(now);

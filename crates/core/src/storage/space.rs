@@ -56,6 +56,10 @@ impl Space {
 
     /// The most log that may be kept for other members. It gives way before clients' writes do.
     pub fn log_bytes_max(&self) -> u64 {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::KeepLogRegardlessOfRoom.is_planted() {
+            return u64::MAX;
+        }
         if self.is_refusing_any() { self.log_bytes_min } else { self.log_room_bytes.max(self.log_bytes_min) }
     }
 }

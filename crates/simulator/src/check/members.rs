@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::{LogIndex, LogWrite, Role, Status, Term};
+use tidemark_core::{EntryId, LogIndex, LogWrite, Role, Status, Term};
 
 use super::{Violation, ensure};
-use crate::disk::saved_in;
+use crate::disk::{Disk, saved_in, state_of};
 use crate::simulation::Simulation;
 
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub struct Members {
     sites: BTreeMap<SiteId, Site>,
     /// How far each node's disk has ever reached, even if it has been wiped since.
     durable: BTreeMap<NodeId, LogIndex>,
+    /// The most advanced that each node's synced log has ever been.
+    best_synced: BTreeMap<NodeId, EntryId>,
     /// How far each node's site had applied when the node last started.
     owed: BTreeMap<NodeId, LogIndex>,
     /// By the time a vote is cast, the candidate may have lost the disk that it stood with.
@@ -46,6 +48,20 @@ impl Members {
         *durable = index.max(*durable);
     }
 
+    /// Every entry that is committed, or that acknowledgements already sent could commit, is at or before this one.
+    pub fn synced_by_majority(&self, site: SiteId, size: usize) -> EntryId {
+        let synced = |member| self.best_synced.get(&NodeId { site, member }).copied().unwrap_or_default();
+        let mut synced: Vec<_> = (0..size as u8).map(synced).collect();
+        synced.sort();
+        synced[size / 2]
+    }
+
+    /// The site has lost every disk, and starts another log.
+    pub fn forget(&mut self, site: SiteId) {
+        self.sites.remove(&site);
+        self.candidacies.retain(|(node, _), _| node.site != site);
+    }
+
     pub fn check_status(&mut self, node: NodeId, status: &Status) -> Result<(), Violation> {
         let Status { node: name, term, .. } = status;
         if status.role == Role::Leader {
@@ -57,6 +73,23 @@ impl Members {
 }
 
 impl Simulation {
+    /// A term that every disk of a site has forgotten may be used again. Nothing was committed in it.
+    pub(crate) fn forget_lost_terms(&mut self, site: SiteId) {
+        let disks = self.machines[site.index()].iter().map(|machine| &machine.disk);
+        let latest = disks.flat_map(Disk::mendable_logs).map(|log| state_of(log).hard_state.term).max();
+        let is_known = |term| Some(term) <= latest;
+        self.members.sites.entry(site).or_default().leaders.retain(|&term, _| is_known(Term(term)));
+        self.members.candidacies.retain(|&(node, term), _| node.site != site || is_known(term));
+    }
+
+    pub(crate) fn note_synced(&mut self, node: NodeId) {
+        let disk = &self.machine(node).disk;
+        let last = Some(disk.log_state().last).filter(|_| !disk.is_foreign).unwrap_or_default();
+        self.members.note_durable(node, last.index);
+        let best = self.members.best_synced.entry(node).or_default();
+        *best = last.max(*best);
+    }
+
     /// A node whose disk has forgotten entries must not help to elect one that lacks them too, itself included.
     pub(crate) fn check_vote(&mut self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
         let saved = self.machine(node).disk.log_state().hard_state;

@@ -1,0 +1,89 @@
+//! What becomes of a site in which a majority of the disks has been at fault, once every node is up and every disk
+//! answers.
+//!
+//! It must heal unaided if a member that stayed up has a sound, current copy. Otherwise it may wait instead, but must say
+//! what an operator can do. The operator here then does as the runbook says, and the usual checks of a run's end show
+//! that nothing was lost or deleted while the site waited.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId};
+use tidemark_core::Term;
+
+use crate::check::{Concern, Violation, ensure};
+use crate::coverage::Path;
+use crate::fault::{Fault, Return};
+use crate::recovery::{PATIENCE, RETRY};
+use crate::simulation::Simulation;
+
+/// Advice that stands for this long is acted on. A site that is about to heal may give some for a moment.
+const ADVICE_STANDS: Duration = Duration::from_secs(8);
+
+impl Simulation {
+    pub(crate) fn attend(&mut self, site: SiteId) -> Result<(), Violation> {
+        let Some(advice) = self.await_health_or_advice(site)? else {
+            self.coverage.reach(Path::MajorityHealedUnaided);
+            return Ok(());
+        };
+        ensure!(
+            !self.has_sound_survivor(site),
+            Progress,
+            "a member that stayed up has a sound, current copy, and yet {advice}"
+        );
+        self.coverage.reach(Path::OperatorMendedDisks);
+        self.restart_site(site, |simulation, node| {
+            let machine = simulation.machine_mut(node);
+            machine.disk.mend();
+            machine.damage = Some(Return::Old);
+            Ok(())
+        })?;
+        let Some(advice) = self.await_health_or_advice(site)? else { return Ok(()) };
+
+        // All that can be mended has been, so only a log of which nothing can be read may still keep the site waiting.
+        let mut kept = self.machines[site.index()].iter().flat_map(|machine| &machine.disk.set_aside);
+        let term = advice.split_once("--accept-loss ").and_then(|(_, term)| term.parse().ok());
+        let Some(term) = term.filter(|_| kept.any(|kept| !kept.is_readable)) else {
+            return Err(Violation::new(Concern::Progress, format!("every disk has been mended, and yet {advice}")));
+        };
+        self.restart_site(site, |simulation, node| simulation.inject(Fault::AcceptLoss(node, Term(term))))
+    }
+
+    /// Returns the advice of a site that does not heal.
+    fn await_health_or_advice(&mut self, site: SiteId) -> Result<Option<String>, Violation> {
+        let (deadline, mut advised_since) = (self.now + PATIENCE, None);
+        loop {
+            let nodes = || self.placement().nodes(site);
+            let is_well = |node| !self.machine(node).is_at_fault() && self.status(node).is_some_and(|it| it.serving);
+            if nodes().all(is_well) {
+                return Ok(None);
+            }
+            let advice =
+                nodes().find_map(|node| Some(format!("{} says: {}", self.name(node), self.status(node)?.advice?)));
+            advised_since = advice.as_ref().and(advised_since.or(Some(self.now)));
+            if advised_since.is_some_and(|since| self.now >= since + ADVICE_STANDS) {
+                return Ok(advice);
+            }
+            ensure!(
+                self.now < deadline,
+                Progress,
+                "after {PATIENCE:?} with no fault, {} has not healed and gives no advice: {:?}",
+                self.placement().site_name(site),
+                nodes().map(|node| self.status(node)).collect::<Vec<_>>()
+            );
+            self.run_for(RETRY)?;
+        }
+    }
+
+    fn restart_site(
+        &mut self,
+        site: SiteId,
+        mut prepare: impl FnMut(&mut Self, NodeId) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        tracing::info!("the operator restarts {}", self.placement().site_name(site));
+        let nodes: Vec<_> = self.placement().nodes(site).collect();
+        nodes.iter().try_for_each(|&node| self.inject(Fault::Kill(node)))?;
+        nodes.iter().try_for_each(|&node| prepare(self, node))?;
+        self.forget_lost_terms(site);
+        nodes.iter().try_for_each(|&node| self.inject(Fault::Start(node, Return::Intact)))
+    }
+}

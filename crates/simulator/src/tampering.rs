@@ -1,0 +1,170 @@
+//! Which disks may be damaged or swapped, and what is still promised afterwards.
+//!
+//! Any minority of a site's disks may be at fault at once, in any way. Some seeds go further, as far as the promise does:
+//! that the site never goes on silently without an acknowledged write while some disk still shows it. So a fault of a
+//! majority is allowed only if every entry that a majority ever synced is afterwards still
+//!
+//! - in a sound log, or
+//! - in a damaged log that an operator could mend, and no disk has been rolled back. An old disk looks like one that is
+//!   only behind, and beside it a damaged log's last entries look as if they had never been committed.
+
+use std::time::Duration;
+
+use tidemark_base::{NodeId, SiteId};
+use tidemark_core::{EntryId, LogState, MemoryLog, MemoryStore};
+
+use crate::check::Violation;
+use crate::clock::EPOCH;
+use crate::coverage::Path;
+use crate::disk::{Disk, saved_in, state_of};
+use crate::fault::Return;
+use crate::machine::Machine;
+use crate::simulation::Simulation;
+
+/// Far more than any wall clock is wrong by.
+const EARLIER_BY: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// What a fault does to what a disk can show.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Loss {
+    /// The store is damaged, and can be mended.
+    Store,
+    /// The log is damaged, and can be mended.
+    Log,
+    /// All is gone, and plainly so.
+    Everything,
+    /// The same, but what is left of the log may have held anything.
+    Unreadable,
+    /// The latest entries are gone, and nothing shows it.
+    Unnoticed,
+}
+
+/// The latest entry that a disk holds with all before it.
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    /// In the log that the node would start with.
+    sound: EntryId,
+    /// In that one, or in any that an operator could mend.
+    mendable: EntryId,
+    is_rolled_back: bool,
+}
+
+impl Simulation {
+    /// Swaps a stopped node's disk, unless nothing would be promised after that.
+    pub(crate) fn tamper(&mut self, node: NodeId, disk: Return) -> Result<(), Violation> {
+        let loss = match disk {
+            Return::Intact => return Ok(()),
+            Return::Old | Return::Torn => Loss::Unnoticed,
+            Return::Foreign if !self.is_founded(node) => return Ok(()),
+            Return::Unreadable => Loss::Unreadable,
+            Return::Empty | Return::Foreign => Loss::Everything,
+        };
+        if !self.allow_fault(node, loss) {
+            return Ok(());
+        }
+        let foreign = if disk == Return::Foreign { Some(self.disk_of_earlier_cluster(node)?) } else { None };
+        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
+        match disk {
+            Return::Old => machine.disk.restore(&mut self.dice),
+            Return::Torn => machine.disk.tear(&mut self.dice),
+            Return::Unreadable => machine.disk.set_everything_aside(false),
+            Return::Intact | Return::Empty | Return::Foreign => machine.disk.wipe(),
+        }
+        if let Some((log, store)) = foreign {
+            machine.disk.replace(log, store);
+            machine.disk.is_foreign = true;
+        }
+        tracing::info!("its disk is now {disk:?}: {:?}", machine.disk.log_state());
+        machine.damage = Some(disk);
+        if self.majority_at_fault.contains(&node.site) {
+            self.forget_lost_terms(node.site);
+        }
+        Ok(())
+    }
+
+    /// Says whether this fault may happen, and if so notes whether a majority is then at fault.
+    pub(crate) fn allow_fault(&mut self, node: NodeId, loss: Loss) -> bool {
+        let members = &self.machines[node.site.index()];
+        let others = || (0..).zip(members).filter(|&(member, _)| member != node.member).map(|(_, machine)| machine);
+        // Beside a damaged log, the disk of a new member that has never voted cannot be told from one that was emptied.
+        let is_new = |machine: &Machine| !machine.disk.log_state().recovery.is_complete;
+        let is_suspect = |machine: &&Machine| {
+            machine.is_at_fault() || matches!(loss, Loss::Log | Loss::Unreadable) && is_new(machine)
+        };
+        let is_minority = others().filter(is_suspect).count() < members.len() / 2;
+        if is_minority && !self.majority_at_fault.contains(&node.site) {
+            return true;
+        }
+        let own = match loss {
+            Loss::Store => evidence(self.machine(node)),
+            Loss::Log => Evidence { sound: EntryId::default(), ..evidence(self.machine(node)) },
+            Loss::Everything | Loss::Unreadable | Loss::Unnoticed => {
+                Evidence { is_rolled_back: loss == Loss::Unnoticed, ..Evidence::default() }
+            }
+        };
+        let all: Vec<_> = others().map(evidence).chain([own]).collect();
+        let owed = self.members.synced_by_majority(node.site, members.len());
+        let is_promised = all.iter().any(|it| it.sound >= owed)
+            || all.iter().any(|it| it.mendable >= owed) && !all.iter().any(|it| it.is_rolled_back);
+        let is_allowed = self.mix.faults.may_exceed_minority && members.len() > 1 && is_promised;
+        if is_allowed && self.majority_at_fault.insert(node.site) {
+            self.coverage.reach(Path::MajorityOfDisksAtFault);
+        }
+        is_allowed
+    }
+
+    /// Whether some member has been a voter since before the faults, and has a sound disk with all that any other holds.
+    pub(crate) fn has_sound_survivor(&self, site: SiteId) -> bool {
+        let members = &self.machines[site.index()];
+        let latest = members.iter().map(|machine| evidence(machine).mendable).max().unwrap_or_default();
+        self.placement().nodes(site).any(|node| {
+            let machine = self.machine(node);
+            !machine.is_at_fault() && evidence(machine).sound >= latest && self.status(node).is_some_and(|it| it.voter)
+        })
+    }
+
+    /// Until the others know which cluster they belong to, nothing tells a foreign disk from one of their own.
+    fn is_founded(&self, node: NodeId) -> bool {
+        let knows = |&other: &NodeId| {
+            let disk = &self.machine(other).disk;
+            other != node && !disk.is_foreign && disk.log_state().recovery.log_id.is_some()
+        };
+        let members = self.placement().nodes(node.site);
+        members.len() / 2 < members.filter(knows).count()
+    }
+
+    /// What this machine held in a cluster that was made from the same file a month ago, and ran for a few seconds.
+    fn disk_of_earlier_cluster(&mut self, node: NodeId) -> Result<(MemoryLog, MemoryStore), Violation> {
+        if self.earlier_cluster.is_none() {
+            let (mut mix, seed, length) = (self.mix.clone(), self.dice.seed(), self.dice.millis(1000..=3000));
+            mix.faults = Default::default();
+            let run = || {
+                let mut earlier = Simulation::founded_at(mix, seed, Some(EPOCH - EARLIER_BY))?;
+                earlier.settle_sites()?;
+                earlier.run_for(length).map(|()| earlier.machines)
+            };
+            self.earlier_cluster =
+                Some(tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), run)?);
+        }
+        let disk =
+            &self.earlier_cluster.as_ref().expect("it has run")[node.site.index()][usize::from(node.member)].disk;
+        Ok(disk.image())
+    }
+}
+
+fn evidence(machine: &Machine) -> Evidence {
+    let disk = &machine.disk;
+    let live = Some(disk.log_state()).filter(|state| !disk.is_foreign && is_whole(disk, state));
+    let mendable =
+        disk.mendable_logs().map(state_of).filter(|state| is_whole(disk, state)).map(|state| state.last).max();
+    Evidence {
+        sound: live.filter(|_| !disk.rot.is_in_log()).unwrap_or_default().last,
+        mendable: mendable.unwrap_or_default(),
+        is_rolled_back: matches!(machine.damage, Some(Return::Old | Return::Torn)),
+    }
+}
+
+/// Whether some store on this disk, damaged or not, reaches the start of that log.
+fn is_whole(disk: &Disk, log: &LogState) -> bool {
+    disk.mendable_stores().any(|store| saved_in(store) >= log.trimmed.index)
+}
