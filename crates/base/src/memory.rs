@@ -104,15 +104,15 @@ impl Reservation {
     /// Holds `bytes` from now on, and returns true; or else leaves the reservation as it is. Shrinking never fails.
     #[must_use]
     pub fn try_resize(&mut self, bytes: usize) -> bool {
-        self.resize(bytes, false)
+        self.change(bytes, false)
     }
 
     /// Records memory that is already held, even if that takes the pool beyond its size.
     pub fn force(&mut self, bytes: usize) {
-        self.resize(bytes, true);
+        self.change(bytes, true);
     }
 
-    fn resize(&mut self, bytes: usize, is_forced: bool) -> bool {
+    fn change(&mut self, bytes: usize, is_forced: bool) -> bool {
         let pool = &*self.pool;
         let (had, wanted) = (self.bytes / pool.grain_bytes, bytes / pool.grain_bytes);
         if wanted != had {

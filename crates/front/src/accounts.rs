@@ -12,7 +12,7 @@ use ring::hmac;
 use tidemark_base::Position;
 use tidemark_base::Workload;
 use tidemark_core::{Attempt, Freshness, ReadRequest};
-use tidemark_sql::{NAME_BYTES_MAX, Role, Verifier};
+use tidemark_sql::{NAME_BYTES_MAX, Rights, Role, Verifier};
 use tidemark_value::Result;
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +39,8 @@ pub struct Account {
     pub identity: Option<Identity>,
     /// Where the role was seen.
     pub position: Position,
+    /// [`Workload::Write`] only if the role may write.
+    pub workload: Workload,
 }
 
 /// What a node keeps of the founder's password. Its salt is the one that an unknown user of that name would be given.
@@ -58,13 +60,20 @@ impl Accounts {
             if !origin.is_loopback() && !self.founder_origins.lock().contains(&origin) {
                 let _ = in_catalog.await;
             }
-            return Ok(Account { verifier: self.founder_verifier.clone(), identity: None, position: Position::MIN });
+            return Ok(Account {
+                verifier: self.founder_verifier.clone(),
+                identity: None,
+                position: Position::MIN,
+                workload: Workload::Write,
+            });
         }
         let (role, position) = in_catalog.await?;
         // No role has the serial 0, so even a proof for a decoy would give no rights.
-        let Role { name, serial, verifier, .. } = role.filter(|role| role.can_log_in).unwrap_or_default();
+        let role = role.filter(|role| role.can_log_in).unwrap_or_default();
+        let workload = if role.rights() >= Some(Rights::Writer) { Workload::Write } else { Workload::Read };
+        let Role { name, serial, verifier, .. } = role;
         let verifier = verifier.unwrap_or_else(|| Verifier::decoy(salt(&self.salts, user)));
-        Ok(Account { verifier, identity: Some(Identity { name, serial }), position })
+        Ok(Account { verifier, identity: Some(Identity { name, serial }), position, workload })
     }
 
     pub fn note_proved(&self, user: &str, origin: Origin) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_base::{Moment, Workload};
 use tidemark_core::{Budget, Outcome, Refusal, Request, View};
@@ -17,18 +17,27 @@ use crate::registry::Registration;
 use crate::shared::Front;
 use crate::validation_lease::Lease;
 
+/// How long a session may keep a client thread before it lets the others have a turn.
+const TURN: Duration = Duration::from_micros(500);
+
 struct Connection {
     front: Arc<Front>,
     socket: Socket,
     registration: Registration,
     location: Location,
+    workload: Workload,
+    /// When the session last waited for something, and so gave up its thread.
+    resumed: Instant,
 }
 
 /// Runs the client's session, and closes the connection when that ends.
 pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Registration, login: Login) {
     reply::backend_key(&mut socket.output, registration.key);
     let (shared, location) = (front.sessions.clone(), login.location.clone());
-    let mut session = Session::new(Connection { front, socket, registration, location }, shared, login);
+    socket.move_to(&shared.memory[login.workload]);
+    let connection =
+        Connection { front, socket, registration, location, workload: login.workload, resumed: Instant::now() };
+    let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
     let socket = &mut session.host().socket;
     socket.output.extend(unsent);
@@ -66,14 +75,16 @@ impl Host for Connection {
     }
 
     async fn receive(&mut self, idle_max: Option<Duration>) -> Result<bool, Hangup> {
-        tokio::select! {
+        let received = tokio::select! {
             biased;
             () = self.registration.signals.closing() => {
                 Err(SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into())
             }
             filled = self.socket.fill() => filled.map(|()| true),
             () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
-        }
+        };
+        self.resumed = Instant::now();
+        received
     }
 
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup> {
@@ -89,8 +100,18 @@ impl Host for Connection {
         self.registration.signals.take_cancel()
     }
 
+    /// A reader that has used up its turn also waits in a queue, from which only a few are released at a time. So however
+    /// many readers compute, few of them are ahead of a write that is ready to run.
     async fn yield_now(&mut self) {
-        tokio::task::coop::consume_budget().await;
+        if self.resumed.elapsed() < TURN {
+            return tokio::task::coop::consume_budget().await;
+        }
+        let _place = match self.workload {
+            Workload::Read => Some(Box::pin(self.front.reader_queue.acquire()).await),
+            Workload::Write => None,
+        };
+        tokio::task::yield_now().await;
+        self.resumed = Instant::now();
     }
 
     fn view(&self) -> Option<Arc<View>> {
@@ -124,10 +145,7 @@ impl Host for Connection {
     ) -> Result<T, Interruption> {
         let (front, stop) = (self.front.clone(), StopOnDrop::default());
         let is_stopped = stop.0.clone();
-        let threads = match pool {
-            Workload::Read => front.read_threads.clone(),
-            Workload::Write => front.write_threads.clone(),
-        };
+        let threads = front.background_threads[pool].clone();
         let run = async move {
             let permit = threads.acquire_owned().await.expect("the semaphore is never closed");
             let work = move || {
@@ -153,6 +171,7 @@ impl Host for Connection {
         tokio::select! {
             biased;
             outcome = &mut outcome => {
+                self.resumed = Instant::now();
                 return Submission { outcome: outcome.unwrap_or(Outcome::Unknown), was_cancelled: false };
             }
             Cancelled = self.cancelled() => {}

@@ -90,7 +90,7 @@ pub async fn serve(
 async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
     let _ = SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE);
-    let mut socket = Socket::new(Metered::new(stream, &pending), &front.memory);
+    let mut socket = Socket::new(Metered::new(stream, &pending), &front.sessions.memory.read);
     // Boxed, so that the many idle connections do not each keep room for a login.
     match Box::pin(admit(&front, &mut socket, pending)).await {
         Ok((login, registration)) => run_session(front, socket, registration, login).await,
@@ -127,7 +127,8 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let (plan, site) =
         views.borrow().as_ref().map(|view| (view.plan().clone(), view.site())).ok_or_else(errors::catching_up)?;
     let user = parameters.get("user").cloned().unwrap_or_default();
-    let Account { verifier, identity, position } = front.accounts.find(&user, origin, &*front.backend).await?;
+    let Account { verifier, identity, position, workload } =
+        front.accounts.find(&user, origin, &*front.backend).await?;
     // Boxed, so that a connection that says nothing holds little.
     let proof = Box::pin(front.gate.authenticate(socket, origin, &user, verifier)).await;
     if matches!(&proof, Err(Hangup::Fatal(error)) if error.code == sqlstate::INVALID_PASSWORD) {
@@ -144,7 +145,14 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     let registration = front.registry.register(front.limits.connections_max).ok_or_else(|| refuse_as_full(front))?;
     front.tally.count_login(LoginOutcome::Accepted);
     Ok((
-        Login { user, identity: identity.map(Arc::new), position, settings, location: Location { plan, site } },
+        Login {
+            user,
+            identity: identity.map(Arc::new),
+            position,
+            workload,
+            settings,
+            location: Location { plan, site },
+        },
         registration,
     ))
 }

@@ -6,20 +6,23 @@ use tidemark_session::Shared;
 use tokio::sync::Semaphore;
 
 use crate::accounts::Accounts;
-use crate::memory::Memory;
+use crate::memory::client_pools;
 use crate::protocol::login::Gate;
 use crate::registry::Registry;
 use crate::shedding::Shedding;
 use crate::{Backend, FrontConfig, Limits, LogThrottle, SqlExecutor, Tally};
+use tidemark_base::PerWorkload;
+
+const READERS_RELEASED_AT_ONCE: usize = 2;
 
 pub struct Front {
     pub backend: Arc<dyn Backend>,
     pub sessions: Arc<Shared>,
     pub limits: Limits,
-    pub memory: Arc<Memory>,
-    /// A permit for each background thread of the pool for reads, and likewise for writes.
-    pub read_threads: Arc<Semaphore>,
-    pub write_threads: Arc<Semaphore>,
+    /// A permit for each background thread.
+    pub background_threads: PerWorkload<Arc<Semaphore>>,
+    /// The queue for the client threads that readers join once they have had their turn. See `Connection::yield_now`.
+    pub reader_queue: Semaphore,
     pub shedding: Arc<Shedding>,
     pub tally: Arc<Tally>,
     pub registry: Arc<Registry>,
@@ -31,13 +34,12 @@ pub struct Front {
 
 impl Front {
     pub fn new(backend: Arc<dyn Backend>, executor: Arc<SqlExecutor>, config: FrontConfig) -> Self {
-        let memory = Memory::new(config.limits.memory_bytes_max);
+        let (memory, threads) = (client_pools(config.limits.memory_bytes_max), config.limits.long_runs_max);
         Self {
             backend,
-            sessions: Arc::new(Shared { executor, limits: config.limits.clone(), memory: memory.clone() }),
-            memory,
-            read_threads: Arc::new(Semaphore::new(config.limits.long_runs_max)),
-            write_threads: Arc::new(Semaphore::new(config.limits.long_runs_max)),
+            sessions: Arc::new(Shared { executor, limits: config.limits.clone(), memory }),
+            background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
+            reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),
             gate: Gate::new(&config),
             accounts: Accounts::new(&config),

@@ -5,8 +5,9 @@ use tidemark_sql::{Command, Modes};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::errors;
-use crate::memory::Share;
+use crate::memory::Reserve;
 use crate::transaction::Transaction;
+use tidemark_base::Reservation;
 
 pub struct Block {
     pub status: BlockStatus,
@@ -15,7 +16,7 @@ pub struct Block {
     /// The transaction's own READ ONLY or READ WRITE. Its first query fixes it, if nothing has before.
     read_only: Option<bool>,
     /// For the messages, parameters and replies that are kept until the transaction ends.
-    memory: Share,
+    memory: Reservation,
     bytes_max: usize,
 }
 
@@ -30,7 +31,7 @@ pub enum BlockStatus {
 }
 
 impl Block {
-    pub fn new(memory: Share, bytes_max: usize) -> Self {
+    pub fn new(memory: Reservation, bytes_max: usize) -> Self {
         Self { status: BlockStatus::None, transaction: None, read_only: None, memory, bytes_max }
     }
 
@@ -74,7 +75,7 @@ impl Block {
     /// Forgets the transaction.
     pub fn reset(&mut self, status: BlockStatus) {
         (self.status, self.transaction, self.read_only) = (status, None, None);
-        self.memory.set(0);
+        self.memory.force(0);
     }
 
     /// For ReadyForQuery.

@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Plan, SiteId, Workload};
+use tidemark_base::{MemoryPool, Moment, PerWorkload, Plan, SiteId, Workload};
 use tidemark_core::{Budget, Outcome, Refusal, Request, View};
 use tidemark_executor::SqlExecutor;
 use tidemark_sql::Trial;
 use tidemark_value::{SqlState, Timestamp};
 
 use crate::Limits;
-use crate::memory::Memory;
 use crate::protocol::{Frame, Hangup};
 
 /// One client's connection, and the node that it is connected to.
@@ -92,7 +91,8 @@ pub struct Shared {
     /// The one that the node itself has, so that statements are compiled once for both.
     pub executor: Arc<SqlExecutor>,
     pub limits: Limits,
-    pub memory: Arc<Memory>,
+    /// See [`crate::memory`].
+    pub memory: PerWorkload<Arc<MemoryPool>>,
 }
 
 /// Where a node stands in its cluster.

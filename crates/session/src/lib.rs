@@ -26,6 +26,7 @@ mod host;
 mod job;
 mod limits;
 pub mod memory;
+mod parameters;
 mod portals;
 pub mod protocol;
 mod replies;

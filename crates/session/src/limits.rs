@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Limits {
     /// Those that are still logging in share what the others leave of this, and give way when it runs out.
     pub connections_max: usize,
-    /// What all connections together may hold in large messages, open transactions and unsent answers.
+    /// What all connections of readers together may hold, and likewise of writers, in large messages, open transactions and unsent answers.
     pub memory_bytes_max: usize,
     pub message_bytes_max: usize,
     /// The statements, parameters and COPY data of one transaction.

@@ -19,11 +19,11 @@ use tidemark_value::{SqlError, Value};
 
 use crate::Host;
 use crate::block::BlockStatus;
-use crate::memory::{Memory, Share};
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
 use crate::settings::{self, NoticeLevel};
 use crate::statements::Savepoint;
+use tidemark_base::{MemoryPool, Reservation};
 
 /// Output beyond this is sent without waiting for a Sync.
 const UNSENT_BYTES_MAX: usize = 64 << 10;
@@ -33,7 +33,7 @@ pub struct Replies {
     pub output: Vec<u8>,
     /// In order, each with its offset in the output. The first is always for an answer.
     gaps: Vec<(usize, Gap)>,
-    memory: Arc<Memory>,
+    memory: Arc<MemoryPool>,
 }
 
 enum Gap {
@@ -87,11 +87,11 @@ pub type Cursor = Arc<Mutex<Option<Unfetched>>>;
 pub struct Unfetched {
     answer: Answer,
     rows: std::vec::IntoIter<Vec<Value>>,
-    _memory: Share,
+    _memory: Reservation,
 }
 
 impl Replies {
-    pub fn new(memory: Arc<Memory>) -> Self {
+    pub fn new(memory: Arc<MemoryPool>) -> Self {
         Self { output: Vec::new(), gaps: Vec::new(), memory }
     }
 
@@ -153,8 +153,8 @@ impl Replies {
         host: &mut impl Host,
     ) -> Option<Arc<Description>> {
         let (start, mut replaced) = (self.gaps.first()?.0, None);
-        let mut memory = self.memory.share();
-        memory.set(answers.iter().map(Answer::footprint).sum());
+        let mut memory = self.memory.reserve();
+        memory.force(answers.iter().map(Answer::footprint).sum());
         let between = self.output.split_off(start);
         let (mut answers, mut written) = (answers.into_iter(), 0);
         for (offset, gap) in std::mem::take(&mut self.gaps) {
@@ -229,8 +229,8 @@ impl Replies {
                 return reply::command_complete(&mut self.output, Tag::Copy(answer.rows.len() as u64));
             }
             Style::Keep(ref cursor) | Style::Fetch(Fetch { ref cursor, .. }) => {
-                let (mut memory, rows) = (self.memory.share(), std::mem::take(&mut answer.rows));
-                memory.set(footprint(&rows));
+                let (mut memory, rows) = (self.memory.reserve(), std::mem::take(&mut answer.rows));
+                memory.force(footprint(&rows));
                 *cursor.lock() = Some(Unfetched { answer, rows: rows.into_iter(), _memory: memory });
                 if let Style::Fetch(fetch) = &gap.style {
                     Box::pin(self.write_fetch(fetch, host)).await;
@@ -264,8 +264,12 @@ impl Replies {
     ) {
         for row in rows {
             write(&mut self.output, row);
+            let unsent = self.output.len();
             if self.flush_if_large(host).await.is_err() {
                 return;
+            }
+            if self.output.len() < unsent {
+                Box::pin(host.yield_now()).await;
             }
         }
     }

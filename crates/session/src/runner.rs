@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Position, Stop, Workload};
+use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Budget, Freshness, Outcome, Party, Queueing, ReadRequest, Refusal, Request, View};
 use tidemark_executor::{Identity, Program, rights_of};
 use tidemark_sql::{Description, Error, Rights, Trial};
@@ -229,12 +229,21 @@ impl<H: Host> Runner<H> {
         time_limit: TimeLimit,
     ) -> Result<(J, Progress<J::Output>)> {
         let shared = self.shared.clone();
-        let time_max = time_limit.left_or(shared.limits.run_time_max, self.host.now());
         let work = move |newest: Option<Arc<View>>, now, budget: Budget| {
             let view = &newest.unwrap_or(view);
             let progress = job.attempt(&Attempt { shared: &shared, view, now, budget, pool: Some(pool), time_limit });
             (job, progress)
         };
+        self.run_in_background(pool, time_limit, work).await
+    }
+
+    pub async fn run_in_background<T: Send + 'static>(
+        &mut self,
+        pool: Workload,
+        time_limit: TimeLimit,
+        work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
+    ) -> Result<T> {
+        let time_max = time_limit.left_or(self.shared.limits.run_time_max, self.host.now());
         self.host.run_in_background(pool, time_max, work).await.map_err(|interruption| match interruption {
             Interruption::Cancelled => errors::cancelled(),
             Interruption::TimedOut if time_limit.timeout.is_some() => errors::timed_out(),

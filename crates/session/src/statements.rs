@@ -8,8 +8,9 @@ use tidemark_executor::Statement;
 use tidemark_sql::{Column, Command, Description};
 use tidemark_value::{Result, SqlError, Type, sqlstate};
 
-use crate::memory::Share;
+use crate::memory::Reserve;
 use crate::{errors, settings};
+use tidemark_base::Reservation;
 
 pub struct Statements {
     /// The unnamed statement has the name "".
@@ -17,7 +18,7 @@ pub struct Statements {
     /// What each name stood for before it was changed, since the first [`Self::savepoint`]. A Parse or Close is done at
     /// once, but never happened if a call before it turns out to fail.
     undo: Option<Vec<(String, Option<Arc<Prepared>>)>>,
-    memory: Share,
+    memory: Reservation,
     count_max: usize,
 }
 
@@ -41,7 +42,7 @@ pub enum Kind {
 pub struct Savepoint(usize);
 
 impl Statements {
-    pub fn new(memory: Share, count_max: usize) -> Self {
+    pub fn new(memory: Reservation, count_max: usize) -> Self {
         Self { by_name: FxHashMap::default(), undo: None, memory, count_max }
     }
 
@@ -60,7 +61,7 @@ impl Statements {
         if !name.is_empty() && self.by_name.len() >= self.count_max {
             return Err(errors::too_many("prepared statements", self.count_max));
         }
-        self.memory.check_room(prepared.bytes)?;
+        self.memory.check_available(prepared.bytes)?;
         self.change(name, Some(Arc::new(prepared)));
         Ok(())
     }
@@ -91,7 +92,7 @@ impl Statements {
     fn change(&mut self, name: String, prepared: Option<Arc<Prepared>>) {
         let bytes = |prepared: &Option<Arc<Prepared>>| prepared.as_ref().map_or(0, |prepared| prepared.bytes);
         let before = self.by_name.remove(&name);
-        self.memory.set(self.memory.bytes() + bytes(&prepared) - bytes(&before));
+        self.memory.force(self.memory.bytes() + bytes(&prepared) - bytes(&before));
         if let Some(undo) = &mut self.undo {
             undo.push((name.clone(), before));
         }

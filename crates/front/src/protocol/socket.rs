@@ -14,7 +14,8 @@ use tokio_rustls::rustls::server::Acceptor;
 
 use super::reply::{self, Severity};
 use super::{Frame, Hangup};
-use crate::memory::{Memory, Share};
+use crate::memory::Reserve;
+use tidemark_base::{MemoryPool, Reservation};
 
 const IDLE_BUFFER_BYTES: usize = 1 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
@@ -31,15 +32,15 @@ pub struct Socket {
     at_end: bool,
     /// A write has failed, perhaps in the middle of a message.
     broken: bool,
-    input_share: Share,
-    output_share: Share,
+    input_memory: Reservation,
+    output_memory: Reservation,
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
 
 impl Socket {
-    pub fn new(stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static, memory: &Arc<Memory>) -> Self {
+    pub fn new(stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static, memory: &Arc<MemoryPool>) -> Self {
         Self {
             output: Vec::new(),
             stream: Box::new(stream),
@@ -47,9 +48,14 @@ impl Socket {
             read_bytes: IDLE_BUFFER_BYTES,
             at_end: false,
             broken: false,
-            input_share: memory.share(),
-            output_share: memory.share(),
+            input_memory: memory.reserve(),
+            output_memory: memory.reserve(),
         }
+    }
+
+    /// Counts its buffers against another pool from now on.
+    pub fn move_to(&mut self, memory: &Arc<MemoryPool>) {
+        (self.input_memory, self.output_memory) = (memory.reserve(), memory.reserve());
     }
 
     /// The next message, if all of it has arrived.
@@ -82,7 +88,7 @@ impl Socket {
         if self.input.is_empty() && self.read_bytes > IDLE_BUFFER_BYTES {
             (self.input, self.read_bytes) = (BytesMut::new(), IDLE_BUFFER_BYTES);
         }
-        self.input_share.resize(self.input.len())?;
+        self.input_memory.resize(self.input.len())?;
         self.input.reserve(self.read_bytes);
         let count = self.stream.read_buf(&mut (&mut self.input).limit(self.read_bytes)).await.unwrap_or(0);
         if count == self.read_bytes {
@@ -106,7 +112,7 @@ impl Socket {
         if self.output.is_empty() {
             return Ok(());
         }
-        self.output_share.set(self.output.len());
+        self.output_memory.force(self.output.len());
         let write = async {
             self.stream.write_all(&self.output).await?;
             self.stream.flush().await
@@ -114,7 +120,7 @@ impl Socket {
         self.broken = self.broken || !matches!(tokio::time::timeout(patience, write).await, Ok(Ok(())));
         self.output.clear();
         self.output.shrink_to(IDLE_BUFFER_BYTES);
-        self.output_share.set(0);
+        self.output_memory.force(0);
         if self.broken { Err(Hangup::Quiet) } else { Ok(()) }
     }
 

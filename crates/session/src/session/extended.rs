@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use pgwire::messages::extendedquery::{Bind, Close, Describe, Execute, Parse};
 use tidemark_base::Workload;
-use tidemark_core::{Freshness, ReadRequest};
+use tidemark_core::{Budget, Freshness, ReadRequest};
 use tidemark_executor::{Call, Input, Statement};
 use tidemark_sql::{Command, Description};
-use tidemark_value::{Result, SqlError, Type, Value, sqlstate, wire};
+use tidemark_value::{Result, SqlError, Type, Value, sqlstate};
 
 use super::commands::{Protocol, parameter_oids};
 use super::{Failure, Session};
 use crate::block::BlockStatus;
 use crate::job::TimeLimit;
+use crate::parameters::SentParameters;
 use crate::portals::{Portal, PortalProgress};
 use crate::protocol::Frame;
 use crate::protocol::reply::{self, Formats};
@@ -63,7 +64,7 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    pub(super) fn bind(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
+    pub(super) async fn bind(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
         let bind: Bind = frame.decode()?;
         let (statement_name, name) = (bind.statement_name.unwrap_or_default(), bind.portal_name.unwrap_or_default());
         let prepared = self.statements.get(&statement_name)?.clone();
@@ -75,16 +76,12 @@ impl<H: Host> Session<H> {
             )));
         }
         let sent_as = formats(&bind.parameter_format_codes, supplied, "parameter")?;
-        let mut values = Vec::with_capacity(supplied);
-        for (index, (bytes, &oid)) in bind.parameters.iter().zip(&prepared.oids).enumerate() {
-            let value = bytes
-                .as_ref()
-                .map_or(Ok(Value::Null), |bytes| wire::read_parameter(oid, sent_as.is_binary(index), bytes));
-            let value = value.map_err(|error| error.with_context(format_args!("portal parameter ${}", index + 1)))?;
-            // One by one, as a value can be a hundred times larger than its text.
-            self.block.reserve(value.footprint())?;
-            values.push(value);
-        }
+        let sent = SentParameters { prepared: prepared.clone(), formats: sent_as, data: bind.parameters };
+        let values = match sent.read_briefly()? {
+            Some(values) => values,
+            None => Box::pin(self.read_in_background(sent)).await?,
+        };
+        self.block.reserve(values.iter().map(Value::footprint).sum())?;
         let formats = match prepared.columns() {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len(), "result")?,
             None => Formats::Text,
@@ -100,6 +97,13 @@ impl<H: Host> Session<H> {
         self.portals.bind(name, prepared, formats, values)?;
         reply::bare(&mut self.replies.output, reply::BIND_COMPLETE);
         Ok(())
+    }
+
+    async fn read_in_background(&mut self, sent: SentParameters) -> Result<Vec<Value>> {
+        let limit = TimeLimit { began: self.host().now(), timeout: self.settings.statement_timeout };
+        let memory = self.runner.shared.memory[self.workload].reserve();
+        let read = move |_, _, budget: Budget| sent.read_at_length(memory, budget.interrupted);
+        self.runner.run_in_background(self.workload, limit, read).await?
     }
 
     pub(super) fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {

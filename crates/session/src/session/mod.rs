@@ -9,7 +9,7 @@ mod simple;
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Moment, Position};
+use tidemark_base::{Access, Moment, Position, Workload};
 use tidemark_core::Refusal;
 use tidemark_executor::{Call, Identity, Input, Program, catch_panic};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
@@ -54,6 +54,8 @@ pub struct Login {
     pub identity: Option<Arc<Identity>>,
     /// Where its role was seen.
     pub position: Position,
+    /// Whose memory and threads it uses: [`Workload::Read`] if its role may not write.
+    pub workload: Workload,
     pub settings: Settings,
     pub location: Location,
 }
@@ -61,6 +63,7 @@ pub struct Login {
 pub struct Session<H: Host> {
     runner: Runner<H>,
     user: String,
+    workload: Workload,
     settings: ScopedSettings,
     statements: Statements,
     portals: Portals,
@@ -89,13 +92,14 @@ enum Failure {
 
 impl<H: Host> Session<H> {
     pub fn new(host: H, shared: Arc<Shared>, login: Login) -> Self {
-        let Shared { memory, limits, .. } = &*shared;
+        let (memory, limits) = (&shared.memory[login.workload], &shared.limits);
         Self {
             user: login.user,
+            workload: login.workload,
             settings: ScopedSettings::new(login.settings),
-            statements: Statements::new(memory.share(), limits.statements_max),
+            statements: Statements::new(memory.reserve(), limits.statements_max),
             portals: Portals::new(limits.statements_max),
-            block: Block::new(memory.share(), limits.transaction_bytes_max),
+            block: Block::new(memory.reserve(), limits.transaction_bytes_max),
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
             exchange: Exchange::default(),
@@ -155,7 +159,7 @@ impl<H: Host> Session<H> {
                 match frame.tag {
                     tag::QUERY => self.query(frame).await?,
                     tag::PARSE => Box::pin(self.parse(frame)).await?,
-                    tag::BIND => self.bind(frame, unsent)?,
+                    tag::BIND => self.bind(frame, unsent).await?,
                     tag::DESCRIBE => self.describe_message(frame, unsent)?,
                     tag::EXECUTE => self.execute(frame, unsent).await?,
                     _ => self.close(frame)?,
@@ -264,7 +268,7 @@ impl<H: Host> Session<H> {
             request_id: self.settings.take_request_id(),
             exactly_at: self.settings.at,
             retry_hint: self.history.take_retry_hint(&first.statement, now),
-            memory: shared.memory.share(),
+            memory: shared.memory[self.workload].reserve(),
         }))
     }
 

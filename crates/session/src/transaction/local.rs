@@ -16,6 +16,7 @@ use tidemark_value::{SqlError, sqlstate};
 use super::interactive::{Calls, Interactive};
 use super::{Cause, Ending, Receipt, Transaction};
 use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, done};
+use crate::memory::Reserve;
 
 /// What came of the local part.
 pub enum LocalResult {
@@ -114,10 +115,12 @@ impl Transaction {
         // Nothing has taken effect, so unlike a commit this can still be refused for the memory that it takes.
         let written_bytes = self.interactive.as_ref().map_or(0, |interactive| interactive.footprint());
         let answer_bytes = report.answers.iter().map(Answer::footprint).sum();
-        Progress::Done(match self.memory.resize(written_bytes).and_then(|()| self.memory.check_room(answer_bytes)) {
-            Ok(()) => LocalResult::Ran { report, receipt, rights },
-            Err(error) => LocalResult::Failed(Cause::Error(error)),
-        })
+        Progress::Done(
+            match self.memory.resize(written_bytes).and_then(|()| self.memory.check_available(answer_bytes)) {
+                Ok(()) => LocalResult::Ran { report, receipt, rights },
+                Err(error) => LocalResult::Failed(Cause::Error(error)),
+            },
+        )
     }
 
     fn run_on_view(&self, rights: Rights, attempt: &Attempt) -> Progress<(Report, Receipt)> {

@@ -43,8 +43,8 @@ pub use self::retry_hint::RetryHint;
 pub use self::states::State;
 use crate::Location;
 use crate::job::INLINE_BYTES_MAX;
-use crate::memory::Share;
 use crate::settings::Settings;
+use tidemark_base::Reservation;
 
 /// A transaction that has at least one call, and has not ended.
 pub struct Transaction {
@@ -63,7 +63,7 @@ pub struct Transaction {
     interactive: Option<Box<Interactive>>,
     retry_hint: Option<Box<RetryHint>>,
     /// For what it has written to its snapshot.
-    memory: Share,
+    memory: Reservation,
 }
 
 /// What the client's settings ask of a transaction.
@@ -97,7 +97,7 @@ pub struct Start {
     pub request_id: Option<String>,
     pub exactly_at: Option<Position>,
     pub retry_hint: Option<Box<RetryHint>>,
-    pub memory: Share,
+    pub memory: Reservation,
 }
 
 impl Transaction {

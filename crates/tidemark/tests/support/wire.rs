@@ -136,6 +136,16 @@ impl Wire {
         shown.join("; ")
     }
 
+    /// Like [`Self::replies`], but it shows only errors, which is quick however large the answer is.
+    pub fn skim(&mut self) -> String {
+        self.send();
+        let mut shown = String::new();
+        while let Some((tag, body)) = self.receive().filter(|(tag, _)| *tag != b'Z') {
+            shown.extend((tag == b'E').then(|| self.show(tag, &body)).flatten());
+        }
+        shown
+    }
+
     /// The bytes that cancel this connection's statement, when sent on another.
     pub fn cancel_request(&self) -> Vec<u8> {
         [&16_u32.to_be_bytes()[..], &80_877_102_u32.to_be_bytes(), &self.key].concat()

@@ -10,10 +10,13 @@ pub(crate) use text_input::{read_bytea_escaped, read_hex};
 pub use text_input::{read_number_literal, read_text};
 pub use text_output::write_text;
 
+use crate::work::{self, Rate};
 use crate::{Result, SqlError, Type, Value, array, oid, sqlstate};
 
 /// A Bind parameter that the client declared as `oid` (or was told is `oid`). Gives a `Type::from_oid(oid)`.
 pub fn read_parameter(oid: u32, binary: bool, bytes: &[u8]) -> Result<Value> {
+    let is_copied = matches!(Type::from_oid(oid), Some(Type::Text)) || binary && oid == Type::Bytea.oid();
+    work::charge(bytes.len() * if is_copied { 1 } else { Rate::Parse as usize })?;
     let value = if binary { binary::read(oid, bytes) } else { read_text(parameter_type(oid)?, read_utf8(bytes)?) }?;
     // A char(n) loses its padding when it becomes text.
     let unpadded = |value: &Value| value.as_str().map_or(Value::Null, |text| text.trim_end_matches(' ').into());
