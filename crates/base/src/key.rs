@@ -128,6 +128,13 @@ impl Keys<'_> {
         Fragment::of(start)
     }
 
+    pub fn is_within(self, span: &Span) -> bool {
+        match self {
+            Self::One(key) => span.contains(key),
+            Self::Span(start, end) => &span.start[..] <= start && end <= &span.end[..],
+        }
+    }
+
     pub fn overlaps(self, span: &Span) -> bool {
         match self {
             Self::One(key) => span.contains(key),

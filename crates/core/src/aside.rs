@@ -97,8 +97,13 @@ impl LongJob {
         let discipline = if self.overlay.is_some() { Discipline::Serial } else { Discipline::Optimistic };
         let budget = Budget { units, interrupted: &interrupted };
         let run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
-        let ran = run.execute(&self.program)?;
-        Ok(LongResult { id: self.id, reads: ReadIndex::new(&ran.reads), ran, took: clock().since(began) })
+        let mut ran = run.execute(&self.program)?;
+        let (context, reads) = (&self.view.context, ReadIndex::new(&ran.reads));
+        ran.reads.condense(context);
+        if ran.needs_packing(&context.tuning) {
+            ran.pack(context.tuning.piece_bytes);
+        }
+        Ok(LongResult { id: self.id, reads, ran, took: clock().since(began) })
     }
 }
 

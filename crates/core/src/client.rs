@@ -19,8 +19,6 @@ pub struct Request {
     /// The client's `statement_timeout`. Without one, waits for other nodes end after [`crate::Tuning::wait_max`].
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
-    /// Part of a bulk load, which would sooner wait for sites that are busy with large transactions than be refused.
-    pub is_bulk: bool,
     /// Eager peers that it is already known to need. If one is lost it is refused, whatever else a run would find.
     pub peers: Vec<SiteId>,
 }

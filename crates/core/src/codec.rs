@@ -51,7 +51,7 @@ mod tests {
             Event::Found(Lineage(7)),
             Event::Admit { member: 1, incarnation: Incarnation(9) },
             Event::Advance(Tick(300)),
-            Event::Publish(Item::Update(Update { position, writes: vec![write] })),
+            Event::Publish(Item::Update(Update::whole(position, vec![write]))),
             Event::Spread(position),
             Event::Receive {
                 writer: SiteId(1),
@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn the_bytes_of_a_log_entry_are_pinned() {
-        let pinned = "0107000701010902ac020300ac020001010900000000000000006b0105017605ac0200010601080003c8010801\
+        let pinned = "0107000701010902ac020300ac020001010900000000000000006b010501760005ac0200010601080003c8010801\
                       000101000500643c00655a00";
         assert_eq!(hex(&entry()), pinned, "{ADVICE}");
     }
@@ -90,7 +90,7 @@ mod tests {
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
         let pinned = "010204ac020001010702000000000000000000000000010803c801000000000000000000000001000101010000\
-                      0000010119000000000000000000ffff03ffffffff0f000000000000000100010100ac0200010000";
+                      000001011a00000000000000000000ffff03ffffffff0f000000000000000100010100ac02000100000000000000";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }
 

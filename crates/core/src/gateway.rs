@@ -52,8 +52,6 @@ pub(crate) struct Reach {
     pub is_disk_blocked: bool,
     /// How far the published view has got. No answer may be ahead of it.
     pub published: Position,
-    /// The leader has said that a large commit may keep it silent.
-    pub is_strained: bool,
 }
 
 struct Open {
@@ -61,8 +59,6 @@ struct Open {
     request: Request,
     began: Tick,
     deadline: Moment,
-    /// How far the deadline may be put off while the site is strained.
-    last_deadline: Moment,
     is_cancelled: bool,
     /// The term of the last leader that it was sent to, and how many leaders have had it.
     last_term: Option<Term>,
@@ -81,6 +77,8 @@ struct Sent {
     term: Term,
     /// When to send it again in case it was lost, and how long that wait is.
     repeat: (Moment, Duration),
+    /// The parts of a long answer that have come ahead of the outcome.
+    answer_start: Vec<u8>,
 }
 
 struct Spreading {
@@ -113,14 +111,11 @@ impl Gateway {
         let (tuning, is_joining) = (&self.context.tuning, matches!(request.queueing, Some(Queueing::Join(..))));
         let usual = if is_joining { tuning.wait_max.min(tuning.queue_max) } else { tuning.wait_max };
         let deadline = now + request.timeout.unwrap_or(usual);
-        let is_patient = request.is_bulk && request.timeout.is_none();
-        let last_deadline = if is_patient { now + tuning.aside_time_max } else { deadline };
         self.held.push_back(Open {
             ticket,
             request,
             began,
             deadline,
-            last_deadline,
             is_cancelled: false,
             last_term: None,
             leaders: 0,
@@ -161,6 +156,13 @@ impl Gateway {
         outputs.extend(lost.map(|sent| Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown }));
     }
 
+    pub fn note_answer_part(&mut self, sequence: u64, offset: usize, part: &[u8]) {
+        if let Some(sent) = self.sent.get_mut(&sequence) {
+            sent.answer_start.truncate(offset);
+            sent.answer_start.extend_from_slice(part);
+        }
+    }
+
     /// Returns the answer to give out now, if any.
     pub fn conclude(
         &mut self,
@@ -169,20 +171,19 @@ impl Gateway {
         outcome: &Outcome,
         changes_schema: bool,
     ) -> Option<(Ticket, Outcome)> {
-        let ticket = self.sent.remove(&sequence)?.open.ticket;
-        match outcome {
-            Outcome::Finished(finished) if changes_schema => {
-                let deadline = now + self.context.tuning.wait_max;
-                self.spreading.push(Spreading {
-                    ticket,
-                    outcome: outcome.clone(),
-                    position: finished.position,
-                    deadline,
-                });
-                None
-            }
-            _ => Some((ticket, outcome.clone())),
+        let Sent { open: Open { ticket, .. }, mut answer_start, .. } = self.sent.remove(&sequence)?;
+        let mut outcome = outcome.clone();
+        let Outcome::Finished(finished) = &mut outcome else { return Some((ticket, outcome)) };
+        if !answer_start.is_empty() {
+            answer_start.extend_from_slice(&finished.answer);
+            finished.answer = answer_start.into();
         }
+        if !changes_schema {
+            return Some((ticket, outcome));
+        }
+        let (position, deadline) = (finished.position, now + self.context.tuning.wait_max);
+        self.spreading.push(Spreading { ticket, outcome, position, deadline });
+        None
     }
 
     pub fn note_spread(&mut self, through: Position, outcomes: &mut Vec<(Ticket, Outcome)>) {
@@ -204,12 +205,11 @@ impl Gateway {
         for _ in 0..count {
             let open = self.held.pop_front().expect("they were counted");
             let is_late = now >= open.deadline;
-            let may_wait = reach.has_majority || open.request.is_bulk && reach.is_strained;
             let has_timed_out = is_late && open.request.timeout.is_some();
             let ticket = open.ticket;
             if open.is_cancelled || has_timed_out {
                 outputs.push(refuse(ticket, Refusal::TimedOut));
-            } else if is_late || !may_wait {
+            } else if is_late || !reach.has_majority {
                 outputs.push(refuse(ticket, Refusal::Unreachable(self.context.site)));
             } else {
                 match leader.map(|term| (term, self.clear(&open, term, view, outputs))) {
@@ -255,7 +255,7 @@ impl Gateway {
         let forwarded = open.forward(now, sequence);
         // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
         let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
-        self.sent.insert(sequence, Sent { open, term, repeat: (now + wait, wait) });
+        self.sent.insert(sequence, Sent { open, term, repeat: (now + wait, wait), answer_start: Vec::new() });
         forwarded
     }
 
@@ -280,15 +280,10 @@ impl Gateway {
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {
         let tuning = &self.context.tuning;
-        if reach.is_strained {
-            for open in self.held.iter_mut().chain(self.sent.values_mut().map(|sent| &mut sent.open)) {
-                open.deadline = open.deadline.max(open.last_deadline.min(now + tuning.wait_max));
-            }
-        }
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let expects_outcome = (is_with_leader || reach.is_strained) && !reach.is_disk_blocked;
+            let expects_outcome = is_with_leader && !reach.is_disk_blocked;
             let grace = if expects_outcome { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });

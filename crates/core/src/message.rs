@@ -7,7 +7,7 @@ use tidemark_base::{Fragment, Moment, NodeId, Tick};
 
 use crate::compare::CompareMessage;
 use crate::consensus::{Addressed, Incarnation};
-use crate::leader::{StrainWarning, TimetableNews};
+use crate::leader::TimetableNews;
 use crate::link_survey::SurveyMessage;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
 use crate::{Output, Request, Term};
@@ -56,7 +56,6 @@ pub(crate) struct Ping {
     pub wall: Tick,
     pub acquaintance: Acquaintance,
     pub timetable: TimetableNews,
-    pub strain: StrainWarning,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
     pub interest: Vec<Fragment>,
     /// Asks for pings in return, from a site that would not send any for its own sake.

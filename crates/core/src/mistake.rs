@@ -68,6 +68,16 @@ pub enum Mistake {
     ReseedSkipsStream,
     /// A reseed whose step ends between two versions of a row goes on with the next row.
     ReseedStopsInsideRow,
+    /// A reseed takes no account of the large updates that are being staged or installed when it begins.
+    ReseedOverlooksLargeUpdates,
+    /// A node deletes the pieces of an installed update while the state that it would restart from still names them.
+    DeletePiecesBeforeSaving,
+    /// A new leader leaves its predecessor's uncommitted pieces where they are.
+    KeepAbandonedPieces,
+    /// A scan misses the rows of a large update that are not installed yet.
+    ScanSkipsLargeUpdates,
+    /// A leader puts all the pieces of an update into one entry.
+    StageAllAtOnce,
 }
 
 thread_local! {

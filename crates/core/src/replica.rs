@@ -1,9 +1,12 @@
 //! Applies the committed log to this node's copy of the site's state, and follows it into the store.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+
+use tidemark_base::Position;
 
 use crate::context::Context;
+use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::read::Readers;
 use crate::site::{Event, SiteState};
@@ -23,6 +26,8 @@ pub(crate) struct Replica {
     unstored: VecDeque<Unstored>,
     retention: Arc<Retention>,
     requests_ended: u64,
+    /// Every large update that a view has had, for as long as some reader may still be using that view.
+    large_updates: Vec<Weak<LargeUpdate>>,
 }
 
 /// A batch that the driver has been given, and what will hold once it is written.
@@ -43,12 +48,14 @@ impl Replica {
             store,
             readers,
             frontier: state.frontier.clone(),
+            large_updates: state.installs.updates().cloned().collect(),
             retention: retention.clone(),
             time,
             requests_ended: 0,
         };
         let stored = state.applied.index;
         Ok(Self {
+            large_updates: state.installs.updates().map(Arc::downgrade).collect(),
             state,
             view: Arc::new(view),
             stored,
@@ -83,7 +90,16 @@ impl Replica {
 
     /// Completes a batch, and returns the view that will hold once it is written.
     pub fn seal(&mut self, batch: &mut Batch, time: NetworkTime) -> Arc<View> {
+        for update in self.state.installs.updates().map(Arc::downgrade) {
+            if !self.large_updates.iter().any(|known| known.ptr_eq(&update)) {
+                self.large_updates.push(update);
+            }
+        }
         if let Some(retention) = &mut batch.retention {
+            // A row that an old view has in memory would come back to life if the deletion that hides it were collected.
+            self.large_updates.retain(|update| update.strong_count() > 0);
+            let in_use = self.large_updates.iter().filter_map(Weak::upgrade).map(|update| update.position);
+            retention.settled = in_use.fold(retention.settled, Position::min);
             self.retention = Arc::new(retention.clone());
             self.view.readers.retain(retention);
             let oldest_read = retention.oldest_read();
@@ -94,6 +110,7 @@ impl Replica {
             store: self.view.store.clone(),
             readers: self.view.readers.clone(),
             frontier: self.state.frontier.clone(),
+            large_updates: self.state.installs.updates().cloned().collect(),
             retention: self.retention.clone(),
             time,
             requests_ended: self.requests_ended,

@@ -83,15 +83,15 @@ pub(crate) fn read_rule(mark: Option<Tick>, fences: &[Fence], keys: Keys, at: Po
     by_mark.into_iter().chain(by_fences).filter(|obstacle| obstacle.through < at).min_by_key(|it| it.through)
 }
 
-/// **The write rule.** Each key, given with the holders that get no marks for it, must be behind a fence that all of
+/// **The write rule.** Each key or range, given with the holders that get no marks for it, must be behind a fence that all of
 /// those have granted, and that starts no later than `at`.
 pub(crate) fn write_rule<'a>(
-    writes: impl IntoIterator<Item = (&'a [u8], &'a [SiteId])>,
+    writes: impl IntoIterator<Item = (Keys<'a>, &'a [SiteId])>,
     fences: &[&HeldFence],
     at: Position,
 ) -> Option<Covered> {
-    let is_covered = |(key, eager_peers): (&[u8], &[SiteId])| {
-        eager_peers.is_empty() || fences.iter().any(|fence| fence.is_usable(at) && fence.covers(key, eager_peers))
+    let is_covered = |(keys, eager_peers): (Keys, &[SiteId])| {
+        eager_peers.is_empty() || fences.iter().any(|fence| fence.is_usable(at) && fence.covers(keys, eager_peers))
     };
     writes.into_iter().all(is_covered).then_some(Covered(at))
 }
@@ -101,8 +101,8 @@ impl HeldFence {
         self.missing.is_empty() && self.start <= at
     }
 
-    pub fn covers(&self, key: &[u8], holders: &[SiteId]) -> bool {
-        holders.iter().all(|holder| self.peers.contains(holder)) && self.spans.iter().any(|span| span.contains(key))
+    pub fn covers(&self, keys: Keys, holders: &[SiteId]) -> bool {
+        holders.iter().all(|holder| self.peers.contains(holder)) && self.spans.iter().any(|span| keys.is_within(span))
     }
 }
 
@@ -154,7 +154,7 @@ mod tests {
         let granted = HeldFence { spans, peers: [A][..].into(), missing: Sites::new(), start };
         let asked = HeldFence { spans: granted.spans.clone(), peers: [A][..].into(), missing: [A][..].into(), start };
         let may_write = |key: &[u8], peers: &[SiteId], fence, tick| {
-            write_rule([(key, peers)], &[fence], at(tick, B)) == Some(Covered(at(tick, B)))
+            write_rule([(Keys::One(key), peers)], &[fence], at(tick, B)) == Some(Covered(at(tick, B)))
         };
         assert!(may_write(b"b", &[A], &granted, 20));
         assert!(may_write(b"c", &[], &asked, 0), "a lazy write needs no fence");

@@ -37,6 +37,10 @@ pub struct Status {
     pub requests_open: usize,
     /// The size of the stream that is kept for holders.
     pub stream_bytes: u64,
+    /// Large updates whose pieces are coming, and which have not committed yet.
+    pub updates_staged: usize,
+    /// How much of the committed large updates is still read from memory, because the store does not have it yet.
+    pub uninstalled_bytes: usize,
     pub storage: StorageStatus,
     pub comparison: ComparisonStatus,
     /// From here on, known only to the leader.

@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick};
 
+use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::site::FeedEnd;
 use crate::{Term, Version};
-
-/// `_version` and `seq` are bigints. A holder counts on from what it is told, and must not overflow.
-const COUNT_MAX: u64 = i64::MAX as u64;
 
 pub(crate) type Sites = SmallVec<[SiteId; 8]>;
 
@@ -50,6 +48,16 @@ pub(crate) enum Item {
         to: Sites,
         notice: Notice,
     },
+    /// Part of a large update that has not committed yet, for every holder of its fragment.
+    Piece {
+        stage: StageId,
+        piece: Piece,
+    },
+    /// These pieces will never be committed.
+    Discard {
+        stage: StageId,
+        fragments: Vec<Fragment>,
+    },
 }
 
 /// What one transaction wrote.
@@ -57,6 +65,8 @@ pub(crate) enum Item {
 pub(crate) struct Update {
     pub position: Position,
     pub writes: Vec<Write>,
+    /// The rest of its writes, if they have gone ahead in pieces. Writes to the schema never do.
+    pub manifest: Option<Box<Manifest>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,7 +137,8 @@ pub(crate) struct Destination {
 pub(crate) struct ReseedChunk {
     pub lineage: Lineage,
     pub progress: ReseedProgress,
-    pub updates: Vec<Update>,
+    /// No notices.
+    pub items: Vec<Item>,
     pub end: Option<ReseedEnd>,
 }
 
@@ -158,6 +169,11 @@ impl Write {
         Version { position, number: self.number, value }
     }
 
+    pub fn into_version(self, position: Position) -> (Bytes, Version) {
+        let value = (self.operation != Operation::Delete).then_some(self.value);
+        (self.key, Version { position, number: self.number, value })
+    }
+
     pub fn bytes(&self) -> usize {
         self.key.len() + self.value.len() + 8
     }
@@ -166,15 +182,26 @@ impl Write {
 impl Item {
     /// The part of this that any of `sites` needs.
     pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
+        let is_held = |fragment| sites.iter().any(|&site| placement.holding(site, fragment).is_some());
         match self {
             Self::Notice { to, .. } => to.iter().any(|site| sites.contains(site)).then(|| self.clone()),
-            Self::Update(update) => {
-                let is_held = |write: &&Write| {
-                    sites.iter().any(|&site| placement.holding(site, Fragment::of(&write.key)).is_some())
-                };
-                let writes: Vec<_> = update.writes.iter().filter(is_held).cloned().collect();
-                (!writes.is_empty()).then_some(Self::Update(Update { position: update.position, writes }))
+            Self::Piece { piece, .. } => is_held(piece.fragment()).then(|| self.clone()),
+            Self::Discard { fragments, .. } => fragments.iter().copied().any(is_held).then(|| self.clone()),
+            Self::Update(Update { position, writes, manifest }) => {
+                let writes = writes.iter().filter(|write| is_held(Fragment::of(&write.key))).cloned().collect();
+                let mut part = Update { position: *position, writes, manifest: manifest.clone() };
+                part.retain_staged(is_held);
+                (!part.is_empty()).then_some(Self::Update(part))
             }
+        }
+    }
+
+    /// The stage that this adds to, commits or discards.
+    pub fn stage(&self) -> Option<StageId> {
+        match self {
+            Self::Update(update) => update.manifest.as_ref().map(|manifest| manifest.stage),
+            Self::Piece { stage, .. } | Self::Discard { stage, .. } => Some(*stage),
+            Self::Notice { .. } => None,
         }
     }
 
@@ -185,36 +212,61 @@ impl Item {
                 64 + spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
             }
             Self::Notice { .. } => 64,
+            Self::Piece { piece, .. } => piece.bytes(),
+            Self::Discard { fragments, .. } => 16 + size_of_val(&fragments[..]),
         }
     }
 
-    fn is_well_formed(&self, writer: SiteId, placement: &Placement) -> bool {
+    /// Whether `writer` could have sent this.
+    fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         match self {
             Self::Update(update) => update.is_from(writer, placement),
             Self::Notice { notice: Notice::Ask { spans, .. }, .. } => {
                 spans.iter().all(|span| is_writable(&span.start, writer, placement))
             }
-            Self::Notice { .. } => true,
+            Self::Piece { piece, .. } => may_be_staged(piece.fragment(), writer, placement),
+            Self::Notice { .. } | Self::Discard { .. } => true,
         }
     }
 }
 
 impl Update {
-    pub fn bytes(&self) -> usize {
-        Position::BYTES + self.writes.iter().map(Write::bytes).sum::<usize>()
+    /// An update that is small enough to need no pieces.
+    pub fn whole(position: Position, writes: Vec<Write>) -> Self {
+        Self { position, writes, manifest: None }
     }
 
-    /// Whether `writer` could have committed this.
-    pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.manifest.is_none()
+    }
+
+    /// The fragments that it has written in pieces.
+    pub fn staged(&self) -> &[FragmentSummary] {
+        self.manifest.as_ref().map_or(&[], |manifest| &manifest.fragments)
+    }
+
+    pub fn retain_staged(&mut self, mut is_kept: impl FnMut(Fragment) -> bool) {
+        self.manifest.take_if(|manifest| {
+            manifest.fragments.retain(|summary| is_kept(summary.fragment));
+            manifest.fragments.is_empty()
+        });
+    }
+
+    pub fn bytes(&self) -> usize {
+        Position::BYTES + self.writes.iter().map(Write::bytes).sum::<usize>() + size_of_val(self.staged())
+    }
+
+    fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         let is_possible = |write: &Write| write.number <= COUNT_MAX && is_writable(&write.key, writer, placement);
-        self.position.site == writer && self.writes.iter().all(is_possible)
+        let is_staged = |it: &FragmentSummary| it.deleted <= COUNT_MAX && may_be_staged(it.fragment, writer, placement);
+        self.position.site == writer && self.writes.iter().all(is_possible) && self.staged().iter().all(is_staged)
     }
 }
 
 impl ReseedChunk {
     /// Whether `writer` could have sent this.
     pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
-        self.updates.iter().all(|update| update.is_from(writer, placement))
+        self.items.iter().all(|item| item.is_from(writer, placement))
             && self.end.iter().flat_map(|end| &end.feeds).all(|(_, end)| end.count <= COUNT_MAX)
     }
 }
@@ -236,11 +288,7 @@ impl Packet {
         let exists = |site: SiteId| site.index() < placement.site_count();
         exists(self.writer)
             && self.destinations.iter().all(|destination| exists(destination.site) && destination.site != self.writer)
-            && self
-                .records
-                .iter()
-                .flat_map(|record| &record.items)
-                .all(|item| item.is_well_formed(self.writer, placement))
+            && self.records.iter().flat_map(|record| &record.items).all(|item| item.is_from(self.writer, placement))
     }
 
     /// Nothing is signed, so only the sites that the plan puts on the way may speak for the writer.
@@ -252,6 +300,10 @@ impl Packet {
 
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
     key.len() >= Fragment::BYTES && placement.holding(writer, Fragment::of(key)).is_some_and(|held| held.is_writable())
+}
+
+fn may_be_staged(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
+    !fragment.is_schema() && is_writable(&fragment.prefix(), writer, placement)
 }
 
 #[cfg(test)]
@@ -270,7 +322,7 @@ mod tests {
             let chunk = ReseedChunk {
                 lineage: Lineage(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
-                updates: vec![Update { position, writes }],
+                items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd { through: StreamNumber(1), position, exact_from: position, feeds }),
             };
             chunk.is_from(SiteId(0), &placement)

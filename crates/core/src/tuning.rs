@@ -46,11 +46,8 @@ pub struct Tuning {
     pub exclusive_time_max: Duration,
     /// Index entries count too.
     pub transaction_rows_max: usize,
-    /// Committing costs each node's own thread a microsecond or more a row, which could outlast [`Self::election`]. From
-    /// this many rows on, the leader first warns its members and neighbours.
-    pub strain_from_rows: usize,
     pub transaction_bytes_max: usize,
-    /// The memory that one transaction may take at the leader, from its run until it is stored...
+    /// The memory that one transaction may take at the leader, for its reads and writes...
     pub transaction_memory_max: usize,
     /// ...unless it writes no more rows than this, index entries aside.
     pub promised_rows: usize,
@@ -80,6 +77,11 @@ pub struct Tuning {
     pub packet_bytes: usize,
     /// How much may be on its way to one holder, unconfirmed.
     pub in_flight_bytes_max: usize,
+    /// A transaction whose writes and answer are larger than this is carried in pieces of this size.
+    pub piece_bytes: usize,
+    /// While more than this of committed large updates has yet to be installed, a site stages no more of its own. At
+    /// twice as much it takes no more from other sites.
+    pub uninstalled_bytes_max: usize,
     /// A log entry this large goes at once.
     pub entry_bytes: usize,
     /// How much of the log may be ahead of the store before the node takes on no more.
@@ -125,7 +127,6 @@ impl Default for Tuning {
             aside_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
             transaction_rows_max: 2_000_000,
-            strain_from_rows: 20_000,
             transaction_bytes_max: 64 << 20,
             transaction_memory_max: 576 << 20,
             promised_rows: 101_000,
@@ -141,6 +142,8 @@ impl Default for Tuning {
             stream_bytes_max: 1 << 30,
             packet_bytes: 256 << 10,
             in_flight_bytes_max: 8 << 20,
+            piece_bytes: 256 << 10,
+            uninstalled_bytes_max: 64 << 20,
             entry_bytes: 1 << 20,
             backlog_bytes_max: 32 << 20,
             recent_bytes: 4 << 20,

@@ -42,11 +42,10 @@ pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submissi
 pub use limits::Limits;
 pub use session::{Login, Session};
 use tidemark_core::Request;
-use tidemark_executor::{Input, Program};
+use tidemark_executor::Program;
 pub use validation::validation_step;
 
 /// Asks the leader to run `program`, with no demands on freshness or time.
 pub fn request_for(program: &Program) -> Request {
-    let is_bulk = program.calls.iter().any(|call| matches!(call.input, Input::Copy(_)));
-    Request { program: program.encode(), is_bulk, ..Request::default() }
+    Request { program: program.encode(), ..Request::default() }
 }

@@ -22,7 +22,6 @@ pub struct Terms {
     pub freshness: Freshness,
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
-    pub is_bulk: bool,
 }
 
 impl Terms {
@@ -71,18 +70,12 @@ impl Simulation {
     }
 
     pub fn submit_with(&mut self, node: NodeId, ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
-        let Terms { freshness, timeout, queueing, is_bulk } = terms;
+        let Terms { freshness, timeout, queueing } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
-        let request = Request {
-            program: encode(&program),
-            freshness,
-            timeout,
-            queueing: queueing.clone(),
-            peers: Vec::new(),
-            is_bulk,
-        };
+        let request =
+            Request { program: encode(&program), freshness, timeout, queueing: queueing.clone(), peers: Vec::new() };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
         let mut submission = Submission {
             node,

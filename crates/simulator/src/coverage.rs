@@ -30,7 +30,7 @@ paths! {
     WriteHung, WriteRefused, WriteFailed, OutcomesReleased,
     SnapshotFromFollower, SnapshotDiscarded, SnapshotHung, SnapshotDamaged, SnapshotBehindLog,
     ComparedUnderFaults, MemberOutvoted, CopyKept,
-    Pinned, LeftBehind, Bypassed, Reseeded,
+    Pinned, LeftBehind, Bypassed, Reseeded, UpdateStaged, UpdateUninstalled,
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     Shed, Warmed, WallClockJumped,
 }
@@ -59,6 +59,8 @@ impl Coverage {
 
     /// These count the samples in which something is so, or has happened under the present leader.
     pub(crate) fn note_status(&mut self, status: &Status) {
+        self.reach_if(status.updates_staged > 0, Path::UpdateStaged);
+        self.reach_if(status.uninstalled_bytes > 0, Path::UpdateUninstalled);
         self.reach_if(status.pins > 0, Path::Pinned);
         self.reach_if(!status.left_behind.is_empty(), Path::LeftBehind);
         self.reach_if(status.streams.iter().any(|stream| stream.bypassing), Path::Bypassed);

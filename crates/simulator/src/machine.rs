@@ -243,7 +243,10 @@ impl Simulation {
     fn carry_out(&mut self, node: NodeId, output: Output) -> Result<(), Violation> {
         match output {
             Output::Send { to, message } => self.send(node, to, message),
-            Output::WriteLog(write) => self.write_log(node, write)?,
+            Output::WriteLog(write) => {
+                self.check_entry_sizes(node, &write)?;
+                self.write_log(node, write)?;
+            }
             Output::Apply(apply) => self.apply(node, apply),
             Output::Answer { ticket, outcome } => self.answer(node, ticket, outcome)?,
             Output::ReleaseOutcomes => self.release_outcomes(node)?,

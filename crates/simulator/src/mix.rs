@@ -207,6 +207,8 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         stream_bytes_max: dice.pick(&[usual.stream_bytes_max, 5000, 500]),
         packet_bytes: dice.pick(&[usual.packet_bytes, 2000, 200]),
         in_flight_bytes_max: dice.pick(&[usual.in_flight_bytes_max, 20_000, 4000]),
+        piece_bytes: dice.pick(&[usual.piece_bytes, 1500, 1500, 500]),
+        uninstalled_bytes_max: dice.pick(&[usual.uninstalled_bytes_max, 1000]),
         entry_bytes: dice.pick(&[usual.entry_bytes, 300]),
         backlog_bytes_max: dice.pick(&[usual.backlog_bytes_max, usual.backlog_bytes_max, 8000]),
         recent_bytes: dice.pick(&[usual.recent_bytes, 3000, 0]),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Mode, NodeId, Position, SiteId, Workload};
-use tidemark_core::{Freshness, Outcome, Refusal, Status, Store};
+use tidemark_core::{Freshness, Node, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::clients::Terms;
@@ -88,6 +88,7 @@ impl Simulation {
         }
         self.settle()?;
         self.check_rooms_clear()?;
+        self.check_pieces_are_deleted()?;
         self.check_receipts_are_kept()?;
         self.exercise_comparison()
     }
@@ -101,6 +102,14 @@ impl Simulation {
             };
             let crowded = nodes.into_iter().find(is_crowded);
             Ok(crowded.map(|node| format!("{} has no memory for a large run", simulation.name(node))))
+        })
+    }
+
+    fn check_pieces_are_deleted(&mut self) -> Result<(), Violation> {
+        self.eventually(|simulation| {
+            let has_pieces = |&node: &NodeId| Node::has_pieces_in(&*simulation.machine(node).disk.store) != Ok(false);
+            let untidy = simulation.nodes().into_iter().find(has_pieces);
+            Ok(untidy.map(|node| format!("{} has pieces of a large update in its store", simulation.name(node))))
         })
     }
 
@@ -234,6 +243,7 @@ fn unrest(status: &Status) -> Option<String> {
         (!status.left_behind.is_empty(), "has not taken a site back"),
         (stream.is_some(), "has a stream that is off its planned route"),
         (status.fences_asked > 0 || !status.fences.is_empty(), "has fences left"),
+        (status.updates_staged + status.uninstalled_bytes > 0, "has large updates left"),
         (status.pins > 0, "has pins left"),
     ];
     complaints.iter().find(|(applies, _)| *applies).map(|(_, words)| format!("{words}: {status:?}"))

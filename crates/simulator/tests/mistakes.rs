@@ -60,6 +60,31 @@ fn a_reseed_that_drops_the_rest_of_a_row_is_caught() {
     check(Mistake::ReseedStopsInsideRow, WRONG_ANSWERS);
 }
 
+#[test]
+fn a_reseed_that_overlooks_large_updates_is_caught() {
+    check(Mistake::ReseedOverlooksLargeUpdates, WRONG_ANSWERS);
+}
+
+#[test]
+fn a_scan_that_misses_an_uninstalled_update_is_caught() {
+    check(Mistake::ScanSkipsLargeUpdates, WRONG_ANSWERS);
+}
+
+#[test]
+fn deleting_pieces_that_a_restart_needs_is_caught() {
+    check(Mistake::DeletePiecesBeforeSaving, &[Concern::Stopped]);
+}
+
+#[test]
+fn keeping_abandoned_pieces_is_caught() {
+    check(Mistake::KeepAbandonedPieces, &[Concern::Progress]);
+}
+
+#[test]
+fn an_oversized_entry_is_caught() {
+    check(Mistake::StageAllAtOnce, &[Concern::Size]);
+}
+
 /// The defects of disks and restarts that once got past every seed. Only the seeds that are about disks are tried.
 mod disks {
     use super::*;

@@ -7,45 +7,52 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use support::wire::Wire;
 use support::{Cluster, NOTES, THREE_SITES, eventually};
 
-/// Returns how many rows it saved, each with an id below zero.
-fn save_small_rows(cluster: &Cluster, is_done: &AtomicBool) -> u32 {
+/// Every one must commit at its first try. Returns how many there were, each with an id below zero.
+fn save_small_rows(cluster: &Cluster, site: &str, is_done: &AtomicBool) -> u32 {
     let mut count = 0;
     while !is_done.load(Ordering::Relaxed) {
         count += 1;
-        cluster.await_rows("A", &format!("INSERT INTO notes VALUES ('A', -{count}, '') ON CONFLICT DO NOTHING"), "");
+        assert_eq!(cluster.try_sql(site, &format!("INSERT INTO notes VALUES ('{site}', -{count}, '')")), Ok("".into()));
     }
     count
 }
 
 #[test]
-fn many_rows_and_many_bytes_commit_whole_while_others_go_on() {
-    let cluster = Cluster::start(THREE_SITES, NOTES);
-    let is_done = AtomicBool::new(false);
-    let small_count = std::thread::scope(|scope| {
-        let small = scope.spawn(|| save_small_rows(&cluster, &is_done));
+fn many_rows_and_many_bytes_commit_whole_with_no_error_and_no_election() {
+    let cluster = &Cluster::start(THREE_SITES, NOTES);
+    ["A", "B"].into_iter().for_each(|site| cluster.save_note(site, 0));
+    let terms = || ["A-1", "A-2", "A-3", "B-1"].map(|node| cluster.node_status(node)["term"].clone());
+    let (terms_before, is_done) = (terms(), &AtomicBool::new(false));
+    let small_counts = std::thread::scope(|scope| {
+        let small = ["A", "B"].map(|site| scope.spawn(move || save_small_rows(cluster, site, is_done)));
         let large = scope.spawn(|| {
-            for (node, first, rows, width) in [("A-1", 1, 100_000, 20), ("A-2", 200_001, 8192, 4096)] {
+            let loads = [("A-1", 1, 400_000, 20), ("A-2", 500_001, 8192, 4096), ("A-3", 600_001, 1, 16 << 20)];
+            for (node, first, rows, width) in loads {
                 let last = first + rows - 1;
                 let insert = format!(
                     "SET tidemark.request_id = '{first}';
                      INSERT INTO notes SELECT 'A', i, repeat('x', {width}) FROM generate_series({first}, {last}) i"
                 );
-                cluster.await_rows(node, &insert, "");
+                assert_eq!(cluster.try_sql(node, &insert), Ok("".into()));
                 let count = format!("SELECT count(*) FROM notes WHERE owner = 'A' AND id BETWEEN {first} AND {last}");
                 for target in ["A-3", "B"] {
-                    let is_there = |seen: &Result<String, String>| seen.as_ref().is_ok_and(|seen| seen != "0");
-                    assert_eq!(eventually(|| cluster.try_sql(target, &count), is_there), Ok(rows.to_string()));
+                    let seen = eventually(|| cluster.try_sql(target, &count).unwrap(), |seen| seen != "0");
+                    assert_eq!(seen, rows.to_string());
                 }
             }
         });
         let ended = large.join();
         is_done.store(true, Ordering::Relaxed);
         ended.unwrap();
-        small.join().unwrap()
+        small.map(|small| small.join().unwrap())
     });
-    assert!(small_count > 1);
-    cluster.await_rows("B", "SELECT count(*) FROM notes WHERE owner = 'A' AND id < 0", &small_count.to_string());
-    cluster.await_rows("B", "SELECT sum(length(body)) FROM notes WHERE id > 200000", &(32 << 20).to_string());
+    assert_eq!(terms(), terms_before);
+    for (site, count) in ["A", "B"].into_iter().zip(small_counts) {
+        assert!(count > 1);
+        let small_rows = format!("SELECT count(*) FROM notes WHERE owner = '{site}' AND id < 0");
+        cluster.await_rows("B", &small_rows, &count.to_string());
+    }
+    cluster.await_rows("B", "SELECT sum(length(body)) FROM notes WHERE id > 500000", &(48 << 20).to_string());
 }
 
 #[test]
@@ -99,7 +106,7 @@ fn the_writes_of_open_transactions_count_against_the_node_s_memory() {
 fn a_transaction_that_would_outgrow_the_memory_budget_is_refused() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
     let insert =
-        "SET statement_timeout = '100s'; INSERT INTO notes SELECT 'A', i, '' FROM generate_series(1, 600000) i";
+        "SET statement_timeout = '100s'; INSERT INTO notes SELECT 'A', i, '' FROM generate_series(1, 1500000) i";
     let is_final = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|it| it.starts_with("54000"));
     assert!(eventually(|| cluster.try_sql("A", insert), is_final).is_err());
     cluster.await_notes("A", "A", &[]);

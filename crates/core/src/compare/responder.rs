@@ -128,11 +128,13 @@ pub(super) fn written_from(node: NodeState, fragment: Fragment) -> Position {
     }
 }
 
-/// The read rule, for a whole fragment. The second half refuses a position inside the gap that a reseed left.
+/// The read rule, for a whole fragment. The last part refuses a position inside the gap that a reseed left. A digest
+/// reads only the store, so that must have every large update too.
 fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
     let (placement, span) = (view.context.placement(), fragment.span());
     let holding = view.context.holding(fragment).expect("the question was checked");
-    view.frontier.complete_through(placement, holding, fragment) >= at
+    view.is_installed_through(at)
+        && view.frontier.complete_through(placement, holding, fragment) >= at
         && view.frontier.limit(placement, holding, Keys::Span(&span.start, &span.end), at).is_none()
 }
 

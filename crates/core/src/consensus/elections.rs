@@ -7,10 +7,8 @@ use rand::RngExt;
 use tidemark_base::Moment;
 
 use super::members::Condition;
-use super::wire::Letter;
 use super::{Consensus, raft_id};
 use crate::DiskError;
-use crate::leader::longest_strain;
 
 /// A leader proposes nothing while its successor catches up, so by choice it hands over only to one that lacks at most
 /// this many entries.
@@ -31,10 +29,6 @@ impl Consensus {
             return Ok(());
         }
         self.tick_at = now + self.tuning.heartbeat;
-        // A leader that is handing over needs the count, to give up on a successor.
-        if self.is_strained(now) && self.raft.raft.lead_transferee.is_none() {
-            self.raft.raft.election_elapsed = 0;
-        }
         self.syncs.note_beat();
         if self.is_leader() {
             self.raft.tick();
@@ -73,25 +67,6 @@ impl Consensus {
         self.is_leaving = true;
     }
 
-    /// Holds off elections for the `span` in which large transactions may keep the members busy.
-    pub fn announce_strain(&mut self, now: Moment, span: Duration) {
-        self.expect_strain(now, span);
-        for member in self.members.others() {
-            self.send(member, Letter::Strain(span));
-        }
-    }
-
-    /// A neighbour's bulk load renews the strain for as long as it lasts. A leader that has heard no majority for longer
-    /// than any one warning is not excused by that, or nobody would replace it.
-    pub fn is_strained(&self, now: Moment) -> bool {
-        let is_deserted = || self.is_leader() && now.since(self.majority_at(now)) > longest_strain(&self.tuning);
-        now < self.strained_until && self.leader().is_some() && !is_deserted()
-    }
-
-    pub(super) fn expect_strain(&mut self, now: Moment, span: Duration) {
-        self.strained_until = self.strained_until.max(now + span.min(longest_strain(&self.tuning)));
-    }
-
     /// Members stand one after another, so that they do not split the vote.
     pub(super) fn campaign_soon(&mut self, now: Moment, place: u8) {
         self.campaign_at = Some(now + Duration::from_millis(5) + self.tuning.heartbeat / 2 * u32::from(place));
@@ -99,7 +74,7 @@ impl Consensus {
 
     /// One disk that is full, stuck or damaged should cost the site no more than one dead node does.
     fn seek_successor(&mut self, now: Moment) {
-        let is_stuck = self.is_disk_stuck(now, 2 * self.tuning.election);
+        let is_stuck = self.is_disk_stuck(2 * self.tuning.election);
         let must_go = self.is_leaving || !self.store.is_usable;
         if must_go || self.is_disk_full || is_stuck {
             self.transfer_to_best(now, self.members.others(), must_go);

@@ -29,8 +29,7 @@ impl Consensus {
             Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Letter::Raft(message) => self.handle_raft(member, message),
             Letter::Committed(entry) if self.recovery.has_joined() => self.learn_committed(entry),
-            Letter::Strain(span) if self.leader() == Some(member) => self.expect_strain(now, span),
-            Letter::Committed(_) | Letter::Strain(_) => {}
+            Letter::Committed(_) => {}
             Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }
         None

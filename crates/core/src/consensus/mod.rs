@@ -52,8 +52,6 @@ pub(crate) struct Consensus {
     tick_at: Moment,
     /// When to stand for election without waiting for the timeout, because the leader is known to be gone.
     campaign_at: Option<Moment>,
-    /// Until then, silence is put down to a large commit. A closed connection still starts an election at once.
-    strained_until: Moment,
     /// Where the leader's log started, when it last said that this node was behind that.
     leader_base: Option<EntryId>,
     is_leaving: bool,
@@ -101,7 +99,6 @@ impl Consensus {
             syncs,
             tick_at: setup.now,
             campaign_at: None,
-            strained_until: Moment(0),
             leader_base: None,
             is_leaving: false,
             is_disk_full: false,

@@ -8,7 +8,6 @@ use tidemark_base::Moment;
 
 use super::Consensus;
 use super::wire::{self, Letter, RaftMessage};
-use crate::leader::longest_strain;
 use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
 
 /// How many times the usual length of log is kept for a member that is catching up.
@@ -158,12 +157,11 @@ impl Consensus {
     }
 
     /// Whether this node's log or store has finished no write for `span`, while other members' have gone on. If theirs
-    /// have not, they are no better. A strain allows it longer, but not for as long as a bulk load may renew one.
-    pub fn is_disk_stuck(&self, now: Moment, span: Duration) -> bool {
+    /// have not, they are no better.
+    pub fn is_disk_stuck(&self, span: Duration) -> bool {
         let log = &self.raft.raft.raft_log;
-        let allowed = if self.is_strained(now) { longest_strain(&self.tuning).max(span) } else { span };
-        let is_log_stuck = self.tuning.heartbeat * self.syncs.stuck_beats > allowed && log.committed > log.persisted;
-        is_log_stuck || self.store.stalled_for > allowed
+        let is_log_stuck = self.tuning.heartbeat * self.syncs.stuck_beats > span && log.committed > log.persisted;
+        is_log_stuck || self.store.stalled_for > span
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks

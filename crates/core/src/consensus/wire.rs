@@ -1,8 +1,6 @@
 //! What the members of a site send each other. Raft's messages travel in our own encoding, so that nothing from the
 //! network reaches the protobuf decoder, and only the kinds that we use can be expressed.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -25,8 +23,6 @@ pub(super) enum Letter {
         term: Term,
         base: EntryId,
     },
-    /// The leader expects large transactions, which may keep any member silent within this time.
-    Strain(Duration),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

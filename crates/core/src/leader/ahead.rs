@@ -1,13 +1,16 @@
 //! The site as it will be once all that the leader has decided is committed, and the log entry being filled.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, Reservation};
 
+use crate::large_update::LargeUpdate;
+use crate::piece::Manifest;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
-use crate::site::{Event, Frontier, SiteState};
+use crate::site::{Event, Frontier, SiteState, StageChange, Stages};
 use crate::stream::{Item, Notice, Sites, Update, Write};
 use crate::{LogIndex, Tuning};
 
@@ -15,8 +18,9 @@ pub(super) struct Ahead {
     pub frontier: Frontier,
     pub overlay: Overlay,
     pub changed: Changed,
-    /// The keys written since they were last taken, while any long transaction must know.
-    pub written: Option<Vec<Bytes>>,
+    /// What has been written since this was last taken, while any long transaction must know.
+    pub written: Option<Written>,
+    stages: Stages,
     events: Vec<Event>,
     bytes: usize,
     /// Whether anyone is waiting on one of the events.
@@ -27,8 +31,16 @@ pub(super) struct Ahead {
     /// What each entry put in the overlay.
     overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
     overlaid_now: Vec<(Bytes, Position)>,
+    /// The entry that commits each of the overlay's large updates.
+    large_entries: VecDeque<LogIndex>,
     /// The memory of the large transactions in each entry.
     shares: VecDeque<(LogIndex, Box<Reservation>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Written {
+    pub keys: Vec<Bytes>,
+    pub large_updates: Vec<Arc<LargeUpdate>>,
 }
 
 impl Ahead {
@@ -38,6 +50,8 @@ impl Ahead {
             overlay: Overlay::default(),
             changed: Changed::new(&state.frontier),
             written: None,
+            stages: state.stages.clone(),
+            large_entries: VecDeque::new(),
             events: Vec::new(),
             bytes: 0,
             is_urgent: false,
@@ -70,18 +84,30 @@ impl Ahead {
                 self.overlay.insert(write, update.position);
                 self.overlaid_now.push((write.key.clone(), update.position));
                 if let Some(written) = &mut self.written {
-                    written.push(write.key.clone());
+                    written.keys.push(write.key.clone());
                 }
             }
         }
+        self.note_stages(&event);
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
         self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
         self.events.push(event);
     }
 
     /// Commits one transaction's writes, at the position for which the write rule has been checked.
-    pub fn commit(&mut self, covered: Covered, writes: Vec<Write>) {
-        self.record(Event::Publish(Item::Update(Update { position: covered.position(), writes })));
+    pub fn commit(&mut self, covered: Covered, writes: Vec<Write>, manifest: Option<Box<Manifest>>) {
+        self.record(Event::Publish(Item::Update(Update { position: covered.position(), writes, manifest })));
+    }
+
+    /// Discards the pieces that earlier leaders logged and did not commit.
+    pub fn discard_abandoned_pieces(&mut self) {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::KeepAbandonedPieces.is_planted() {
+            return;
+        }
+        let own = self.stages.of(self.frontier.position.site);
+        let discards: Vec<_> = own.map(|(stage, open)| Item::Discard { stage, fragments: open.fragments() }).collect();
+        discards.into_iter().for_each(|discard| self.record(Event::Publish(discard)));
     }
 
     pub fn keep_until_stored(&mut self, share: Option<Box<Reservation>>) {
@@ -130,6 +156,22 @@ impl Ahead {
         while self.shares.pop_front_if(|(index, _)| *index <= stored).is_some() {}
         while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
             versions.iter().for_each(|(key, position)| self.overlay.remove(key, *position));
+        }
+        while self.large_entries.pop_front_if(|index| *index <= stored).is_some() {
+            self.overlay.large_updates.remove(0);
+        }
+    }
+
+    fn note_stages(&mut self, event: &Event) {
+        let mut changes = Vec::new();
+        self.stages.apply(self.frontier.position.site, event, &mut changes);
+        for change in changes {
+            if let StageChange::Committed { stage, position, is_reseeded } = change {
+                let update = Arc::new(LargeUpdate::new(position, !is_reseeded, stage.pieces));
+                self.written.iter_mut().for_each(|written| written.large_updates.push(update.clone()));
+                self.overlay.large_updates.push(update);
+                self.large_entries.push_back(self.next_index());
+            }
         }
     }
 }

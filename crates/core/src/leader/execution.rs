@@ -1,5 +1,5 @@
 //! Gets a transaction run at the site's next position: from what is kept of its last run if that still holds, else on
-//! the node's own thread, and on another thread if it proves too long for that.
+//! the node's own thread, and on another thread if it proves too long for that, or too large for one entry.
 //!
 //! The node's thread must also serve the log and the network, so it does only a bounded amount of this work in a poll.
 
@@ -60,7 +60,7 @@ impl Execution {
         let ran = self.run_here(now, view, ahead, transaction, limit)?;
         self.spent += ran.spent;
         self.runs += 1;
-        if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) {
+        if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) || ran.needs_packing(&self.context.tuning) {
             self.long.adopt(id);
             return Ok(Next::Again);
         }

@@ -121,7 +121,7 @@ impl Fences {
     ) -> Option<Blocker> {
         let at = ahead.frontier.next_position();
         claim.shared.clear();
-        if needs.keys.is_empty() {
+        if needs.fragments.is_empty() {
             return None;
         }
         let policy = self.context.plan.settings.fences;
@@ -340,7 +340,7 @@ impl Fences {
 impl Asked {
     fn covers(&self, needs: &Needs) -> bool {
         needs.peers.iter().all(|peer| self.held.peers.contains(peer))
-            && needs.keys.iter().all(|key| self.held.spans.iter().any(|span| span.contains(key)))
+            && needs.written().all(|keys| self.held.spans.iter().any(|span| keys.is_within(span)))
     }
 
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {

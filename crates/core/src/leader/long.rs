@@ -4,16 +4,18 @@
 //! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
 //! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
 //! finish in that time does not get the site, since it would hold up every other write only to fail.
+//!
+//! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
+//! meanwhile. One that had the site to itself keeps the site.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_base::{Moment, Position, Stop};
 
-use super::ahead::Ahead;
+use super::ahead::{Ahead, Written};
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
 use crate::aside::{Job, LongJob, LongResult};
@@ -38,6 +40,8 @@ pub(super) struct LongRuns {
     alone_from: Moment,
     /// The oldest version in its copy of the overlay.
     alone_oldest: Position,
+    /// Its run, if that has ended and is being staged.
+    alone_staging: Option<Ran>,
 }
 
 #[derive(Default)]
@@ -54,8 +58,8 @@ struct Long {
 enum Stage {
     #[default]
     New,
-    /// With the keys that its run may have missed, unless they are too many.
-    Optimistic(Option<Vec<Bytes>>),
+    /// With the writes that its run may have missed, unless they are too many.
+    Optimistic(Option<Written>),
     /// Its run holds so far. While the scheduler is judging it, only the index is here.
     Prepared(Option<Box<Ran>>, ReadIndex),
     Conflicted,
@@ -83,6 +87,7 @@ impl LongRuns {
             alone: None,
             alone_from: Moment(0),
             alone_oldest: Position::MAX,
+            alone_staging: None,
         }
     }
 
@@ -107,23 +112,23 @@ impl LongRuns {
     pub fn forget(&mut self, id: TransactionId) {
         if let Some(long) = self.transactions.remove(&id) {
             long.is_cancelled.store(true, Ordering::Relaxed);
-            self.alone.take_if(|alone| *alone == id);
+            if self.alone.take_if(|alone| *alone == id).is_some() {
+                self.alone_staging = None;
+            }
         }
     }
 
     /// Holds what has been written since the last call against every optimistic run.
     pub fn follow_writes(&mut self, ahead: &mut Ahead) {
-        let written = std::mem::replace(&mut ahead.written, (!self.transactions.is_empty()).then(Vec::new));
+        let written = std::mem::replace(&mut ahead.written, (!self.transactions.is_empty()).then(Written::default));
         let Some(written) = written else { return };
         for long in self.transactions.values_mut() {
             match &mut long.stage {
                 Stage::Optimistic(missed) => {
-                    missed.take_if(|missed| missed.len() > WATCHED_KEYS_MAX);
-                    missed.iter_mut().for_each(|missed| missed.extend_from_slice(&written));
+                    missed.take_if(|missed| missed.key_count() > WATCHED_KEYS_MAX);
+                    missed.iter_mut().for_each(|missed| missed.extend(&written));
                 }
-                Stage::Prepared(_, reads) if written.iter().any(|key| reads.contains(key)) => {
-                    long.stage = Stage::Conflicted
-                }
+                Stage::Prepared(_, reads) if written.overlaps(reads) => long.stage = Stage::Conflicted,
                 _ => {}
             }
         }
@@ -163,7 +168,8 @@ impl LongRuns {
             (self.alone, self.alone_oldest) = (Some(id), ahead.overlay.oldest());
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
-            long.stage = Stage::Optimistic(Some(ahead.overlay.keys().cloned().collect()));
+            let (keys, large_updates) = (ahead.overlay.keys().cloned().collect(), ahead.overlay.large_updates.clone());
+            long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
             client_deadline.unwrap_or(now + tuning.aside_time_max)
         };
         self.running += 1;
@@ -211,10 +217,34 @@ impl LongRuns {
             return Some(ran);
         }
         long.overlong_runs = if took > self.context.tuning.exclusive_time_max { long.overlong_runs + 1 } else { 0 };
-        let holds =
-            matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.iter().any(|key| reads.contains(key)));
+        let holds = matches!(&long.stage, Stage::Optimistic(Some(missed)) if !missed.overlaps(&reads));
         long.stage = if holds { Stage::Prepared(Some(Box::new(ran)), reads) } else { Stage::Conflicted };
         None
+    }
+
+    /// Whether the run that is being judged will still be checked against later writes if it has to wait.
+    pub fn is_prepared(&self, id: TransactionId) -> bool {
+        self.transactions.get(&id).is_some_and(|long| matches!(long.stage, Stage::Prepared(..)))
+    }
+
+    /// Keeps a run that is being staged. If it had the site to itself, it has it again.
+    pub fn keep_while_staging(&mut self, id: TransactionId, ran: Ran) {
+        if let Some(ran) = self.keep(id, ran) {
+            assert!(self.alone.replace(id).is_none(), "the site is handed from a run straight to its staging");
+            self.alone_staging = Some(ran);
+        }
+    }
+
+    /// The transaction that has the site to itself, if its run is being staged.
+    pub fn staging_alone(&self) -> Option<TransactionId> {
+        self.alone.filter(|_| self.alone_staging.is_some())
+    }
+
+    /// Staging has ended, and `took` this long. Returns the run if it had the site to itself.
+    pub fn finish_staging(&mut self, id: TransactionId, took: Duration) -> Option<Ran> {
+        self.alone.take_if(|alone| *alone == id)?;
+        self.alone_from = self.alone_from + 5 * took;
+        self.alone_staging.take()
     }
 
     /// Keeps a prepared run that must wait. Any other is given back.
@@ -226,5 +256,20 @@ impl LongRuns {
             }
             _ => Some(ran),
         }
+    }
+}
+
+impl Written {
+    fn key_count(&self) -> usize {
+        self.keys.len() + self.large_updates.iter().map(|update| update.row_count()).sum::<usize>()
+    }
+
+    fn extend(&mut self, more: &Self) {
+        self.keys.extend_from_slice(&more.keys);
+        self.large_updates.extend_from_slice(&more.large_updates);
+    }
+
+    fn overlaps(&self, reads: &ReadIndex) -> bool {
+        self.keys.iter().any(|key| reads.contains(key)) || self.large_updates.iter().any(|it| reads.overlaps(it))
     }
 }

@@ -17,6 +17,7 @@ mod interest;
 mod last_run;
 mod long;
 mod needs;
+mod pacing;
 mod prefetch;
 mod receive;
 mod recognition;
@@ -26,7 +27,6 @@ mod route;
 mod row_queues;
 mod scheduler;
 mod sender;
-mod strain;
 mod tide_demand;
 mod tides;
 mod timetable;
@@ -44,11 +44,10 @@ use self::ahead::Ahead;
 use self::clock::Clock;
 use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
+use self::pacing::Installer;
 use self::recognition::Recognition;
 use self::scheduler::{Environment, Scheduler};
 use self::sender::Sender;
-use self::strain::Strain;
-pub(crate) use self::strain::{Warning as StrainWarning, longest_strain};
 use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
 use crate::aside::Done;
@@ -69,9 +68,9 @@ pub(crate) struct Leader {
     tides: Tides,
     contacts: Contacts,
     recognition: Recognition,
-    strain: Strain,
     sender: Sender,
     scheduler: Scheduler,
+    installer: Installer,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     intake: Intake,
@@ -108,6 +107,7 @@ impl Leader {
         if !fenced.is_empty() {
             ahead.give_notice(fenced, Notice::LiftAll);
         }
+        ahead.discard_abandoned_pieces();
         let tides = Tides::new(&context, ahead.frontier.clock());
         Self {
             term,
@@ -115,11 +115,11 @@ impl Leader {
             recognition: Recognition::new(context.clone(), now, &ahead.frontier),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
-            strain: Strain::new(context.clone()),
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term, tides.next),
             tides,
             context,
+            installer: Installer::default(),
             admissions: BTreeMap::new(),
             intake: Intake::default(),
             spreading: Vec::new(),
@@ -141,16 +141,6 @@ impl Leader {
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.contacts.excuse_silence(now, away);
         self.clock.excuse_silence(now, away);
-    }
-
-    /// Warns the neighbours if `result` is a large one, which must then wait a moment for the warnings to leave.
-    pub fn warns_of(&mut self, now: Moment, result: &AsideResult) -> bool {
-        matches!(&result.done, Ok(Done::Long(long)) if self.strain.expect_commit(now, &long.ran.writes))
-    }
-
-    /// How long this site may be silent, if its members have yet to be told.
-    pub fn take_strain_news(&mut self, now: Moment) -> Option<Duration> {
-        self.strain.take_news(now).inspect(|_| self.contacts.ping_all_soon(now))
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has.
@@ -221,7 +211,7 @@ impl Leader {
             self.contacts.ping_all_soon(around.now);
         }
         if let Some(progress) =
-            self.contacts.hear(around.now, around.time.wall(around.now), from, ping, &mut self.strain)
+            self.contacts.hear(around.now, around.time.wall(around.now), from, ping)
             // An emptied site says why it waits. The progress of its lost stream would only make it stop.
             && !self.recognition.is_waiting()
         {
@@ -261,14 +251,21 @@ impl Leader {
         } else {
             self.run_and_advance(around)?;
         }
+        let replica = around.replica;
+        let is_staging = self.with_scheduler(around, |scheduler, env| scheduler.stage(env, replica));
+        let is_installing = self.installer.poll(replica, &mut self.ahead, &self.context.tuning);
         self.follow_schema_changes(now);
         self.tidy(now);
 
-        let entry = self.ahead.seal(now, &self.context.tuning).inspect(|events| self.strain.note_passing(now, events));
+        let entry = self.ahead.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
         let clock_at = self.clock.wake_at(now, around.time, &self.tides.timetable);
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(clock_at);
+        if is_staging || is_installing {
+            // The next step waits for the store, whose reports do not wake the node.
+            self.wake_at = self.wake_at.min(now + self.context.tuning.entry_interval);
+        }
         Ok(entry)
     }
 
@@ -281,8 +278,8 @@ impl Leader {
     }
 
     /// The events of an entry that this leader proposed, to save decoding them.
-    pub fn take_proposed(&mut self, now: Moment, index: LogIndex) -> Option<Vec<Event>> {
-        self.ahead.take_proposed(index).inspect(|events| self.strain.note_passing(now, events))
+    pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
+        self.ahead.take_proposed(index)
     }
 
     /// The store must keep every deletion from this position on. A group's version that came late may still be in the
@@ -302,8 +299,7 @@ impl Leader {
             self.beat_at = around.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(around.now, &around.replica.state);
         }
-        let warning = self.strain.warning(around.now);
-        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), warning, is_beat);
+        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), is_beat);
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
             self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, holder));
         }
@@ -413,7 +409,6 @@ impl Leader {
             is_disk_full: around.is_disk_full,
             ahead: &mut self.ahead,
             contacts: &mut self.contacts,
-            strain: &mut self.strain,
             clock: &self.clock,
             sender: &self.sender,
             outputs: around.outputs,

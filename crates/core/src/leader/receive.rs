@@ -10,7 +10,7 @@ use tidemark_base::{Position, SiteId};
 use super::{Leader, Surroundings};
 use crate::message::Body;
 use crate::site::Event;
-use crate::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites};
+use crate::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites, Update};
 
 impl Leader {
     pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
@@ -34,7 +34,7 @@ impl Leader {
             return self.contacts.note_gap(writer, packet.sent);
         }
         let has_news = packet.through > inbox.received || packet.mark > inbox.mark;
-        let is_too_much = !packet.records.is_empty() && self.takes_no_rows(around);
+        let is_too_much = self.must_drop(around, packet.records.iter().flat_map(|record| &record.items));
         if !has_news || is_too_much {
             return;
         }
@@ -69,13 +69,19 @@ impl Leader {
             || !follows_on
             || !is_genuine
             || progress.base <= inbox.received
-            || self.takes_no_rows(around)
+            || self.must_drop(around, &chunk.items)
         {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.
         let had_through = inbox.last_update.max(Position::end_of(inbox.mark));
-        chunk.updates.retain(|update| update.position > had_through);
+        let unless_had = |item| match item {
+            Item::Update(Update { position, manifest, .. }) if position <= had_through => {
+                manifest.map(|manifest| Item::Discard { stage: manifest.stage, fragments: Vec::new() })
+            }
+            item => Some(item),
+        };
+        chunk.items = chunk.items.into_iter().filter_map(unless_had).collect();
         let is_marked = placement.holdings(self.context.site).any(|(.., held)| held.marked_writers.contains(&writer));
         let is_last = chunk.end.is_some();
         self.ahead.record(Event::Reseed { writer, chunk, is_marked });
@@ -86,10 +92,13 @@ impl Leader {
         }
     }
 
-    /// Whether other sites' rows should be dropped for now. They will be sent again. An entry stays full only while
+    /// Whether the site has too much to do to take `items` now. They will be sent again. An entry stays full only while
     /// the leader cannot propose.
-    fn takes_no_rows(&self, around: &Surroundings) -> bool {
-        around.is_congested || around.is_disk_full || self.has_full_entry()
+    fn must_drop<'a>(&self, around: &Surroundings, items: impl IntoIterator<Item = &'a Item>) -> bool {
+        let takes_nothing = around.is_congested || around.is_disk_full || self.has_full_entry();
+        let takes_no_pieces =
+            around.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
+        items.into_iter().any(|item| takes_nothing || takes_no_pieces && matches!(item, Item::Piece { .. }))
     }
 
     /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.

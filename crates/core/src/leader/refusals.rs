@@ -6,10 +6,9 @@ use super::clock::Clock;
 use super::contacts::Contacts;
 use super::fences::Fences;
 use super::sender::Sender;
-use super::strain::Strain;
 use super::transaction::{State, Transaction};
 use super::waiting::Blocker;
-use crate::{Refusal, Tuning};
+use crate::Refusal;
 
 /// What the leader knows of the other sites' health at one moment.
 pub(super) struct Outlook<'a> {
@@ -21,14 +20,13 @@ pub(super) struct Outlook<'a> {
     pub clock: &'a Clock,
     pub contacts: &'a Contacts,
     pub sender: &'a Sender,
-    pub strain: &'a Strain,
 }
 
 impl Outlook<'_> {
     /// The refusal, if the transaction needs a site that is known to be out of reach or stalled.
     pub fn hopeless(&self, transaction: &Transaction) -> Option<Refusal> {
         // Only a run shows which peers are needed, and the run may have had to wait until the peer was back.
-        if let Some(refusal) = self.lost_among(&transaction.peers, transaction.arrived, transaction.is_bulk) {
+        if let Some(refusal) = self.lost_among(&transaction.peers, transaction.arrived) {
             return Some(refusal);
         }
         if let Some(site) = self.clock.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
@@ -39,11 +37,11 @@ impl Outlook<'_> {
             Some(_) => self.contacts.is_silent(self.now, limit.writer),
             None => self.clock.upstream.has_given_up_on(self.now, self.time, limit.writer),
         };
-        let is_excused = transaction.is_bulk && self.is_excused(limit.writer, self.now);
-        (has_stalled && !is_excused).then(|| limit.refusal(self.time))
+        has_stalled.then(|| limit.refusal(self.time))
     }
 
-    /// The refusal for a transaction whose time is up. One that is running in the background stops by itself.
+    /// The refusal for a transaction whose time is up. One that is running in the background stops by itself, and
+    /// staging is work, not a wait for another site.
     pub fn overdue(&self, transaction: &Transaction, fences: &Fences) -> Option<Refusal> {
         if self.now < transaction.deadline {
             return None;
@@ -51,6 +49,7 @@ impl Outlook<'_> {
         let blamed = match transaction.state() {
             State::InBackground => return None,
             _ if transaction.has_timeout => None,
+            State::Waiting(Blocker::Staging(_)) => return None,
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
             State::Waiting(Blocker::Grants(fence)) => {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
@@ -64,10 +63,9 @@ impl Outlook<'_> {
     }
 
     /// The refusal, if any of `peers` has been out of reach at some time after `since`.
-    pub fn lost_among(&self, peers: &[SiteId], since: Moment, is_bulk: bool) -> Option<Refusal> {
-        let is_awaited = |peer| is_bulk && self.is_excused(peer, since);
-        let is_missing = |peer| self.contacts.has_been_silent(self.now, since, peer) && !is_awaited(peer);
-        let is_lost = |&peer: &SiteId| is_missing(peer) || self.sender.is_reseeding(peer);
+    pub fn lost_among(&self, peers: &[SiteId], since: Moment) -> Option<Refusal> {
+        let is_lost =
+            |&peer: &SiteId| self.contacts.has_been_silent(self.now, since, peer) || self.sender.is_reseeding(peer);
         peers.iter().copied().find(is_lost).map(Refusal::Unreachable)
     }
 
@@ -82,25 +80,12 @@ impl Outlook<'_> {
     /// waits for a site that is too slow to keep to the tides.
     pub fn is_dormant(&self, transaction: &Transaction) -> bool {
         match *transaction.state() {
-            State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_) | Blocker::Room) => true,
+            State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
+            State::Waiting(Blocker::Room | Blocker::Staging(_)) => true,
             State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
             State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),
             _ => false,
         }
-    }
-
-    /// A bulk load's time does not run out while large transactions are holding up the sites around it.
-    pub fn bear_with_strain(&self, transaction: &mut Transaction, tuning: &Tuning) {
-        if transaction.is_bulk && !transaction.has_timeout && self.strain.is_anywhere(self.now) {
-            let waited = self.time.since(transaction.began);
-            let patience = tuning.wait_max.min(tuning.aside_time_max.saturating_sub(waited));
-            transaction.deadline = transaction.deadline.max(self.now + patience);
-        }
-    }
-
-    /// Whether `site` warned of its silence, be that going on now or over `since`.
-    fn is_excused(&self, site: SiteId, since: Moment) -> bool {
-        self.strain.lasts_past(if self.contacts.is_silent(self.now, site) { self.now } else { since }, site)
     }
 
     /// The site's own clock is behind, because of `site`.

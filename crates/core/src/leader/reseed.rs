@@ -10,11 +10,14 @@
 //! and the scan needs no snapshot. The last chunk says how far the stream has been covered, and the stream goes on from
 //! there. Because the reseed reads the stream as it grows, the stream need not be kept for as long as the scan takes.
 //! So a reseed ends however long that is, provided that the link is faster than the site writes.
+//!
+//! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
+//! pieces so far are sent first, and the stream brings the rest.
 
 mod scan;
 mod window;
 
-use tidemark_base::{Position, SiteId};
+use tidemark_base::{Fragment, Position, SiteId};
 
 use self::scan::Scan;
 use self::window::Window;
@@ -23,8 +26,10 @@ use super::contacts::Contacts;
 use super::sender::Recent;
 use crate::context::Context;
 use crate::message::Body;
+use crate::piece::{Manifest, Packer, RowRef, StageId};
+use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update};
+use crate::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
 use crate::{DiskError, LogIndex, Term};
 
 pub(super) struct Reseed {
@@ -42,8 +47,9 @@ pub(super) struct Reseed {
 struct Pass {
     /// That of the next chunk.
     progress: ReseedProgress,
-    /// The scan may begin once the store holds this entry, and with it everything up to the base.
+    /// The scan may begin once the store holds this entry, and the large updates that were being installed at it.
     base_entry: LogIndex,
+    uninstalled: Vec<Position>,
     scan: Scan,
     /// The stream has been read up to here.
     followed: StreamNumber,
@@ -56,7 +62,7 @@ struct Pass {
 
 #[derive(Default)]
 struct Gathered {
-    updates: Vec<Update>,
+    items: Vec<Item>,
     bytes: usize,
 }
 
@@ -95,27 +101,47 @@ impl Reseed {
         self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.followed < cut.through));
         let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(around.now, self.holder));
         let Some(leader) = leader.filter(|_| around.replica.stored >= self.barrier) else { return Ok(false) };
-        let pass = self.pass.get_or_insert_with(|| Pass::new(self.term, self.holder, self.since, state));
-        if pass.has_room(context.tuning.in_flight_bytes_max) && around.replica.stored >= pass.base_entry {
+        let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
+        if pass.has_room(context.tuning.in_flight_bytes_max) {
             pass.gather(context, around, self.holder, recent)?;
         }
         let chunks = pass.window.take_due(around.now, &context.tuning);
         around.outputs.extend(chunks.into_iter().map(|chunk| Body::Reseed(chunk).to(leader)));
-        Ok(pass.has_room(context.tuning.in_flight_bytes_max / 2) || pass.window.has_unsent())
+        Ok(pass.has_room(context.tuning.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
     }
 }
 
 impl Pass {
-    fn new(term: Term, holder: SiteId, since: Position, state: &SiteState) -> Self {
-        Self {
+    fn new(context: &Context, term: Term, holder: SiteId, since: Position, state: &SiteState) -> Self {
+        let uninstalled = state.installs.updates().map(|update| update.position);
+        let mut pass = Self {
             progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
             base_entry: state.applied.index,
+            uninstalled: uninstalled.filter(|position| position.site == context.site).collect(),
             scan: Scan::new(holder, since),
             followed: state.outbox.last,
             gathered: Gathered::default(),
             window: Window::default(),
             end: None,
+        };
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReseedOverlooksLargeUpdates.is_planted() {
+            pass.uninstalled.clear();
+            return pass;
         }
+        for (stage, open) in state.stages.of(context.site) {
+            for item in open.pieces.iter().map(|piece| Item::Piece { stage, piece: piece.clone() }) {
+                pass.add_part(context, &item, holder, state);
+            }
+        }
+        pass
+    }
+
+    fn may_scan(&self, context: &Context, replica: &Replica) -> bool {
+        replica.stored >= self.base_entry
+            && !replica.view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
+            && self.followed == replica.state.outbox.last
+            && self.has_room(context.tuning.in_flight_bytes_max / 2)
     }
 
     /// Whether there is more to gather, and less than `bytes_max` is unconfirmed.
@@ -141,18 +167,18 @@ impl Pass {
             if crate::Mistake::ReseedSkipsStream.is_planted() {
                 continue;
             }
-            for item in record.items.iter().filter_map(|item| item.part_for(&[holder], context.placement())) {
-                // Notices are left out: the end of a reseed lifts every fence, and the holder asks again for its own.
-                if let Item::Update(update) = item {
-                    self.add(update, state, chunk_bytes);
-                }
+            // Notices are left out: the end of a reseed lifts every fence, and the holder asks again for its own.
+            for item in record.items.iter().filter(|item| !matches!(item, Item::Notice { .. })) {
+                self.add_part(context, item, holder, state);
             }
         }
-        if self.followed < state.outbox.last || !self.has_room(context.tuning.in_flight_bytes_max / 2) {
+        if !self.may_scan(context, around.replica) {
             return Ok(());
         }
-        for update in self.scan.step(context, store, state.history.retention.horizon)? {
-            self.add(update, state, chunk_bytes);
+        for (position, write) in self.scan.step(context, store, state.history.retention.horizon)? {
+            for item in carry_version(position, write, context.tuning.piece_bytes) {
+                self.add(item, state, chunk_bytes);
+            }
         }
         if self.scan.is_finished() {
             let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
@@ -168,9 +194,15 @@ impl Pass {
         Ok(())
     }
 
-    fn add(&mut self, update: Update, state: &SiteState, chunk_bytes: usize) {
-        self.gathered.bytes += update.bytes();
-        self.gathered.updates.push(update);
+    fn add_part(&mut self, context: &Context, item: &Item, holder: SiteId, state: &SiteState) {
+        if let Some(part) = item.part_for(&[holder], context.placement()) {
+            self.add(part, state, context.tuning.packet_bytes);
+        }
+    }
+
+    fn add(&mut self, item: Item, state: &SiteState, chunk_bytes: usize) {
+        self.gathered.bytes += item.bytes();
+        self.gathered.items.push(item);
         if self.gathered.bytes >= chunk_bytes {
             self.close_chunk(state, None);
         }
@@ -178,8 +210,20 @@ impl Pass {
 
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
         let lineage = state.frontier.lineage.expect("a site that has a stream has a lineage");
-        let Gathered { updates, bytes } = std::mem::take(&mut self.gathered);
-        self.window.push(ReseedChunk { lineage, progress: self.progress, updates, end }, bytes);
+        let Gathered { items, bytes } = std::mem::take(&mut self.gathered);
+        self.window.push(ReseedChunk { lineage, progress: self.progress, items, end }, bytes);
         self.progress.chunk += 1;
     }
+}
+
+/// The items that carry one version that the scan has found: an update, after pieces if the value is long.
+fn carry_version(position: Position, write: Write, piece_bytes: usize) -> Vec<Item> {
+    if write.value.len() <= piece_bytes || Fragment::of(&write.key).is_schema() {
+        return vec![Item::Update(Update::whole(position, vec![write]))];
+    }
+    let mut packer = Packer::new(piece_bytes);
+    packer.push(RowRef { key: &write.key, operation: write.operation, number: write.number, value: &write.value });
+    let (stage, (pieces, fragments)) = (StageId::RESEEDED_VERSION, packer.finish());
+    let commit = Update { position, writes: Vec::new(), manifest: Some(Box::new(Manifest { stage, fragments })) };
+    pieces.into_iter().map(|piece| Item::Piece { stage, piece }).chain([Item::Update(commit)]).collect()
 }

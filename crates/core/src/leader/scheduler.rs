@@ -19,11 +19,11 @@ use super::fences::Fences;
 use super::last_run::LastRun;
 use super::long::Next;
 use super::needs::Needs;
+use super::pacing::{Stager, transfer_time};
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
 use super::sender::Sender;
-use super::strain::Strain;
 use super::tide_demand::TideDemand;
 use super::transaction::{State, Transaction};
 use super::transactions::{Taken, Transactions};
@@ -31,6 +31,8 @@ use super::waiting::{Blocker, TransactionId};
 use crate::aside::LongResult;
 use crate::context::Context;
 use crate::message::{Forwarded, Origin};
+use crate::piece::Manifest;
+use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::{Event, Frontier, Limit};
@@ -43,6 +45,7 @@ pub(super) struct Scheduler {
     transactions: Transactions,
     prefetch: Prefetch,
     execution: Execution,
+    stager: Stager,
     fences: Fences,
     row_queues: RowQueues,
     tide_demand: TideDemand,
@@ -60,7 +63,6 @@ pub(super) struct Environment<'a> {
     pub is_disk_full: bool,
     pub ahead: &'a mut Ahead,
     pub contacts: &'a mut Contacts,
-    pub strain: &'a mut Strain,
     pub clock: &'a Clock,
     pub sender: &'a Sender,
     pub outputs: &'a mut Vec<Output>,
@@ -80,6 +82,7 @@ impl Scheduler {
             transactions: Transactions::default(),
             prefetch: Prefetch::new(term),
             execution: Execution::new(context.clone(), term),
+            stager: Stager::new(context.clone(), term),
             fences: Fences::new(context.clone(), term, tide),
             row_queues: RowQueues::new(context.clone()),
             tide_demand: TideDemand::default(),
@@ -116,9 +119,7 @@ impl Scheduler {
             Some(Refusal::DiskFull)
         } else {
             let is_shed = !self.admission.admits(env.now, open);
-            env.outlook()
-                .lost_among(&request.peers, env.now, request.is_bulk)
-                .or(is_shed.then_some(Refusal::Overloaded))
+            env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
             return env.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
@@ -126,7 +127,6 @@ impl Scheduler {
         let is_prefetched =
             env.view.store.is_waiting_for_disk() || self.admission.is_busy(open) || self.context.tuning.always_warms;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
-        env.outlook().bear_with_strain(&mut transaction, &self.context.tuning);
         if let Some(mut unneeded) = self.row_queues.receive(env.now, &mut transaction) {
             self.fences.release(&mut unneeded, env.ahead, &mut self.transactions.waiting);
         }
@@ -218,6 +218,26 @@ impl Scheduler {
         if env.now >= self.sweep_at {
             self.sweep(env);
         }
+    }
+
+    /// Logs the next pieces of large transactions, and says whether there are more.
+    pub fn stage(&mut self, env: &mut Environment, replica: &Replica) -> bool {
+        if let Some((id, began)) = self.stager.poll(replica, env.ahead, self.execution.long.staging_alone()) {
+            let mut taken = self.transactions.take_to_run(id).expect("a transaction that ends stops staging");
+            let (it, took) = (&mut taken.transaction, env.now.since(began));
+            it.extend_deadline(took);
+            match self.execution.long.finish_staging(id, took) {
+                Some(ran) => {
+                    let decision = self.judge(env, id, it, ran);
+                    self.carry_out(env, taken, decision);
+                }
+                None => {
+                    self.carry_out(env, taken, Decision::Wait(Blocker::Staging(id)));
+                    self.transactions.waiting.wake(Blocker::Staging(id));
+                }
+            }
+        }
+        self.stager.has_work()
     }
 
     /// Runs what can run at the present tick, as far as this poll has time for.
@@ -313,6 +333,7 @@ impl Scheduler {
             Next::WaitForRoom => Decision::Wait(Blocker::Room),
             Next::Refuse(refusal) => Decision::End(Outcome::Refused(refusal)),
             Next::Start(job) => {
+                self.stager.discard(id, env.ahead);
                 env.outputs.push(Output::RunAside(job));
                 Decision::RunInBackground
             }
@@ -320,10 +341,11 @@ impl Scheduler {
     }
 
     /// Commits a run made at the site's next position, if both rules allow it.
-    fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, ran: Ran) -> Decision {
+    fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, mut ran: Ran) -> Decision {
+        let ranges = ran.packed.as_ref().map_or(&[][..], |packed| &packed.spans);
         let needs = match it.joining() {
-            Some((_, keys)) if ran.writes.is_empty() => Needs::of(&self.context, keys.iter()),
-            _ => Needs::of(&self.context, ran.writes.keys()),
+            Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
+            _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
         if *it.state() == (State::Running { is_first: true }) || ran.limit.is_some() {
             ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
@@ -333,6 +355,11 @@ impl Scheduler {
         it.limit = ran.limit;
         if let Some(refusal) = env.outlook().hopeless(it) {
             return Decision::End(Outcome::Refused(refusal));
+        }
+        // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
+        // itself is lost if it must wait for them, so that one is staged last.
+        if ran.limit.is_none() && self.execution.long.is_prepared(id) && !self.is_staged(env.now, id, it, &mut ran) {
+            return self.wait_for_staging(id, ran);
         }
         let decision = match ran.limit {
             Some(limit) if self.must_give_way(limit) => self.wait_for_copy(env, it, limit),
@@ -344,7 +371,10 @@ impl Scheduler {
                     (Ok(_), None) if !env.outlook().has_heard_from_peers(it) => {
                         Decision::Wait(Blocker::Clock(env.ahead.frontier.clock().next()))
                     }
-                    (Ok(covered), None) => return Decision::End(self.commit(env, it, ran, covered)),
+                    (Ok(_), None) if !self.is_staged(env.now, id, it, &mut ran) => {
+                        return self.wait_for_staging(id, ran);
+                    }
+                    (Ok(covered), None) => return Decision::End(self.commit(env, (id, it), ran, covered)),
                 }
             }
         };
@@ -352,22 +382,41 @@ impl Scheduler {
         decision
     }
 
-    fn commit(&mut self, env: &mut Environment, it: &mut Transaction, mut ran: Ran, covered: Covered) -> Outcome {
+    /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.
+    fn is_staged(&mut self, now: Moment, id: TransactionId, it: &mut Transaction, ran: &mut Ran) -> bool {
+        let Some(packed) = &mut ran.packed else { return true };
+        // Its request for fences will queue behind the pieces, which take time to reach the peers.
+        it.extend_deadline(transfer_time(&packed.pieces, &self.context.tuning));
+        self.stager.stage(now, (id, it.origin), packed)
+    }
+
+    fn wait_for_staging(&mut self, id: TransactionId, ran: Ran) -> Decision {
+        self.execution.long.keep_while_staging(id, ran);
+        Decision::Wait(Blocker::Staging(id))
+    }
+
+    fn commit(
+        &mut self,
+        env: &mut Environment,
+        (id, it): (TransactionId, &mut Transaction),
+        mut ran: Ran,
+        covered: Covered,
+    ) -> Outcome {
         let position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
-        assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let verdict = match ran.result {
             Ok(verdict) => verdict,
             Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
             Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
         };
+        assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
             self.schema_changes.push(position);
         }
-        // It may have waited for longer than the first warning lasted.
-        env.strain.expect_commit(env.now, &ran.writes);
         env.ahead.keep_until_stored(ran.writes.reservation.take());
-        env.ahead.commit(covered, ran.writes.into_writes());
+        let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
+        let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
+        env.ahead.commit(covered, ran.writes.into_writes(), manifest);
         if self.row_queues.grant(env.now, it) {
             // The whole queue waits for this entry.
             env.ahead.hurry();
@@ -427,6 +476,7 @@ impl Scheduler {
         }
         self.fences.pass_row_on(blocker, waiting);
         self.execution.long.forget(id);
+        self.stager.discard(id, ahead);
         self.prefetch.forget(id);
         transaction.origin
     }
@@ -436,10 +486,6 @@ impl Scheduler {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
         self.transactions.waiting.wake(Blocker::Room);
-        let outlook = env.outlook();
-        self.transactions
-            .iter_mut()
-            .for_each(|transaction| outlook.bear_with_strain(transaction, &self.context.tuning));
         self.refuse_where(env, |fences, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it, fences)));
         let (outlook, open) = (env.outlook(), &self.transactions);
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
@@ -473,6 +519,6 @@ impl Environment<'_> {
     fn outlook(&self) -> Outlook<'_> {
         let Self { now, time, clock, sender, .. } = *self;
         let (site, tick) = (self.view.site(), self.ahead.frontier.clock());
-        Outlook { site, now, time, tick, clock, contacts: self.contacts, sender, strain: self.strain }
+        Outlook { site, now, time, tick, clock, contacts: self.contacts, sender }
     }
 }

@@ -9,6 +9,8 @@
 //!
 //! It can be refused in any state. It has no effect until the run that commits.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, SiteId, Tick};
 
@@ -31,7 +33,6 @@ pub(super) struct Transaction {
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
-    pub is_bulk: bool,
     pub queueing: Option<Queueing>,
     pub claim: Claim,
     pub last_run: LastRun,
@@ -68,7 +69,6 @@ impl Transaction {
             arrived: now,
             deadline: now + patience,
             has_timeout: request.timeout.is_some(),
-            is_bulk: request.is_bulk,
             queueing: request.queueing,
             claim: Claim::default(),
             last_run: LastRun::default(),
@@ -95,6 +95,13 @@ impl Transaction {
         );
         assert!(is_allowed, "a transaction cannot go from {:?} to {next:?}", self.state);
         std::mem::replace(&mut self.state, next)
+    }
+
+    /// Allows for time that is spent working rather than waiting. A client's own timeout covers both.
+    pub fn extend_deadline(&mut self, span: Duration) {
+        if !self.has_timeout {
+            self.deadline = self.deadline + span;
+        }
     }
 
     /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.

@@ -42,10 +42,6 @@ impl Transactions {
         self.open.iter().map(|(&id, transaction)| (id, transaction))
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transaction> {
-        self.open.values_mut()
-    }
-
     pub fn add(&mut self, transaction: Transaction) -> TransactionId {
         let id = self.next_id;
         self.next_id.0 += 1;

@@ -34,6 +34,8 @@ pub(super) enum Blocker {
     RowQueue(Party),
     /// A thread, memory, or the site to itself, for a long run.
     Room,
+    /// The last of this transaction's pieces entering the log.
+    Staging(TransactionId),
 }
 
 #[derive(Default)]

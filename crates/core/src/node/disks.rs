@@ -203,10 +203,10 @@ impl Node {
         }
     }
 
-    pub(super) fn storage_status(&self, now: Moment) -> StorageStatus {
+    pub(super) fn storage_status(&self) -> StorageStatus {
         let name = |member| self.context.placement().node_name(NodeId { member, ..self.id });
         StorageStatus {
-            hung: self.consensus.is_disk_stuck(now, self.context.tuning.wait_max),
+            hung: self.consensus.is_disk_stuck(self.context.tuning.wait_max),
             rebuilding: !self.store_condition().is_usable,
             snapshot_from: self.storage.snapshots.fetch().map(|fetch| name(fetch.source)),
             set_aside: !self.storage.set_aside.is_empty(),
@@ -299,7 +299,7 @@ impl Node {
         let tuning = &self.context.tuning;
         let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
         self.storage.stall.sample(now, tuning.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
-        let is_hung = self.storage.stall.length > Duration::ZERO && self.consensus.is_disk_stuck(now, tuning.wait_max);
+        let is_hung = self.storage.stall.length > Duration::ZERO && self.consensus.is_disk_stuck(tuning.wait_max);
         if is_hung || self.storage.space.is_refusing(WriteKind::Store) {
             self.outbox.extend(std::mem::take(&mut self.storage.has_unreleased).then_some(Output::ReleaseOutcomes));
         }

@@ -22,12 +22,12 @@ use crate::link_survey::LinkSurvey;
 use crate::message::Errand;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
-use crate::site::Event;
+use crate::site::{Event, PieceRecords};
 use crate::storage::Storage;
 use crate::stream::Lineage;
 use crate::{
     Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Outcome, Output, Part, Refusal,
-    Setup, Status, Term, Ticket, TideStatus, WriteKind,
+    Setup, Status, Store, Term, Ticket, TideStatus, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -52,8 +52,6 @@ pub struct Node {
     /// When the node last ran, and until when it is still getting over a stall of its own.
     ran_at: Moment,
     dazed_until: Moment,
-    /// Large results, each held back until word of it has had time to leave.
-    announced: Vec<(Moment, AsideResult)>,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -89,7 +87,6 @@ impl Node {
             early_errands: Vec::new(),
             ran_at: setup.now,
             dazed_until: Moment(0),
-            announced: Vec::new(),
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -130,11 +127,6 @@ impl Node {
             Input::AsideFinished(AsideResult { done: Ok(Done::Probed(result)), .. }) => {
                 self.gateway.note_probed(result)
             }
-            Input::AsideFinished(result)
-                if self.leader.as_mut().is_some_and(|leader| leader.warns_of(now, &result)) =>
-            {
-                self.announced.push((now + self.context.tuning.heartbeat / 2, result));
-            }
             Input::AsideFinished(result) => self.finish_aside(now, result)?,
             Input::Digested(result) => self.handle_digest(now, result)?,
             Input::Check(request) => self.start_check(now, request)?,
@@ -166,9 +158,6 @@ impl Node {
         self.resign_if_deposed(now);
         self.take_office(now);
         self.hand_over_if_cut_off(now);
-        for (_, result) in self.announced.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
-            self.finish_aside(now, result)?;
-        }
 
         for errand in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
             self.send_to_leader(now, errand);
@@ -176,9 +165,6 @@ impl Node {
         self.poll_comparison(now)?;
         let led = self.lead(now);
         self.check_store(led)?;
-        if let Some(span) = self.leader.as_mut().and_then(|leader| leader.take_strain_news(now)) {
-            self.consensus.announce_strain(now, span);
-        }
         self.drain_consensus(now, outputs);
         // What was decided about the store goes ahead of any new batch.
         outputs.append(&mut self.outbox);
@@ -197,6 +183,11 @@ impl Node {
         }
         let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
         self.consensus.wake_at().min(leader).min(self.comparison.wake_at())
+    }
+
+    /// Whether `store` has pieces of any large update. They go soon after it is installed or discarded.
+    pub fn has_pieces_in(store: &dyn Store) -> Result<bool, DiskError> {
+        PieceRecords::are_any_in(store)
     }
 
     pub fn status(&self, now: Moment) -> Status {
@@ -223,7 +214,9 @@ impl Node {
             pins: self.replica.view.retention.pins.len(),
             requests_open: self.gateway.open_count(),
             stream_bytes: self.replica.state.outbox.bytes(),
-            storage: self.storage_status(now),
+            updates_staged: self.replica.state.stages.count(),
+            uninstalled_bytes: self.replica.state.installs.backlog_bytes(),
+            storage: self.storage_status(),
             comparison: self.comparison_status(now),
             streams: Vec::new(),
             left_behind: Vec::new(),
@@ -262,13 +255,12 @@ impl Node {
             && can_follow
             && !self.consensus.awaits_snapshot(now);
         // The leader soon stops sending to a member that acknowledges nothing, so it is as good as cut off.
-        let is_stuck = self.consensus.is_disk_stuck(now, self.context.tuning.wait_max);
+        let is_stuck = self.consensus.is_disk_stuck(self.context.tuning.wait_max);
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
             has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
             is_disk_blocked: self.consensus.is_disk_full || is_stuck || !self.storage.is_whole(self.replica.stored),
             published: self.replica.view.position(),
-            is_strained: self.consensus.is_strained(now),
         }
     }
 
@@ -281,13 +273,14 @@ impl Node {
 
     fn is_congested(&self) -> bool {
         let unapplied = self.consensus.log_bytes_after(self.replica.state.applied.index);
-        backlog_bytes(&self.consensus, &self.replica).saturating_sub(unapplied) > self.context.tuning.backlog_bytes_max
+        self.consensus.log_bytes_after(self.replica.stored).saturating_sub(unapplied)
+            > self.context.tuning.backlog_bytes_max
     }
 
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
         let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
         for LogEntry { id, data } in self.entries_to_apply() {
-            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(now, id.index)) {
+            let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
                 None => decode(&data)?,
@@ -324,6 +317,9 @@ impl Node {
             {
                 outcomes.extend(self.gateway.conclude(now, origin.sequence, outcome, *changes_schema));
             }
+            Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {
+                self.gateway.note_answer_part(origin.sequence, *offset, part);
+            }
             Event::Spread(position) => self.gateway.note_spread(*position, outcomes),
             &Event::Admit { member, incarnation } => {
                 if let Some(leader) = &mut self.leader {
@@ -336,10 +332,4 @@ impl Node {
             _ => {}
         }
     }
-}
-
-/// The log that waits behind the entry that is next for the store. That one does not count, or a single large
-/// transaction would stop the site's marks and grants for as long as it takes to write.
-fn backlog_bytes(consensus: &Consensus, replica: &Replica) -> u64 {
-    consensus.log_bytes_after(LogIndex(replica.stored.0 + 1))
 }

@@ -5,7 +5,7 @@
 
 use tidemark_base::{Moment, Tick};
 
-use super::{Node, backlog_bytes};
+use super::Node;
 use crate::codec::encode;
 use crate::leader::{Leader, Surroundings};
 use crate::message::Errand;
@@ -67,9 +67,7 @@ impl Node {
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
-        // Members that are busy with a large commit are silent too, and the transactions behind it should only wait.
-        let is_excused = now < self.dazed_until || self.consensus.is_strained(now);
-        if self.leader.is_some() && !self.consensus.reaches_majority(now) && !is_excused {
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
             self.return_requests(now);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
@@ -91,7 +89,7 @@ impl Node {
             can_propose: self.consensus.can_propose()
                 && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
             majority_at: self.consensus.majority_at(now),
-            is_congested: backlog_bytes(&self.consensus, &self.replica) > self.context.tuning.backlog_bytes_max,
+            is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
             is_disk_full: !self.consensus.has_room(),
             outputs: &mut self.outbox,
         };

@@ -6,6 +6,7 @@ use tidemark_base::{Access, CopyState, Fragment, Moment, Plan, Position, SiteId,
 
 use super::{Answer, Attempt, ReadRequest, Readers};
 use crate::context::Context;
+use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::run::Run;
 use crate::site::{Frontier, Limit};
@@ -19,6 +20,8 @@ pub struct View {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) readers: Arc<Readers>,
     pub(crate) frontier: Frontier,
+    /// Committed, though the store may not have all their rows yet.
+    pub(crate) large_updates: Vec<Arc<LargeUpdate>>,
     pub(crate) retention: Arc<Retention>,
     pub(crate) time: NetworkTime,
     pub(crate) requests_ended: u64,
@@ -36,6 +39,11 @@ impl View {
     /// The site's position, as far as this node's log shows it.
     pub fn position(&self) -> Position {
         self.frontier.position
+    }
+
+    /// Whether the store alone has every version at or before `position` that this view has.
+    pub fn is_installed_through(&self, position: Position) -> bool {
+        self.large_updates.iter().all(|update| update.position > position)
     }
 
     /// A count of the requests from all the site's nodes. Only its growth means anything: how busy the site is.

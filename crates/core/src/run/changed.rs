@@ -57,6 +57,7 @@ impl Changed {
             self.ceiling = self.ceiling.max(changed);
             // Every run reads the schema, and it seldom changes. So those reads are not checked one by one.
             let is_sweeping = self.keys.len() + update.writes.len() > KEYS_MAX
+                || update.manifest.is_some()
                 || update.writes.iter().any(|write| Fragment::of(&write.key).is_schema());
             if is_sweeping {
                 self.forget_through(self.ceiling);
@@ -158,7 +159,7 @@ mod tests {
         fn receive(&mut self, key: &Bytes, tick: u64) {
             let writer = SiteId(1);
             let write = Write { key: key.clone(), operation: Operation::Insert, number: 1, value: Bytes::new() };
-            let update = Update { position: Position::start_of(Tick(tick), writer), writes: vec![write] };
+            let update = Update::whole(Position::start_of(Tick(tick), writer), vec![write]);
             let items = vec![Item::Update(update)];
             self.take(Event::Receive { writer, lineage: Lineage(1), items, through: StreamNumber(1), mark: Tick(0) });
         }

@@ -8,15 +8,12 @@ use tidemark_base::{Direction, Fragment, Keys, Mode, Operation, Position, Reserv
 
 use super::rows::merge_by_key;
 use crate::context::Context;
+use crate::large_update::LargeUpdate;
 use crate::memory::range;
 use crate::site::{Frontier, Limit};
 use crate::stream::Write;
 
-/// What a written row takes at the leader beyond its own bytes, and how often those are copied, on the way to the log,
-/// the stream and the store. Both are measured.
-const COMMITTED_ROW_BYTES: usize = 850;
-const COMMITTED_COPIES: usize = 8;
-/// What it takes in a [`WriteSet`] alone.
+/// What a written row takes in a [`WriteSet`] beyond its own bytes, as measured.
 const PENDING_ROW_BYTES: usize = 240;
 
 /// A list of reads, packed so that noting one does not allocate.
@@ -26,6 +23,8 @@ pub(crate) struct Reads {
     /// The lengths of each read's start and end. One key has no end.
     lengths: Vec<(u32, u32)>,
     feeds: Vec<FeedRead>,
+    /// Once the list is condensed: for each fragment read, a span that has all the reads.
+    hulls: Vec<Span>,
 }
 
 /// A read of one writer's part of a change feed. A reseed makes the feed skip ahead without being a change in it, so the
@@ -63,15 +62,38 @@ impl Reads {
 
     /// The first of these reads that the read rule forbids at `at`.
     pub fn limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
-        let of_rows = self.iter().find_map(|keys| {
+        let limit = |keys: Keys| {
             let holding = context.holding(keys.fragment()).filter(|holding| holding.mode != Mode::Own)?;
             frontier.limit(context.placement(), holding, keys, at)
-        });
+        };
+        let is_allowed = |hull: &Span| limit(Keys::Span(&hull.start, &hull.end)).is_none();
+        let are_all_allowed = !self.hulls.is_empty() && self.hulls.iter().all(is_allowed);
+        let of_rows = if are_all_allowed { None } else { self.iter().find_map(limit) };
         of_rows.or_else(|| {
             let read =
                 self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)?;
             Some(Limit { through: frontier.position, writer: read.writer, fence: None, fragment: read.fragment })
         })
+    }
+
+    /// Makes a long list quick to check again and again. The reads of the site's own rows go, since the read rule always
+    /// allows them. No more may be pushed.
+    pub fn condense(&mut self, context: &Context) {
+        let mut kept = Self { feeds: std::mem::take(&mut self.feeds), ..Self::default() };
+        let mut hulls: BTreeMap<Fragment, (&[u8], &[u8])> = BTreeMap::new();
+        for keys in self.iter().filter(|keys| context.holding(keys.fragment()).is_some_and(|it| it.mode != Mode::Own)) {
+            kept.push(keys);
+            let (first, last) = match keys {
+                Keys::One(key) => (key, key),
+                Keys::Span(start, end) => (start, end),
+            };
+            let hull = hulls.entry(keys.fragment()).or_insert((first, last));
+            *hull = (hull.0.min(first), hull.1.max(last));
+        }
+        let span =
+            |(first, last): (&[u8], &[u8])| Span { start: first.to_vec().into(), end: [last, &[0]].concat().into() };
+        kept.hulls = hulls.into_values().map(span).collect();
+        *self = kept;
     }
 
     /// With their [`ReadIndex`].
@@ -80,7 +102,8 @@ impl Reads {
     }
 
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
-        self.iter().map(Keys::fragment)
+        let listed = self.iter().take_while(|_| self.hulls.is_empty()).map(Keys::fragment);
+        listed.chain(self.hulls.iter().map(Span::fragment))
     }
 
     fn iter(&self) -> impl Iterator<Item = Keys<'_>> {
@@ -133,6 +156,21 @@ impl ReadIndex {
         let before = &self.spans[..self.spans.partition_point(|[start, _]| bound(start) <= key)];
         before.last().is_some_and(|[_, end]| key < bound(end))
     }
+
+    /// Whether any key that `update` writes is among them. A block with no read between its ends costs one search.
+    pub fn overlaps(&self, update: &LargeUpdate) -> bool {
+        let bound = |place: &Range<usize>| &self.bytes[place.clone()];
+        update.blocks().any(|block| {
+            let first = self.spans.partition_point(|[_, end]| bound(end) <= block.row(0).key);
+            let (last_key, mut row) = (block.last_key(), 0);
+            self.spans[first..].iter().take_while(|[start, _]| bound(start) <= last_key).any(|[start, end]| {
+                while block.row(row).key < bound(start) {
+                    row += 1;
+                }
+                block.row(row).key < bound(end)
+            })
+        })
+    }
 }
 
 /// A transaction's writes, until it commits.
@@ -176,10 +214,6 @@ impl WriteSet {
         self.len() * PENDING_ROW_BYTES + self.bytes
     }
 
-    pub fn memory_to_commit(&self) -> usize {
-        self.len() * COMMITTED_ROW_BYTES + self.bytes * COMMITTED_COPIES
-    }
-
     /// Rising.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.rows.keys()
@@ -193,15 +227,15 @@ impl WriteSet {
     }
 
     pub fn into_writes(self) -> Vec<Write> {
-        let write = |(key, Pending { before, number, value })| {
-            let operation = match (before, &value) {
-                (None, _) => Operation::Insert,
-                (Some(_), Some(_)) => Operation::Update,
-                (Some(_), None) => Operation::Delete,
-            };
-            Write { key, operation, number, value: value.unwrap_or_default() }
-        };
-        self.rows.into_iter().map(write).collect()
+        self.rows.into_iter().map(|(key, pending)| pending.into_write(key)).collect()
+    }
+
+    /// In key order. Each row's memory is given back as it is passed.
+    pub(super) fn take_all_but_schema(&mut self) -> impl Iterator<Item = Write> + use<> {
+        let rest = self.rows.split_off(&Fragment::DROPPED.span().end);
+        self.bytes = self.rows.iter().map(|(key, row)| key.len() + row.value.as_ref().map_or(0, Bytes::len)).sum();
+        self.index_entries = 0;
+        rest.into_iter().map(|(key, pending)| pending.into_write(key))
     }
 
     /// The row as this transaction has left it, if it has touched it.
@@ -252,6 +286,15 @@ impl WriteSet {
 }
 
 impl Pending {
+    fn into_write(self, key: Bytes) -> Write {
+        let operation = match (self.before, &self.value) {
+            (None, _) => Operation::Insert,
+            (Some(_), Some(_)) => Operation::Update,
+            (Some(_), None) => Operation::Delete,
+        };
+        Write { key, operation, number: self.number, value: self.value.unwrap_or_default() }
+    }
+
     fn row(&self) -> Option<Row> {
         Some(Row { value: self.value.clone()?, version: self.number, position: Position::MAX })
     }

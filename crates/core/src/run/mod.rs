@@ -9,6 +9,7 @@ mod changed;
 mod footprint;
 mod memo;
 mod overlay;
+mod packed;
 mod rows;
 
 use bytes::Bytes;
@@ -22,6 +23,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
+pub(crate) use self::packed::Packed;
 use self::rows::Rows;
 use crate::context::Context;
 use crate::read::{Pin, View};
@@ -101,6 +103,8 @@ struct OpenFeed {
 pub(crate) struct Ran {
     pub result: Result<Verdict, Stop>,
     pub writes: WriteSet,
+    /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
+    pub packed: Option<Box<Packed>>,
     pub reads: Reads,
     pub memo: Option<Memo>,
     pub newest_seen: Position,
@@ -136,6 +140,7 @@ impl<'a> Run<'a> {
                 store: &*view.store,
                 schema: &frontier.schema,
                 overlay,
+                large_updates: &view.large_updates,
                 tuning: &view.context.tuning,
             },
             discipline,
@@ -177,7 +182,7 @@ impl<'a> Run<'a> {
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
-        Ok(Ran { result, writes, reads, memo, newest_seen, limit, spent })
+        Ok(Ran { result, writes, packed: None, reads, memo, newest_seen, limit, spent })
     }
 
     /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows
@@ -283,17 +288,15 @@ impl<'a> Run<'a> {
         Ok(number)
     }
 
-    /// Reserves the memory that the run needs by now, with what its writes will need if they commit.
+    /// Reserves the memory that the run needs by now. Its writes take less once they are packed to commit.
     fn reserve_memory(&mut self) -> Result<(), Stop> {
         let Context { tuning, memory, .. } = &*self.view.context;
-        let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory_to_commit());
+        let (for_reads, for_writes) = (self.reads.memory_to_validate(), self.writes.memory());
         let counted = if self.writes.table_rows() > tuning.promised_rows { for_reads + for_writes } else { for_reads };
         if counted > tuning.transaction_memory_max || self.held_bytes > tuning.statement_memory_max[self.workload] {
             return Err(Stop::TooLarge);
         }
-        let for_writes = if self.discipline == Discipline::Snapshot { self.writes.memory() } else { for_writes };
-        // What the executor holds is gone by the commit.
-        let bytes = for_reads + for_writes.max(self.writes.memory() + self.held_bytes);
+        let bytes = for_reads + for_writes + self.held_bytes;
         let pool = &memory[self.workload];
         if pool.is_negligible(bytes) {
             return Ok(());
@@ -412,8 +415,9 @@ impl Access for Run<'_> {
         };
         let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
         let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.page_bytes);
+        let (unstored, large_updates) = (&feed.unstored, self.rows.large_updates);
         let request =
-            FeedRequest { writers, unstored: &feed.unstored, through, after_seq, after_position, limit, bytes_max };
+            FeedRequest { writers, unstored, large_updates, through, after_seq, after_position, limit, bytes_max };
         // A page of the feed is found by a seek, and is decoded as well as copied.
         let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
         let changes = changes.map_err(|error| self.fail(error))??;

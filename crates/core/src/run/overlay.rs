@@ -4,11 +4,13 @@
 //! own answer waits for the same log, further on.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Operation, Position};
 
 use crate::Version;
+use crate::large_update::LargeUpdate;
 use crate::memory::range;
 use crate::stream::Write;
 
@@ -16,6 +18,8 @@ use crate::stream::Write;
 pub(crate) struct Overlay {
     /// Each key's versions, oldest first, with what the change feed calls them.
     rows: BTreeMap<Bytes, Vec<(Version, Operation)>>,
+    /// Those whose commit records are not stored yet. After that, views have them.
+    pub large_updates: Vec<Arc<LargeUpdate>>,
 }
 
 impl Overlay {
@@ -34,7 +38,8 @@ impl Overlay {
     }
 
     pub fn oldest(&self) -> Position {
-        self.rows.values().map(|versions| versions[0].0.position).min().unwrap_or(Position::MAX)
+        let large = self.large_updates.iter().map(|update| update.position);
+        self.rows.values().map(|versions| versions[0].0.position).chain(large).min().unwrap_or(Position::MAX)
     }
 
     /// The newest version of `key` at or before `at`.
@@ -54,14 +59,17 @@ impl Overlay {
             .filter_map(move |(key, versions)| Some((key.clone(), newest(versions, at)?)))
     }
 
-    /// The changes to `fragment`, in key order. The store's change feed may not have them yet.
+    /// The changes to `fragment`, each transaction's in key order. The store's change feed may not have them yet.
     pub(super) fn changes(&self, fragment: Fragment) -> impl Iterator<Item = (Position, Write)> {
         let span = fragment.span();
-        self.rows.range(span.start..span.end).flat_map(|(key, versions)| {
+        let large = self.large_updates.iter().filter(|update| update.is_in_feed);
+        let large = large.flat_map(move |update| update.changes(fragment, 0).map(|write| (update.position, write)));
+        let small = self.rows.range(span.start..span.end).flat_map(|(key, versions)| {
             versions.iter().map(|&(Version { position, number, ref value }, operation)| {
                 (position, Write { key: key.clone(), operation, number, value: value.clone().unwrap_or_default() })
             })
-        })
+        });
+        small.chain(large)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {

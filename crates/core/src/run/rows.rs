@@ -1,14 +1,16 @@
-//! Finds the newest version of a row among the three places that have them: the store, the leader's overlay, and for
-//! the schema, memory.
+//! Finds the newest version of a row among the places that have them: the store, the large updates that are still being
+//! written to it, the leader's overlay, and for the schema, memory.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Placement, Position, Span};
 
 use super::Overlay;
+use crate::large_update::LargeUpdate;
 use crate::memory::{newest, range};
 use crate::{DiskError, Store, Tuning, Version};
 
@@ -17,6 +19,8 @@ pub(super) struct Rows<'a> {
     pub store: &'a dyn Store,
     pub schema: &'a BTreeMap<Bytes, Vec<Version>>,
     pub overlay: Option<&'a Overlay>,
+    /// Those of the view. The overlay has the later ones.
+    pub large_updates: &'a [Arc<LargeUpdate>],
     pub tuning: &'a Tuning,
 }
 
@@ -36,14 +40,15 @@ impl Rows<'_> {
         if fragment.is_schema() {
             return Ok(self.schema.get(key).and_then(|versions| newest(versions, at)));
         }
-        let Some(ahead) = self.overlay.and_then(|overlay| overlay.get(key, at)) else {
-            return self.store.get(key, at);
+        let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
+            None => self.store.get(key, at)?,
+            // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
+            Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.site == at.site => {
+                Some(ahead)
+            }
+            Some(ahead) => Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)),
         };
-        // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
-        if self.placement.writers(fragment.owner).len() == 1 && ahead.position.site == at.site {
-            return Ok(Some(ahead));
-        }
-        Ok(Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)))
+        Ok(found.into_iter().chain(self.large_updates_through(at).filter_map(|update| update.get(key))).reduce(newer))
     }
 
     /// Scans from one end of `span` until it has `limit` rows that exist, or as many versions or bytes as a page may have.
@@ -54,7 +59,18 @@ impl Rows<'_> {
             self.store
                 .scan(span, at, direction, &mut |key, version| stored.push(Bytes::copy_from_slice(key), version))?;
         }
-        let stored = stored.finish(span, direction);
+        let mut stored = stored.finish(span, direction);
+        for update in self.large_updates_through(at) {
+            #[cfg(debug_assertions)]
+            if crate::Mistake::ScanSkipsLargeUpdates.is_planted() {
+                continue;
+            }
+            let covered = stored.covered.clone();
+            let mut rows = update.scan(&covered, direction).map(|write| write.into_version(update.position)).peekable();
+            if rows.peek().is_some() {
+                stored = self.merge(stored, rows, direction, limit);
+            }
+        }
         let Span { start, end } = stored.covered.clone();
         Ok(match self.overlay {
             _ if is_schema => {
@@ -65,6 +81,11 @@ impl Rows<'_> {
             Some(overlay) => self.merge(stored, overlay.scan(&start, &end, at, direction), direction, limit),
             None => stored,
         })
+    }
+
+    fn large_updates_through(&self, at: Position) -> impl Iterator<Item = &Arc<LargeUpdate>> {
+        let proposed = self.overlay.map_or(&[][..], |overlay| &overlay.large_updates);
+        self.large_updates.iter().chain(proposed).filter(move |update| update.position <= at)
     }
 
     fn merge(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Position, SiteId, Tick};
 
@@ -52,6 +53,17 @@ pub(crate) enum Event {
     KeepCopy(Fragment, KeptCopy),
     /// It agrees again, and an operator has no more use for the kept rows.
     ReleaseCopy(Fragment),
+    /// Writes about this much more of the committed large updates to the store.
+    Install {
+        bytes: usize,
+    },
+    /// Part of an answer that is too long for [`Self::Conclude`], which has the end of it. It replaces whatever earlier
+    /// parts had from `offset` on.
+    AnswerPart {
+        origin: Origin,
+        offset: usize,
+        part: Bytes,
+    },
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
@@ -70,28 +82,24 @@ pub(crate) struct Tidy {
 impl Event {
     /// Roughly what it adds to an entry.
     pub fn bytes(&self) -> usize {
-        let carried = match self {
-            Self::Publish(item) => item.bytes(),
-            Self::Receive { items, .. } => items.iter().map(Item::bytes).sum(),
-            Self::Reseed { chunk, .. } => chunk.updates.iter().map(Update::bytes).sum(),
+        let answer_bytes = match self {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
+            Self::AnswerPart { part, .. } => part.len(),
             _ => 0,
         };
-        16 + carried
+        16 + answer_bytes + self.items().iter().map(Item::bytes).sum::<usize>()
     }
 
-    /// The updates that this installs in the site's rows.
+    /// The updates that this commits to the site's rows.
     pub fn updates(&self) -> impl Iterator<Item = &Update> {
-        let (items, reseeded): (&[Item], &[Update]) = match self {
-            Self::Publish(item) => (std::slice::from_ref(item), &[]),
-            Self::Receive { items, .. } => (items, &[]),
-            Self::Reseed { chunk, .. } => (&[], &chunk.updates),
-            _ => (&[], &[]),
-        };
-        let streamed = items.iter().filter_map(|item| match item {
-            Item::Update(update) => Some(update),
-            Item::Notice { .. } => None,
-        });
-        streamed.chain(reseeded)
+        self.items().iter().filter_map(|item| if let Item::Update(update) = item { Some(update) } else { None })
+    }
+
+    fn items(&self) -> &[Item] {
+        match self {
+            Self::Publish(item) => std::slice::from_ref(item),
+            Self::Receive { items, .. } | Self::Reseed { chunk: ReseedChunk { items, .. }, .. } => items,
+            _ => &[],
+        }
     }
 }

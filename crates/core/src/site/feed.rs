@@ -3,8 +3,12 @@
 //! Each writer's changes to a fragment are counted and kept apart, in the order that they arrive, which is position
 //! order. A change's `seq` is how many changes by all writers are at or before it. That is worked out when the feed is
 //! read, as far as the fragment is complete, so it is the same at every copy and costs a write almost nothing.
+//!
+//! A large update's changes are counted when it commits, but their pages are written only as it is installed. Meanwhile
+//! a *placeholder* page stands under the key of the last of them, and sends a reader to the update in memory.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +42,8 @@ pub(crate) struct FeedEnd {
 pub(super) struct Page<W> {
     pub count_before: u64,
     pub changes: Vec<(Position, W)>,
+    /// In a placeholder, which has no changes: the end that the large update reaches.
+    pub reserved: Option<FeedEnd>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +51,9 @@ pub(crate) struct Feed {
     ends: BTreeMap<Strand, FeedEnd>,
     /// How much of each strand is no longer kept.
     gone: BTreeMap<Strand, FeedEnd>,
+    /// For each large update and fragment whose pages are not all written: the numbers of the changes that are left,
+    /// counted from zero.
+    reserved: BTreeMap<(Position, Fragment), Range<u64>>,
     closed: VecDeque<Segment>,
     open_bytes: u64,
 }
@@ -56,26 +65,44 @@ struct Segment {
     ends: BTreeMap<Strand, FeedEnd>,
 }
 
+impl<W> Page<W> {
+    pub fn count_after(&self) -> u64 {
+        self.reserved.map_or(self.count_before + self.changes.len() as u64, |end| end.count)
+    }
+}
+
 impl Feed {
     pub fn append<'a>(&mut self, updates: impl Iterator<Item = &'a Update>, writes: &mut Vec<RecordWrite>) {
         let mut strands: BTreeMap<Strand, Vec<(Position, &Write)>> = BTreeMap::new();
         for update in updates {
             for write in &update.writes {
                 let fragment = Fragment::of(&write.key);
-                if fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index() {
+                if has_feed(fragment) {
                     strands.entry((fragment, update.position.site)).or_default().push((update.position, write));
                 }
             }
+            for summary in update.staged().iter().filter(|summary| has_feed(summary.fragment)) {
+                let strand = (summary.fragment, update.position.site);
+                self.extend(strand, &strands.remove(&strand).unwrap_or_default(), writes);
+                self.reserve(strand, update.position, summary.row_count.into(), writes);
+            }
         }
         for (strand, changes) in strands {
-            let end = self.ends.entry(strand).or_default();
-            for changes in split_into_pages(&changes) {
-                let value = encode(&Page { count_before: end.count, changes: changes.to_vec() });
-                *end = FeedEnd { count: end.count + changes.len() as u64, position: changes[changes.len() - 1].0 };
-                let key = page_key(strand, *end);
-                self.open_bytes += (key.len() + value.len()) as u64;
-                writes.push(RecordWrite::Put { key, value });
-            }
+            self.extend(strand, &changes, writes);
+        }
+    }
+
+    /// Writes the pages for the next `changes`, all to one fragment, of the large update at `position`.
+    pub fn fill(&mut self, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
+        let fragment = Fragment::of(&changes[0].key);
+        let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
+        let (strand, filled) = ((fragment, position.site), left.start + changes.len() as u64);
+        if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
+            let changes: Vec<_> = changes.iter().map(|write| (position, write)).collect();
+            self.put_pages(strand, left.start, &changes, writes);
+        }
+        if filled < left.end {
+            self.reserved.insert((position, fragment), filled..left.end);
         }
     }
 
@@ -125,6 +152,42 @@ impl Feed {
         }
     }
 
+    fn extend(&mut self, strand: Strand, changes: &[(Position, &Write)], writes: &mut Vec<RecordWrite>) {
+        let Some(&(position, _)) = changes.last() else { return };
+        let count_before = self.advance(strand, position, changes.len() as u64);
+        self.put_pages(strand, count_before, changes, writes);
+    }
+
+    fn reserve(&mut self, strand: Strand, position: Position, count: u64, writes: &mut Vec<RecordWrite>) {
+        let count_before = self.advance(strand, position, count);
+        let end = FeedEnd { count: count_before + count, position };
+        self.reserved.insert((position, strand.0), count_before..end.count);
+        let placeholder = Page::<Write> { count_before, changes: Vec::new(), reserved: Some(end) };
+        writes.push(RecordWrite::Put { key: page_key(strand, end), value: encode(&placeholder) });
+    }
+
+    /// Counts changes up to `position`, and returns how many the strand had before them.
+    fn advance(&mut self, strand: Strand, position: Position, count: u64) -> u64 {
+        let end = self.ends.entry(strand).or_default();
+        std::mem::replace(end, FeedEnd { count: end.count + count, position }).count
+    }
+
+    fn put_pages(
+        &mut self,
+        strand: Strand,
+        mut count: u64,
+        changes: &[(Position, &Write)],
+        writes: &mut Vec<RecordWrite>,
+    ) {
+        for changes in split_into_pages(changes) {
+            let value = encode(&Page { count_before: count, changes: changes.to_vec(), reserved: None });
+            count += changes.len() as u64;
+            let key = page_key(strand, FeedEnd { count, position: changes[changes.len() - 1].0 });
+            self.open_bytes += (key.len() + value.len()) as u64;
+            writes.push(RecordWrite::Put { key, value });
+        }
+    }
+
     fn trim(&mut self, strand: Strand, through: FeedEnd, writes: &mut Vec<RecordWrite>) {
         if self.gone.get(&strand).is_none_or(|gone| *gone < through) {
             self.gone.insert(strand, through);
@@ -133,6 +196,23 @@ impl Feed {
             writes.push(RecordWrite::Put { key: gone_key(strand), value: encode(&through) });
         }
     }
+}
+
+fn has_feed(fragment: Fragment) -> bool {
+    fragment.table.layout >= LayoutId::PRIVATE && !fragment.table.is_index()
+}
+
+/// As many of a large update's `changes` as a stored page would have.
+pub(super) fn take_page(position: Position, changes: impl Iterator<Item = Write>) -> Vec<(Position, Write)> {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for write in changes.take(PAGE_CHANGES_MAX) {
+        bytes += write.bytes();
+        page.push((position, write));
+        if bytes >= PAGE_BYTES_MAX {
+            break;
+        }
+    }
+    page
 }
 
 fn split_into_pages<'a, 'w>(

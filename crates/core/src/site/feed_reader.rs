@@ -10,12 +10,14 @@
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Change, Changes, Direction, Fragment, Position, SiteId, Stop, Tick};
 
 use super::feed::{self, FeedEnd, Page, Strand};
 use crate::codec::decode;
+use crate::large_update::LargeUpdate;
 use crate::stream::Write;
 use crate::{DiskError, Store};
 
@@ -24,6 +26,8 @@ pub(crate) struct FeedRequest<'a> {
     pub writers: &'a [SiteId],
     /// It also names the fragment.
     pub unstored: &'a UnstoredChanges,
+    /// Those whose commits the store has, but perhaps not their pages.
+    pub large_updates: &'a [Arc<LargeUpdate>],
     pub through: Position,
     pub after_seq: u64,
     /// The position of change number `after_seq`, if an earlier page has shown it. That saves the search.
@@ -191,15 +195,34 @@ impl<'a> Reader<'a> {
         // A page is stored under the end that it reaches, so those from this key on have a change after the target.
         let split = Bytes::from([&feed::page_key(cursor.strand, target)[..], &[0]].concat()).min(stored_end.clone());
         (cursor.count_before, cursor.page) = match self.first_page(&split, &stored_end, Direction::Forward)? {
+            Some(Page { count_before, reserved: Some(end), .. }) => {
+                let skipped =
+                    if target.position == end.position { target.count.saturating_sub(count_before) } else { 0 };
+                (count_before + skipped, Cow::Owned(self.page_from_memory(cursor.strand.0, end.position, skipped)?))
+            }
             Some(page) => (page.count_before, Cow::Owned(page.changes)),
             None => {
                 let last = self.first_page(&all.start, &split, Direction::Backward)?;
-                let stored = last.map_or(cursor.gone.count, |page| page.count_before + page.changes.len() as u64);
+                let stored = last.map_or(cursor.gone.count, |page| page.count_after());
                 (stored, Cow::Borrowed(cursor.unstored))
             }
         };
         cursor.index = cursor.index_after(target);
         Ok(())
+    }
+
+    /// A page of the large update at `position`. It is empty if that committed after the reader's view was made, and so
+    /// is beyond what the reader may see.
+    fn page_from_memory(
+        &mut self,
+        fragment: Fragment,
+        position: Position,
+        skipped: u64,
+    ) -> Result<Vec<(Position, Write)>, Failure> {
+        let update = self.request.large_updates.iter().find(|update| update.position == position && update.is_in_feed);
+        let page = feed::take_page(position, update.into_iter().flat_map(|it| it.changes(fragment, skipped as usize)));
+        (self.charge)(page.iter().map(|(_, write)| write.bytes()).sum()).map_err(Failure::Stopped)?;
+        Ok(page)
     }
 
     fn first_page(&mut self, start: &[u8], end: &[u8], direction: Direction) -> Result<Option<Page<Write>>, Failure> {

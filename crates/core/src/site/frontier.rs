@@ -215,6 +215,7 @@ impl Frontier {
             Item::Notice { notice: Notice::LiftAll, .. } => self.lift(writer, |_| true),
             // Only the leader that asked has any use for a grant.
             Item::Notice { notice: Notice::Grant { .. }, .. } => {}
+            Item::Piece { .. } | Item::Discard { .. } => {}
         }
     }
 
@@ -242,6 +243,11 @@ impl Frontier {
     }
 
     fn note_writes(&mut self, update: &Update) {
+        for summary in update.staged() {
+            if summary.deleted >= self.first_version_number(summary.fragment) {
+                Arc::make_mut(&mut self.deleted).insert(summary.fragment, summary.deleted);
+            }
+        }
         for write in &update.writes {
             let fragment = Fragment::of(&write.key);
             if fragment.is_schema() {

@@ -42,7 +42,8 @@ impl History {
         self.kept_copies.entry(fragment).or_insert(kept);
     }
 
-    /// `unsettled_from` is the oldest position that another site may still need from this one.
+    /// `unsettled_from` is the oldest position that another site may still need from this one, or that has yet to be
+    /// installed here.
     pub fn tidy(&mut self, tidy: &Tidy, placement: &Placement, frontier: &mut Frontier, unsettled_from: Position) {
         self.age += tidy.elapsed;
         if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= tidy.request_age_max / 64) {

@@ -9,7 +9,9 @@ mod feed_reader;
 mod frontier;
 mod history;
 mod inboxes;
+mod installs;
 mod outbox;
+mod stages;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -27,7 +29,9 @@ pub(crate) use self::frontier::Inbox;
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
 pub(crate) use self::history::KeptCopy;
+use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
+pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
 use crate::stream::Record;
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
@@ -41,6 +45,8 @@ pub(crate) struct SiteState {
     pub outbox: Outbox,
     pub feed: Feed,
     pub history: History,
+    pub stages: Stages,
+    pub installs: Installs,
     /// The dropped tables whose rows have been removed.
     reclaimed: BTreeSet<TableId>,
 }
@@ -53,8 +59,12 @@ impl SiteState {
             outbox: Outbox::default(),
             feed: Feed::default(),
             history: History::default(),
+            stages: Stages::default(),
+            installs: Installs::default(),
             reclaimed: BTreeSet::new(),
         });
+        state.stages.load_pieces(store)?;
+        state.installs.load_updates(store)?;
         let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::DROPPED.span().end };
         store.versions(&schema, &mut |key, version| {
             state.frontier.add_schema_version(Bytes::copy_from_slice(key), version);
@@ -63,12 +73,13 @@ impl SiteState {
         Ok(state)
     }
 
-    /// The state as last saved, without the schema.
+    /// The state as last saved, without the schema and the pieces of large updates.
     pub fn saved_in(store: &dyn Store) -> Result<Option<Self>, DiskError> {
         store.record(STATE_KEY)?.map(|bytes| decode(&bytes)).transpose()
     }
 
-    pub fn save(&self, batch: &mut Batch) {
+    pub fn save(&mut self, batch: &mut Batch) {
+        self.installs.delete_released(&mut batch.records);
         batch.records.push(RecordWrite::Put { key: Bytes::from_static(STATE_KEY), value: encode(self) });
     }
 
@@ -100,7 +111,11 @@ impl SiteState {
         let (mut items, mut tidy) = (Vec::new(), None);
         for event in events {
             self.frontier.apply(&event, &mut items);
+            let mut changes = Vec::new();
+            self.stages.apply(since.site, &event, &mut changes);
+            changes.into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
             match event {
+                Event::Install { bytes } => self.installs.step(bytes, &mut self.feed, batch),
                 Event::Publish(item) => items.push(item),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
@@ -118,7 +133,8 @@ impl SiteState {
 
     fn tidy(&mut self, placement: &Placement, tidy: &Tidy, batch: &mut Batch) {
         self.outbox.tidy(tidy, &mut batch.records);
-        self.history.tidy(tidy, placement, &mut self.frontier, self.outbox.unsettled_from());
+        let unsettled_from = self.outbox.unsettled_from().min(self.installs.oldest());
+        self.history.tidy(tidy, placement, &mut self.frontier, unsettled_from);
         self.feed.tidy(tidy, self.history.age, &mut batch.records);
         batch.retention = Some(self.history.retention.clone());
         self.save(batch);

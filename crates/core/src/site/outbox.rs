@@ -155,20 +155,30 @@ impl Outbox {
                 !to.is_empty()
             }
             Item::Update(update) => {
-                let mut previous = None;
+                let mut previous: Option<(Fragment, bool)> = None;
                 update.writes.retain(|write| {
                     let fragment = Fragment::of(&write.key);
-                    let audience = &placement.holding(site, fragment).expect("a site holds what it writes").audience;
-                    if previous.replace(fragment) != Some(fragment) {
-                        for &site in audience {
-                            self.owe(site, number);
-                        }
-                    }
-                    !audience.is_empty()
+                    previous.take_if(|(other, _)| *other != fragment);
+                    previous.get_or_insert_with(|| (fragment, self.owe_holders(placement, site, fragment, number))).1
                 });
-                !update.writes.is_empty()
+                update.retain_staged(|fragment| self.owe_holders(placement, site, fragment, number));
+                !update.is_empty()
+            }
+            Item::Piece { piece, .. } => self.owe_holders(placement, site, piece.fragment(), number),
+            Item::Discard { fragments, .. } => {
+                fragments.retain(|&fragment| self.owe_holders(placement, site, fragment, number));
+                !fragments.is_empty()
             }
         }
+    }
+
+    /// Says whether `fragment` has any holder but `site`.
+    fn owe_holders(&mut self, placement: &Placement, site: SiteId, fragment: Fragment, number: StreamNumber) -> bool {
+        let audience = &placement.holding(site, fragment).expect("a site holds what it writes").audience;
+        for &holder in audience {
+            self.owe(holder, number);
+        }
+        !audience.is_empty()
     }
 
     fn owe(&mut self, site: SiteId, number: StreamNumber) -> &mut Holder {

@@ -105,6 +105,9 @@ impl Reading {
 
     fn streams(&self, out: &mut Metrics) -> Result {
         let core = &self.status.core;
+        out.gauge("tidemark_updates_staged", "Large updates that have not committed yet.", core.updates_staged as f64)?;
+        let help = "Committed large updates that the store does not have yet.";
+        out.gauge("tidemark_uninstalled_bytes", help, core.uninstalled_bytes as f64)?;
         out.gauge("tidemark_stream_kept_bytes", "Updates kept for holders.", core.stream_bytes as f64)?;
         let each = |value: fn(&StreamStatus) -> Option<f64>| {
             core.streams.iter().filter_map(move |stream| Some(([("holder", &stream.holder[..])], value(stream)?)))

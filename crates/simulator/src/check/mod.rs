@@ -8,6 +8,7 @@ mod members;
 mod model;
 mod refusals;
 mod replay;
+mod sizes;
 
 use std::fmt;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub enum Concern {
     Comparison,
     /// The core keeps its side of its contract with drivers.
     Contract,
+    /// No log entry is much larger than the bounds allow, however large the transactions are.
+    Size,
     /// No node stops of its own accord.
     Stopped,
     /// Reads go on through faults, and writes that cannot are refused in time.

@@ -266,35 +266,6 @@ fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> S
     Ok(())
 }
 
-/// A pause stands in for the time that a large update would take, since the simulator computes for free.
-#[test]
-fn a_bulk_load_waits_for_a_peer_that_has_warned_of_its_silence_and_for_no_other() -> Script {
-    for has_warned in [true, false] {
-        let mut mix = mix();
-        mix.tuning.strain_from_rows = 2;
-        let mut cluster = start_with(mix)?;
-        let (berths, slots) = (cluster.place("berths", "MIDDLE"), cluster.place("slots", "LOW"));
-        let ([low, ..], [top, ..]) = (cluster.roles(LOW), cluster.roles(TOP));
-        if has_warned {
-            let large = vec![Op::Compute(50_000), Op::put(berths, 0), Op::put(berths, 1)];
-            cluster.write(cluster.roles(MIDDLE)[0], large)?;
-        }
-        cluster.run_for(millis(300))?;
-        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Pause(node)))?;
-        cluster.run_for(millis(600))?;
-
-        let bulk = cluster.submit_with(low, vec![Op::put(slots, 0)], Terms { is_bulk: true, ..Terms::default() })?;
-        assert_eq!(cluster.write(low, vec![Op::put(slots, 1)])?, Outcome::Refused(Refusal::Unreachable(TOP)));
-        cluster.run_for(millis(2200))?;
-        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Resume(node)))?;
-        let outcome = cluster.await_outcome(bulk)?;
-        assert_eq!(matches!(outcome, Outcome::Finished(_)), has_warned, "{outcome:?}");
-        assert!(!has_warned || cluster.roles(TOP)[0] == top, "its members were warned too");
-        cluster.finish()?;
-    }
-    Ok(())
-}
-
 #[test]
 fn a_site_that_wakes_or_restarts_does_not_write_on_a_copy_that_stalled_while_it_was_away() -> Script {
     type Faults = (fn(NodeId) -> Fault, fn(NodeId) -> Fault);

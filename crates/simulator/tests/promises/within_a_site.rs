@@ -215,25 +215,6 @@ fn a_rolling_restart_fails_no_write_sent_to_a_node_that_stays() -> Script {
 }
 
 #[test]
-fn a_leader_that_a_large_commit_keeps_silent_is_not_replaced_unless_it_dies() -> Script {
-    for dies in [false, true] {
-        let mut mix = mix();
-        mix.tuning.strain_from_rows = 2;
-        let mut cluster = start_with(mix)?;
-        let (notes, [leader, follower, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
-        let term = cluster.hard_state(follower).term;
-        cluster.write(follower, vec![Op::Compute(50_000), Op::put(notes, 0), Op::put(notes, 1)])?;
-        cluster.inject(if dies { Fault::Kill(leader) } else { Fault::Pause(leader) })?;
-        cluster.run_for(millis(1500))?;
-        assert_eq!(cluster.hard_state(follower).term > term, dies);
-        cluster.run_for(millis(1500))?;
-        assert!(cluster.hard_state(follower).term > term, "the allowance runs out");
-        cluster.finish()?;
-    }
-    Ok(())
-}
-
-#[test]
 fn an_answer_waits_for_a_majority_of_disks_and_not_for_any_one_of_them() -> Script {
     for (slow, client) in [(0, 0), (0, 1), (1, 1)] {
         let mut cluster = start()?;

@@ -8,7 +8,6 @@ use tidemark_base::{Moment, NodeId, SiteId, Tick};
 use super::{Contact, Contacts, Heard};
 use crate::Term;
 use crate::leader::Surroundings;
-use crate::leader::strain::{Strain, Warning};
 use crate::leader::timetable::News;
 use crate::message::{Acquaintance, Body, Ping, Progress, Reply};
 use crate::site::Frontier;
@@ -25,16 +24,8 @@ impl Contacts {
     }
 
     /// Takes in a ping, and returns its news of this site's stream unless that is stale.
-    pub fn hear<'a>(
-        &mut self,
-        now: Moment,
-        wall: Tick,
-        from: NodeId,
-        ping: &'a Ping,
-        strain: &mut Strain,
-    ) -> Option<&'a Progress> {
+    pub fn hear<'a>(&mut self, now: Moment, wall: Tick, from: NodeId, ping: &'a Ping) -> Option<&'a Progress> {
         let (term, silence) = (self.term, self.context.tuning.silence);
-        strain.expect_updates(now, ping.strain);
         let contact = self.contact(from.site);
         let previous = contact.heard.as_ref().map(|heard| (heard.term, heard.sent));
         if previous.is_some_and(|previous| (ping.term, ping.sent) < previous) {
@@ -45,7 +36,6 @@ impl Contacts {
         contact.is_ping_due |= is_new_leader || is_calling;
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         contact.interest.clone_from(&ping.interest);
-        strain.expect_silence(now, from.site, ping.strain);
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -66,14 +56,7 @@ impl Contacts {
     }
 
     /// `ahead` is the frontier with all that this leader has accepted.
-    pub fn ping(
-        &mut self,
-        around: &mut Surroundings,
-        ahead: &Frontier,
-        timetable: &News,
-        strain: Warning,
-        is_beat: bool,
-    ) {
+    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &News, is_beat: bool) {
         let (now, heartbeat) = (around.now, self.context.tuning.heartbeat);
         // A lineage that is not committed yet could still be replaced by another.
         let Some(lineage) = around.replica.view.frontier.lineage else { return };
@@ -98,7 +81,6 @@ impl Contacts {
                 wall: around.time.wall(now),
                 acquaintance,
                 timetable: timetable.clone(),
-                strain,
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(around, site, ahead),

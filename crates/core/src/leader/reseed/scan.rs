@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Operation, Position, SiteId, Span};
 
 use crate::context::Context;
-use crate::stream::{Update, Write};
+use crate::stream::Write;
 use crate::{DiskError, Store, Version};
 
 /// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.
@@ -34,7 +34,7 @@ struct Step<'a> {
     context: &'a Context,
     since: Position,
     horizon: Position,
-    found: Vec<Update>,
+    found: Vec<(Position, Write)>,
     versions_read: usize,
     bytes_read: usize,
 }
@@ -48,9 +48,14 @@ impl Scan {
         matches!(self.next, Next::Finished)
     }
 
-    /// Returns an update for each version found. The holder will not read before `horizon`, the site's own, so a
+    /// Returns the versions found. The holder will not read before `horizon`, the site's own, so a
     /// version that was already hidden by then is left out, whether or not the store has collected it yet.
-    pub fn step(&mut self, context: &Context, store: &dyn Store, horizon: Position) -> Result<Vec<Update>, DiskError> {
+    pub fn step(
+        &mut self,
+        context: &Context,
+        store: &dyn Store,
+        horizon: Position,
+    ) -> Result<Vec<(Position, Write)>, DiskError> {
         let mut step = Step { context, since: self.since, horizon, found: Vec::new(), versions_read: 0, bytes_read: 0 };
         while !step.is_spent() {
             self.next = match &self.next {
@@ -121,7 +126,7 @@ impl Step<'_> {
         if position.site == self.context.site && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
             let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
-            self.found.push(Update { position, writes: vec![write] });
+            self.found.push((position, write));
         }
         // The schema's history is never collected, and is read at any position.
         (position > self.since && (position > self.horizon || Fragment::of(key).is_schema())).then_some(position)

@@ -28,8 +28,10 @@ impl Window {
         self.bytes
     }
 
-    pub fn has_unsent(&self) -> bool {
-        self.sent_count < self.chunks.len()
+    /// The pieces of one large update may be far more than can be on their way at once.
+    pub fn can_send(&self, tuning: &Tuning) -> bool {
+        let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(_, bytes)| bytes).sum();
+        self.sent_count < self.chunks.len() && sent_bytes < tuning.in_flight_bytes_max
     }
 
     pub fn push(&mut self, chunk: ReseedChunk, bytes: usize) {
@@ -52,9 +54,11 @@ impl Window {
         if !self.chunks.is_empty() {
             self.resend_at.get_or_insert(now + 2 * tuning.silence);
         }
-        let due = self.chunks.range(self.sent_count..).take(CHUNKS_AT_ONCE_MAX);
-        let due: Vec<_> = due.map(|(chunk, _)| chunk.clone()).collect();
-        self.sent_count += due.len();
+        let mut due = Vec::new();
+        while due.len() < CHUNKS_AT_ONCE_MAX && self.can_send(tuning) {
+            due.push(self.chunks[self.sent_count].0.clone());
+            self.sent_count += 1;
+        }
         due
     }
 }

@@ -74,10 +74,8 @@ impl Cursor {
         progress.gap > self.rewound_at
     }
 
-    /// The oldest packet does not count, or one large transaction would hold up the marks behind it.
     pub fn has_room(&self, tuning: &Tuning) -> bool {
-        let oldest_bytes = self.in_flight.front().map_or(0, |(_, bytes)| *bytes);
-        self.in_flight_bytes - oldest_bytes < tuning.in_flight_bytes_max
+        self.in_flight_bytes < tuning.in_flight_bytes_max
     }
 
     /// Whether the holder is waiting for something, now that the site's mark is `mark`. Ordinary records go with a mark.

@@ -1,0 +1,118 @@
+//! A committed large update, as it is read from memory until the store has its rows.
+
+use bytes::Bytes;
+use tidemark_base::{Direction, Fragment, Position, Span};
+
+use crate::Version;
+use crate::piece::{Block, Piece, RowRef};
+use crate::stream::Write;
+
+/// Its rows are numbered from zero, in key order. It shares its buffers with the pieces that it was made of.
+#[derive(Debug)]
+pub(crate) struct LargeUpdate {
+    pub position: Position,
+    /// False if it came with a reseed, which brings rows and not their change feed.
+    pub is_in_feed: bool,
+    sections: Vec<Section>,
+    row_count: usize,
+}
+
+/// A block, with the parts of its first value that did not fit in it.
+#[derive(Debug)]
+struct Section {
+    first_row: usize,
+    value_parts: Vec<Bytes>,
+    block: Block,
+}
+
+impl LargeUpdate {
+    pub fn new(position: Position, is_in_feed: bool, pieces: Vec<Piece>) -> Self {
+        let (mut sections, mut parts, mut row_count) = (Vec::new(), Vec::new(), 0);
+        for piece in pieces {
+            match piece {
+                Piece::ValuePart(_, part) => parts.push(part),
+                Piece::Rows(block) => {
+                    let first_row = row_count;
+                    row_count += block.row_count();
+                    sections.push(Section { first_row, value_parts: std::mem::take(&mut parts), block });
+                }
+            }
+        }
+        Self { position, is_in_feed, sections, row_count }
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn section_count(&self) -> usize {
+        self.sections.len()
+    }
+
+    /// In the measure of [`Piece::weight`].
+    pub fn section_weight(&self, index: usize) -> usize {
+        let Section { value_parts, block, .. } = &self.sections[index];
+        block.weight() + value_parts.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    /// The writes of one section, which are all to one fragment.
+    pub fn section_writes(&self, index: usize) -> Vec<Write> {
+        let section = &self.sections[index];
+        (0..section.block.row_count()).map(|row| section.write(row)).collect()
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Version> {
+        // Most reads are of other tables, and end here.
+        if key < self.sections.first()?.block.row(0).key || self.sections.last()?.block.last_key() < key {
+            return None;
+        }
+        let (section, row) = self.locate(self.count_below(key))?;
+        (section.block.row(row).key == key).then(|| section.write(row).version(self.position))
+    }
+
+    /// Its writes to the keys in `span`.
+    pub fn scan(&self, span: &Span, direction: Direction) -> impl Iterator<Item = Write> {
+        let mut rows = self.count_below(&span.start)..self.count_below(&span.end);
+        let next = move || if direction == Direction::Forward { rows.next() } else { rows.next_back() };
+        // Only a faulty peer could have put other keys among them.
+        std::iter::from_fn(next).filter_map(|row| self.write(row)).filter(|write| span.contains(&write.key))
+    }
+
+    /// Its writes to `fragment`, but for the first `skipped`.
+    pub fn changes(&self, fragment: Fragment, skipped: usize) -> impl Iterator<Item = Write> {
+        let Span { start, end } = fragment.span();
+        (self.count_below(&start).saturating_add(skipped)..self.count_below(&end)).filter_map(|row| self.write(row))
+    }
+
+    /// Its blocks, in key order.
+    pub fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.sections.iter().map(|section| &section.block)
+    }
+
+    fn count_below(&self, bound: &[u8]) -> usize {
+        let section = self.sections.get(self.sections.partition_point(|section| section.block.last_key() < bound));
+        section.map_or(self.row_count, |section| section.first_row + section.block.count_below(bound))
+    }
+
+    fn write(&self, row: usize) -> Option<Write> {
+        self.locate(row).map(|(section, row)| section.write(row))
+    }
+
+    fn locate(&self, row: usize) -> Option<(&Section, usize)> {
+        let section = self.sections[..self.sections.partition_point(|section| section.first_row <= row)].last()?;
+        (row < self.row_count).then(|| (section, row - section.first_row))
+    }
+}
+
+impl Section {
+    fn write(&self, row: usize) -> Write {
+        let RowRef { key, operation, number, value } = self.block.row(row);
+        let value = if row == 0 && !self.value_parts.is_empty() {
+            let parts: Vec<_> = self.value_parts.iter().map(|part| &part[..]).chain([value]).collect();
+            parts.concat().into()
+        } else {
+            self.block.share(value)
+        };
+        Write { key: self.block.share(key), operation, number, value }
+    }
+}

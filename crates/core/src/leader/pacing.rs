@@ -1,0 +1,191 @@
+//! Sets the pace at which large updates are staged and installed, so that small writes pass between the steps.
+//!
+//! A step is one piece. Only a few may be on their way through the log and into the store at a time, and those are all
+//! that a small write ever waits behind. [`crate::site::Stages`] explains the phases.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment};
+
+use super::ahead::Ahead;
+use super::waiting::TransactionId;
+use crate::context::Context;
+use crate::message::Origin;
+use crate::piece::{Piece, StageId};
+use crate::replica::Replica;
+use crate::run::Packed;
+use crate::site::Event;
+use crate::stream::Item;
+use crate::{LogIndex, Term, Tuning};
+
+/// How many pieces' worth of steps of each kind may be unstored. Installing takes the store far longer than staging.
+const STAGING_STEPS_MAX: usize = 4;
+const INSTALLING_STEPS_MAX: usize = 3;
+const SLOW_BYTES_PER_SECOND: f64 = 2e6;
+
+/// Puts the pieces of this site's large transactions into the log. They belong to each transaction's latest run.
+pub(super) struct Stager {
+    context: Arc<Context>,
+    next_stage: StageId,
+    /// In the order in which they are served.
+    transactions: Vec<Staging>,
+    unstored: Unstored,
+}
+
+struct Staging {
+    id: TransactionId,
+    origin: Origin,
+    stage: StageId,
+    began: Moment,
+    /// Still to be logged.
+    pieces: VecDeque<Piece>,
+    answer_parts: VecDeque<Bytes>,
+    /// What has been logged so far.
+    fragments: Vec<Fragment>,
+    answer_bytes: usize,
+}
+
+/// Has the committed large updates written to the store, whichever site wrote them.
+#[derive(Default)]
+pub(super) struct Installer {
+    unstored: Unstored,
+}
+
+/// The steps that the store does not hold yet: each one's log entry and weight.
+#[derive(Default)]
+struct Unstored(VecDeque<(LogIndex, usize)>);
+
+impl Stager {
+    pub fn new(context: Arc<Context>, term: Term) -> Self {
+        let next_stage = StageId { term, serial: 0 };
+        Self { context, next_stage, transactions: Vec::new(), unstored: Unstored::default() }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.transactions.iter().all(Staging::is_complete)
+    }
+
+    /// Whether all the pieces of the transaction's run are in the log. If none is yet, it takes them, and begins.
+    pub fn stage(&mut self, now: Moment, (id, origin): (TransactionId, Origin), packed: &mut Packed) -> bool {
+        if let Some(staging) = self.transactions.iter().find(|staging| staging.id == id) {
+            return staging.is_complete();
+        }
+        self.transactions.push(Staging {
+            id,
+            origin,
+            stage: self.next_stage,
+            began: now,
+            pieces: std::mem::take(&mut packed.pieces).into(),
+            answer_parts: std::mem::take(&mut packed.answer_parts).into(),
+            fragments: Vec::new(),
+            answer_bytes: 0,
+        });
+        self.next_stage.serial += 1;
+        false
+    }
+
+    /// Logs as many pieces as the pace allows. If that completes a transaction, returns it and when it began. `exclusive`
+    /// is the one that has the site to itself, which goes first since all others are waiting for it.
+    pub fn poll(
+        &mut self,
+        replica: &Replica,
+        ahead: &mut Ahead,
+        exclusive: Option<TransactionId>,
+    ) -> Option<(TransactionId, Moment)> {
+        let tuning = &self.context.tuning;
+        let is_store_behind = replica.state.installs.backlog_bytes() > tuning.uninstalled_bytes_max;
+        let is_served = |staging: &Staging| exclusive.map_or(!is_store_behind, |id| id == staging.id);
+        let staging = self.transactions.iter_mut().find(|staging| !staging.is_complete() && is_served(staging))?;
+        self.unstored.note_stored(replica.stored);
+        while !staging.is_complete() && has_room_to_stage(&self.unstored, ahead, tuning) {
+            let (event, weight) = staging.next_step();
+            self.unstored.0.push_back((ahead.next_index(), weight));
+            ahead.record(event);
+        }
+        staging.is_complete().then_some((staging.id, staging.began))
+    }
+
+    /// The transaction commits. Returns the stage for its commit record to name.
+    pub fn finish(&mut self, id: TransactionId) -> StageId {
+        let staging = self.remove(id).expect("a large transaction commits only after staging");
+        assert!(staging.is_complete(), "a commit record comes after all its pieces");
+        staging.stage
+    }
+
+    /// The transaction's latest run will not commit. Takes back whatever of it is in the log.
+    pub fn discard(&mut self, id: TransactionId, ahead: &mut Ahead) {
+        let Some(Staging { origin, stage, fragments, answer_bytes, .. }) = self.remove(id) else { return };
+        if !fragments.is_empty() {
+            ahead.record(Event::Publish(Item::Discard { stage, fragments }));
+        }
+        if answer_bytes > 0 {
+            ahead.record(Event::AnswerPart { origin, offset: 0, part: Bytes::new() });
+        }
+    }
+
+    fn remove(&mut self, id: TransactionId) -> Option<Staging> {
+        let place = self.transactions.iter().position(|staging| staging.id == id)?;
+        Some(self.transactions.remove(place))
+    }
+}
+
+impl Staging {
+    fn is_complete(&self) -> bool {
+        self.pieces.is_empty() && self.answer_parts.is_empty()
+    }
+
+    /// The next event to log, and its weight.
+    fn next_step(&mut self) -> (Event, usize) {
+        if let Some(piece) = self.pieces.pop_front() {
+            let (fragment, bytes) = (piece.fragment(), piece.bytes());
+            if self.fragments.last() != Some(&fragment) {
+                self.fragments.push(fragment);
+            }
+            return (Event::Publish(Item::Piece { stage: self.stage, piece }), bytes);
+        }
+        let part = self.answer_parts.pop_front().expect("it is not complete");
+        let (offset, bytes) = (self.answer_bytes, part.len());
+        self.answer_bytes += bytes;
+        (Event::AnswerPart { origin: self.origin, offset, part }, bytes)
+    }
+}
+
+impl Installer {
+    /// Logs the next step if the pace allows, and says whether there is more to install.
+    pub fn poll(&mut self, replica: &Replica, ahead: &mut Ahead, tuning: &Tuning) -> bool {
+        let backlog_bytes = replica.state.installs.backlog_bytes();
+        self.unstored.note_stored(replica.stored);
+        while self.unstored.bytes() < backlog_bytes.min(INSTALLING_STEPS_MAX * tuning.piece_bytes) {
+            self.unstored.0.push_back((ahead.next_index(), tuning.piece_bytes));
+            ahead.record(Event::Install { bytes: tuning.piece_bytes });
+        }
+        backlog_bytes > 0
+    }
+}
+
+impl Unstored {
+    fn note_stored(&mut self, stored: LogIndex) {
+        while self.0.pop_front_if(|(index, _)| *index <= stored).is_some() {}
+    }
+
+    fn bytes(&self) -> usize {
+        self.0.iter().map(|(_, bytes)| bytes).sum()
+    }
+}
+
+/// How long `pieces` may take to reach another site and be taken in there, on a busy day.
+pub(super) fn transfer_time(pieces: &[Piece], tuning: &Tuning) -> Duration {
+    let weight: usize = pieces.iter().map(Piece::weight).sum();
+    Duration::from_secs_f64(weight as f64 / SLOW_BYTES_PER_SECOND).min(tuning.aside_time_max / 2)
+}
+
+fn has_room_to_stage(unstored: &Unstored, ahead: &Ahead, tuning: &Tuning) -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::StageAllAtOnce.is_planted() {
+        return true;
+    }
+    unstored.bytes() < STAGING_STEPS_MAX * tuning.piece_bytes && !ahead.is_full(tuning)
+}

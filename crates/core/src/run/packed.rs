@@ -1,0 +1,65 @@
+//! A large run's writes and answer, cut into pieces.
+//!
+//! This is done on the run's own thread, with everything else that takes time in proportion to the number of rows. The
+//! leader's thread then handles only pieces.
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Span, Stop};
+
+use super::{Ran, WriteSet};
+use crate::Tuning;
+use crate::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
+
+/// Writes to the schema stay in the commit record, since every node keeps them in memory from the commit on.
+const SCHEMA_BYTES_MAX: usize = 16 << 20;
+
+pub(crate) struct Packed {
+    pub pieces: Vec<Piece>,
+    /// All of the answer but its end, which stays in the run's verdict.
+    pub answer_parts: Vec<Bytes>,
+    pub fragments: Vec<FragmentSummary>,
+    /// For each of `fragments`, the least span that has all the keys written.
+    pub spans: Vec<Span>,
+}
+
+impl Ran {
+    /// Whether it is too large to commit in one log entry.
+    pub fn needs_packing(&self, tuning: &Tuning) -> bool {
+        let answer_bytes = self.result.as_ref().map_or(0, |verdict| verdict.answer.len());
+        self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes > tuning.piece_bytes
+    }
+
+    /// Moves all its writes but those to the schema, and most of a long answer, into [`Self::packed`].
+    pub fn pack(&mut self, piece_bytes: usize) {
+        let Ok(verdict) = &mut self.result else { return };
+        let (mut packer, mut spans) = (Packer::new(piece_bytes), Vec::<Span>::new());
+        for write in self.writes.take_all_but_schema() {
+            packer.push(RowRef {
+                key: &write.key,
+                operation: write.operation,
+                number: write.number,
+                value: &write.value,
+            });
+            match spans.last_mut().filter(|span| span.fragment() == Fragment::of(&write.key)) {
+                Some(span) => span.end = write.key,
+                None => spans.push(Span { start: write.key.clone(), end: write.key }),
+            }
+        }
+        spans.iter_mut().for_each(|span| span.end = Span::after(&span.end));
+        if self.writes.bytes() > SCHEMA_BYTES_MAX {
+            (self.result, self.writes) = (Err(Stop::TooLarge), WriteSet::default());
+            return;
+        }
+        let mut answer_parts = Vec::new();
+        while verdict.answer.len() > piece_bytes {
+            answer_parts.push(verdict.answer.split_to(piece_bytes));
+        }
+        let (pieces, fragments) = packer.finish();
+        // The pieces are shared with the log, and copied for the stream and the store only a few at a time.
+        let bytes = pieces.iter().map(Piece::weight).sum::<usize>() + self.reads.memory_to_validate();
+        self.writes.reservation.iter_mut().for_each(|held| held.force(held.bytes().min(2 * bytes)));
+        if !pieces.is_empty() || !answer_parts.is_empty() {
+            self.packed = Some(Box::new(Packed { pieces, answer_parts, fragments, spans }));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The large updates that are committed, and whose rows are being written to the store a piece at a time.
+//!
+//! Until the last piece is written, every [`crate::View`] has the whole update in memory, and reads merge it with the
+//! store. It therefore makes no difference to a reader how many of the rows the store has.
+//!
+//! Each step is an event in the log, so all members do the same, and the leader sets the pace.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::Position;
+
+use super::feed::Feed;
+use super::stages::{PieceRecords, StageChange};
+use crate::large_update::LargeUpdate;
+use crate::{Batch, DiskError, RecordWrite, Store};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Installs {
+    /// In the order of their commits.
+    queue: VecDeque<Install>,
+    /// The updates of `queue`, one for one.
+    #[serde(skip)]
+    updates: VecDeque<Arc<LargeUpdate>>,
+    /// The weight of all that has yet to be written.
+    backlog_bytes: usize,
+    /// No longer needed, but the state that was saved last may name them. So they go only when it is saved again.
+    #[serde(skip)]
+    released: Vec<PieceRecords>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Install {
+    records: PieceRecords,
+    position: Position,
+    is_in_feed: bool,
+    sections_written: usize,
+}
+
+impl Installs {
+    /// Reads back the updates, which the saved state only names.
+    pub fn load_updates(&mut self, store: &dyn Store) -> Result<(), DiskError> {
+        for &Install { records, position, is_in_feed, .. } in &self.queue {
+            self.updates.push_back(Arc::new(LargeUpdate::new(position, is_in_feed, records.read(store)?)));
+        }
+        Ok(())
+    }
+
+    pub fn updates(&self) -> impl Iterator<Item = &Arc<LargeUpdate>> {
+        self.updates.iter()
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    /// Versions as old as this have yet to reach the store.
+    pub fn oldest(&self) -> Position {
+        self.queue.iter().map(|install| install.position).min().unwrap_or(Position::MAX)
+    }
+
+    pub fn note(&mut self, change: StageChange, writes: &mut Vec<RecordWrite>) {
+        match change {
+            StageChange::Added(records, piece) => writes.push(records.put_last(piece)),
+            StageChange::Discarded(stage) => self.released.push(stage.records),
+            StageChange::Committed { stage, position, is_reseeded } => {
+                let (records, is_in_feed) = (stage.records, !is_reseeded);
+                let update = LargeUpdate::new(position, is_in_feed, stage.pieces);
+                let weights = (0..update.section_count()).map(|section| update.section_weight(section));
+                // Even an update without rows, which only a faulty peer sends, needs a step to remove it.
+                self.backlog_bytes += 1 + weights.sum::<usize>();
+                self.queue.push_back(Install { records, position, is_in_feed, sections_written: 0 });
+                self.updates.push_back(Arc::new(update));
+            }
+        }
+    }
+
+    /// Writes sections of the earliest updates: one at least, and more as long as they weigh no more than `bytes_max`.
+    pub fn step(&mut self, bytes_max: usize, feed: &mut Feed, batch: &mut Batch) {
+        let mut bytes = 0;
+        while let Some((install, update)) = self.queue.front_mut().zip(self.updates.front()) {
+            if install.sections_written == update.section_count() {
+                self.backlog_bytes -= 1;
+                self.released.push(install.records);
+                #[cfg(debug_assertions)]
+                if crate::Mistake::DeletePiecesBeforeSaving.is_planted() {
+                    batch.records.push(install.records.delete());
+                }
+                self.queue.pop_front();
+                self.updates.pop_front();
+                continue;
+            }
+            let weight = update.section_weight(install.sections_written);
+            if bytes > 0 && bytes + weight > bytes_max {
+                break;
+            }
+            let writes = update.section_writes(install.sections_written);
+            if update.is_in_feed {
+                feed.fill(update.position, &writes, &mut batch.records);
+            }
+            batch.versions.extend(writes.into_iter().map(|write| write.into_version(update.position)));
+            install.sections_written += 1;
+            self.backlog_bytes -= weight;
+            bytes += weight;
+        }
+    }
+
+    /// Must be in the batch that saves the site's state.
+    pub fn delete_released(&mut self, writes: &mut Vec<RecordWrite>) {
+        writes.extend(self.released.drain(..).map(PieceRecords::delete));
+    }
+}

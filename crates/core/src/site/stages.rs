@@ -1,0 +1,197 @@
+//! The large updates whose pieces have come to this site, and which have not been committed or discarded yet.
+//!
+//! No log entry, stream record or store batch may be large, or every other write would wait behind it. So a large
+//! update goes through three phases, each in small steps that mix with the site's other work:
+//!
+//! ```text
+//!   staging                         commit                       installing
+//!   Piece, Piece, ... Piece   ──▶   Update { position,     ──▶   Install, Install, ... Install
+//!   nobody can read them            manifest }                   each writes a piece's rows to the store
+//!           │                       all rows are visible
+//!           ▼                       at once, from memory
+//!        Discard
+//! ```
+//!
+//! The pieces and the commit record go down the stream like any other item, so a holder has all the pieces that concern
+//! it before the commit. Each site then installs at its own pace ([`super::installs`]). A transaction that does not
+//! commit has its pieces discarded: by its leader, or if that is lost, by the next one.
+//!
+//! Pieces are kept in memory, and also as records in the store, because the log that brought them may be trimmed.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Direction, Fragment, Position, SiteId};
+
+use super::Event;
+use crate::codec::{decode, encode};
+use crate::piece::{Piece, StageId};
+use crate::stream::{Item, StreamNumber, Update};
+use crate::{DiskError, RecordWrite, Store};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Stages {
+    /// Those that came in a writer's stream, and this site's own.
+    streamed: BTreeMap<SiteId, Open>,
+    /// Those that came with a reseed that is under way, with its base. They replace the streamed ones when it ends. Until
+    /// then they are kept apart, since late packets may yet make the reseed needless.
+    reseeded: BTreeMap<SiteId, (StreamNumber, Open)>,
+    last_slot: Slot,
+}
+
+/// One writer's stages.
+type Open = BTreeMap<StageId, Stage>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stage {
+    pub records: PieceRecords,
+    #[serde(skip)]
+    pub pieces: Vec<Piece>,
+}
+
+/// Where the store has a stage's pieces.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PieceRecords {
+    slot: Slot,
+    count: u32,
+}
+
+/// This site's own number for a stage, whoever wrote it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Slot(u64);
+
+/// What an event has done to a stage.
+pub(crate) enum StageChange<'a> {
+    /// The piece is now the last of these records.
+    Added(PieceRecords, &'a Piece),
+    Committed {
+        stage: Stage,
+        position: Position,
+        is_reseeded: bool,
+    },
+    Discarded(Stage),
+}
+
+impl Stages {
+    /// Reads back the pieces, which the saved state only counts.
+    pub fn load_pieces(&mut self, store: &dyn Store) -> Result<(), DiskError> {
+        let open = self.streamed.values_mut().chain(self.reseeded.values_mut().map(|(_, open)| open));
+        for stage in open.flat_map(BTreeMap::values_mut) {
+            stage.pieces = stage.records.read(store)?;
+        }
+        Ok(())
+    }
+
+    pub fn count(&self) -> usize {
+        self.streamed.values().chain(self.reseeded.values().map(|(_, open)| open)).map(BTreeMap::len).sum()
+    }
+
+    /// The stages that the stream of `writer` has open.
+    pub fn of(&self, writer: SiteId) -> impl Iterator<Item = (StageId, &Stage)> {
+        self.streamed.get(&writer).into_iter().flatten().map(|(&id, stage)| (id, stage))
+    }
+
+    /// Takes in an event of the log of `site`.
+    pub fn apply<'a>(&mut self, site: SiteId, event: &'a Event, changes: &mut Vec<StageChange<'a>>) {
+        let discard = |open: Open| open.into_values().map(StageChange::Discarded);
+        match event {
+            Event::Publish(item) => self.apply_item(site, None, item, changes),
+            Event::Receive { writer, items, through, .. } => {
+                items.iter().for_each(|item| self.apply_item(*writer, None, item, changes));
+                if self.reseeded.get(writer).is_some_and(|(base, _)| base <= through) {
+                    changes.extend(self.reseeded.remove(writer).into_iter().flat_map(|(_, open)| discard(open)));
+                }
+            }
+            Event::Reseed { writer, chunk, .. } => {
+                if chunk.progress.chunk == 0 {
+                    changes.extend(self.reseeded.remove(writer).into_iter().flat_map(|(_, open)| discard(open)));
+                }
+                chunk.items.iter().for_each(|item| self.apply_item(*writer, Some(chunk.progress.base), item, changes));
+                if chunk.end.is_some() {
+                    let (_, open) = self.reseeded.remove(writer).unwrap_or_default();
+                    changes.extend(self.streamed.insert(*writer, open).into_iter().flat_map(discard));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// `reseed_base` is that of the reseed that brought the item, if one did.
+    fn apply_item<'a>(
+        &mut self,
+        writer: SiteId,
+        reseed_base: Option<StreamNumber>,
+        item: &'a Item,
+        changes: &mut Vec<StageChange<'a>>,
+    ) {
+        let Some(id) = item.stage() else { return };
+        let open = match reseed_base {
+            Some(base) => &mut self.reseeded.entry(writer).or_insert((base, Open::new())).1,
+            None => self.streamed.entry(writer).or_default(),
+        };
+        changes.extend(match item {
+            Item::Piece { piece, .. } => {
+                let stage = open.entry(id).or_insert_with(|| {
+                    self.last_slot.0 += 1;
+                    Stage { records: PieceRecords { slot: self.last_slot, count: 0 }, pieces: Vec::new() }
+                });
+                stage.records.count += 1;
+                stage.pieces.push(piece.clone());
+                Some(StageChange::Added(stage.records, piece))
+            }
+            &Item::Update(Update { position, .. }) => {
+                let is_reseeded = reseed_base.is_some();
+                open.remove(&id).map(|stage| StageChange::Committed { stage, position, is_reseeded })
+            }
+            _ => open.remove(&id).map(StageChange::Discarded),
+        });
+    }
+}
+
+impl Stage {
+    /// Each once.
+    pub fn fragments(&self) -> Vec<Fragment> {
+        let mut fragments: Vec<_> = self.pieces.iter().map(Piece::fragment).collect();
+        fragments.dedup();
+        fragments
+    }
+}
+
+impl PieceRecords {
+    pub fn put_last(self, piece: &Piece) -> RecordWrite {
+        RecordWrite::Put { key: self.key(self.count - 1), value: encode(piece) }
+    }
+
+    pub fn delete(self) -> RecordWrite {
+        RecordWrite::DeleteRange { start: self.key(0), end: self.key(self.count) }
+    }
+
+    /// The store may have later pieces too. Replaying the log will add those.
+    pub fn read(self, store: &dyn Store) -> Result<Vec<Piece>, DiskError> {
+        let mut pieces = Vec::new();
+        store.records(&self.key(0), &self.key(self.count), Direction::Forward, &mut |_, value| {
+            pieces.push(decode(&value));
+            ControlFlow::Continue(())
+        })?;
+        if pieces.len() != self.count as usize {
+            return Err(DiskError::Corrupt(format!("the store lacks pieces of a large update: {self:?}")));
+        }
+        pieces.into_iter().collect()
+    }
+
+    /// Whether `store` has a piece of any stage.
+    pub fn are_any_in(store: &dyn Store) -> Result<bool, DiskError> {
+        let mut is_found = false;
+        store.records(b"p", b"q", Direction::Forward, &mut |_, _| {
+            is_found = true;
+            ControlFlow::Break(())
+        })?;
+        Ok(is_found)
+    }
+
+    fn key(self, index: u32) -> Bytes {
+        [&b"p"[..], &self.slot.0.to_be_bytes(), &index.to_be_bytes()].concat().into()
+    }
+}

@@ -1,0 +1,25 @@
+//! No log entry is large. Every stream record is made from an entry, and every packet and reseed chunk ends up in one at
+//! its holder, so this bounds those too.
+
+use tidemark_base::NodeId;
+use tidemark_core::{LogWrite, Tuning};
+
+use super::{Violation, ensure};
+use crate::simulation::Simulation;
+
+/// For the small events that come many at once, such as refusals, and the lifts of their fences.
+const SLACK_BYTES: usize = 3000;
+
+impl Simulation {
+    pub(crate) fn check_entry_sizes(&self, node: NodeId, write: &LogWrite) -> Result<(), Violation> {
+        let Tuning { entry_bytes, packet_bytes, piece_bytes, .. } = self.mix.tuning;
+        // Each bound is passed by the last thing that is added: an entry by a packet, a packet by a record, and a
+        // record by a transaction or a piece.
+        let bytes_max = 2 * entry_bytes + packet_bytes + piece_bytes + SLACK_BYTES;
+        for entry in &write.entries {
+            let bytes = entry.data.len();
+            ensure!(bytes <= bytes_max, Size, "{} logged {:?}, of {bytes} bytes", self.name(node), entry.id);
+        }
+        Ok(())
+    }
+}
