@@ -11,13 +11,14 @@ pub struct Table {
     pub is_stamped: bool,
 }
 
-pub const TABLES: [Table; 7] = [
+pub const TABLES: [Table; 8] = [
     Table { name: "berth_plans", key: &["port", "voyage"], columns: "*", is_stamped: true },
     Table { name: "sailings", key: &["port", "voyage"], columns: "port, voyage, free, tx", is_stamped: true },
     Table { name: "bookings", key: &["port", "voyage", "id"], columns: "*", is_stamped: true },
     Table { name: "pools", key: &["port", "kind"], columns: "port, kind, free, tx, _version", is_stamped: true },
     Table { name: "cargo", key: &["port", "id"], columns: "*", is_stamped: true },
     Table { name: "ledger", key: &["port", "id"], columns: "*", is_stamped: true },
+    Table { name: "manifests", key: &["port", "id"], columns: "*", is_stamped: true },
     Table { name: "documents", key: &["port", "id"], columns: "*", is_stamped: false },
 ];
 

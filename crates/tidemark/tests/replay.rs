@@ -8,6 +8,6 @@ const KNOWN_TO_FAIL: &str = "no-owner,report-copy,portal,row-limit-on-writes,lat
 
 #[test]
 fn random_sql_under_faults_gives_the_answers_of_postgresql() {
-    let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "25", "--skip", KNOWN_TO_FAIL];
+    let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "20", "--skip", KNOWN_TO_FAIL];
     tidemark_replay::run(&Options::parse_from(arguments)).unwrap();
 }

@@ -1,6 +1,8 @@
 //! Judges a run. `outcomes` decides what committed and where, `order` checks those positions against the promises of
-//! docs/sql.md, and `replay` runs the commits on PostgreSQL in that order.
+//! docs/sql.md, and `replay` runs the commits on PostgreSQL in that order, with the refusals that `errors`
+//! picks between them.
 
+mod errors;
 mod order;
 mod outcomes;
 mod postgres;
@@ -39,6 +41,6 @@ pub fn judge<'a>(records: &'a [Record], feeds: &'a Feeds, anomalies: &mut Anomal
     // A transaction that changes nothing sees the write at its own position.
     commits.sort_by_key(|commit| (commit.position, !commit.has_written));
     order::check(&commits, anomalies);
-    replay::replay(&commits, feeds, anomalies)?;
+    replay::replay(&commits, errors::refusals(records, &commits), feeds, anomalies)?;
     Ok(commits)
 }

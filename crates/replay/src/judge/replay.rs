@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
 
+use super::errors::Refusal;
 use super::postgres::Postgres;
 use super::{Anomalies, Commit};
 use crate::feed::{Change, Feeds};
@@ -17,7 +18,7 @@ use crate::workload::SCHEMA;
 /// A table's name, and the values of a primary key.
 type RowName = (String, String);
 
-pub fn replay(commits: &[Commit], feeds: &Feeds, anomalies: &mut Anomalies) -> Result<()> {
+pub fn replay(commits: &[Commit], refusals: Vec<Refusal>, feeds: &Feeds, anomalies: &mut Anomalies) -> Result<()> {
     let server = Postgres::start()?;
     let mut connection = server.connect()?;
     prepare(&mut connection, feeds).context("cannot prepare PostgreSQL")?;
@@ -26,33 +27,50 @@ pub fn replay(commits: &[Commit], feeds: &Feeds, anomalies: &mut Anomalies) -> R
         feed.iter().for_each(|change| unexplained.entry(&change.position).or_default().push((table, change)));
     }
 
-    let mut last_write = "";
-    for commit in commits {
-        let (record, request) = (commit.record, &commit.record.request);
-        let expected = run(&mut connection, request, last_write)?;
+    let (mut last_write, mut refusals, mut in_window) = ("", refusals.into_iter().peekable(), Vec::new());
+    for (index, commit) in commits.iter().enumerate() {
+        let expected = run(&mut connection, &commit.record.request, last_write)?;
         let in_feed = commit.has_written.then(|| unexplained.remove(commit.position)).flatten().unwrap_or_default();
-        if commit.has_written {
-            last_write = commit.position;
-        }
-        if let Some(error) = &expected.error {
-            let case = format_args!("{record}\n    PostgreSQL: {} {}", error.code, error.message);
-            anomalies.add("PostgreSQL refuses a request that committed", case);
+        compare(commit, &in_feed, &expected, anomalies)?;
+        if !commit.has_written {
             continue;
         }
-        for attempt in &record.attempts {
-            if let Outcome::Committed { replies, .. } = &attempt.outcome
-                && let Some(difference) = compare_replies(request, replies, &expected.replies)
-            {
-                anomalies.add("an answer differs from PostgreSQL's", format_args!("{record}\n    {difference}"));
+        last_write = commit.position;
+        in_window.extend(std::iter::from_fn(|| refusals.next_if(|refusal| *refusal.window.start() <= index)));
+        for refusal in std::mem::take(&mut in_window) {
+            connection.rows("BEGIN")?;
+            let error = run(&mut connection, &refusal.record.request, last_write)?.error;
+            connection.rows("ROLLBACK")?;
+            match error.is_some_and(|error| error.code == refusal.code) {
+                true => {}
+                false if index < *refusal.window.end() => in_window.push(refusal),
+                false => anomalies.add("an error that PostgreSQL does not give", refusal.record),
             }
-        }
-        if let Some(difference) = compare_changes(&in_feed, &expected.information)? {
-            let case = format_args!("{record}\n    replayed at {}: {difference}", commit.position);
-            anomalies.add("the rows changed differ from PostgreSQL's", case);
         }
     }
     for changes in unexplained.values() {
         anomalies.add("the feed has changes that no request made", format_args!("{changes:?}"));
+    }
+    Ok(())
+}
+
+fn compare(commit: &Commit, in_feed: &[(&str, &Change)], expected: &Response, anomalies: &mut Anomalies) -> Result<()> {
+    let record = commit.record;
+    if let Some(error) = &expected.error {
+        let case = format_args!("{record}\n    PostgreSQL: {} {}", error.code, error.message);
+        anomalies.add("PostgreSQL refuses a request that committed", case);
+        return Ok(());
+    }
+    for attempt in &record.attempts {
+        if let Outcome::Committed { replies, .. } = &attempt.outcome
+            && let Some(difference) = compare_replies(&record.request, replies, &expected.replies)
+        {
+            anomalies.add("an answer differs from PostgreSQL's", format_args!("{record}\n    {difference}"));
+        }
+    }
+    if let Some(difference) = compare_changes(in_feed, &expected.information)? {
+        let case = format_args!("{record}\n    replayed at {}: {difference}", commit.position);
+        anomalies.add("the rows changed differ from PostgreSQL's", case);
     }
     Ok(())
 }

@@ -51,9 +51,10 @@ impl Dice<'_> {
         choices.choose(&mut self.random).cloned()
     }
 
-    /// From 1 to `most`, with every order of magnitude as likely as any other.
+    /// From 1 to `most`. Every order of magnitude comes up, but the large ones less often, to spare the disk.
     pub fn of_any_size(&mut self, most: usize) -> usize {
-        (most as f64).powf(self.random.random()).round() as usize
+        let exponent_max = if self.chance(0.3) { 1.0 } else { 0.5 };
+        (most as f64).powf(self.random.random_range(0.0..=exponent_max)).round() as usize
     }
 
     /// The first of `count` numbers that nobody else gets.

@@ -46,10 +46,13 @@ impl Workload<'_> {
         self.frame(statements, bound)
     }
 
+    /// A change to the schema, sometimes with other statements before or after it.
     pub fn schema_change(&mut self) -> Request {
         self.begin_request();
-        let statement = statements::schema_change(&mut self.dice);
-        self.frame(vec![statement], Bound::None)
+        let count = if self.dice.chance(0.5) { 0 } else { self.dice.between(1, 3) };
+        let mut statements = Vec::from_iter((0..count).map(|_| self.statement(false)));
+        statements.insert(self.dice.between(0, count) as usize, statements::schema_change(&mut self.dice));
+        self.frame(statements, Bound::None)
     }
 
     pub fn first_rows(&mut self) -> Request {
@@ -151,6 +154,8 @@ impl Workload<'_> {
         let is_mostly_one_piece = self.mix == Mix::Bookings && self.dice.chance(0.8);
         let style = self.dice.between(0, if is_mostly_one_piece { 4 } else { 11 });
         let may_add_portal = may_add_portal && !begin.text.ends_with("ONLY");
+        // PostgreSQL does not change a table that an open portal uses.
+        let may_add_portal = may_add_portal && statements.iter().all(|statement| statement.kind != "ddl");
         match style {
             10 if may_add_portal && self.uses("portal", 1.0) => ("portal", self.beside_portal(statements)),
             7..=10 => ("block", in_block(statements).into_iter().map(|one| self.alone(one)).collect()),

@@ -19,7 +19,10 @@ CREATE TABLE cargo (port text, id integer, customer integer NOT NULL DEFAULT 0, 
 CREATE INDEX ON cargo (customer);
 -- Takes what a writer has read, and a row from each transaction that would otherwise leave no `tx` behind.
 CREATE TABLE ledger (port text, id bigint, seen text, tx bigint, PRIMARY KEY (port, id));
--- Large values, and many rows at once.
+-- Many rows at once.
+CREATE TABLE manifests (port text, id integer, line text, tx bigint, PRIMARY KEY (port, id));
+CREATE INDEX ON manifests (tx);
+-- Large values.
 CREATE TABLE documents (port text, id integer, body text, PRIMARY KEY (port, id));
 
 -- Sells one slot if every partner's berth is open and its ship has any room.

@@ -35,7 +35,8 @@ pub const KINDS: &[Kind] = &[
     kind("report-copy", [8, 2], report_copy),
     kind("copy", [10, 1], copy),
     kind("document", [20, 1], document),
-    kind("bulk", [5, 0], bulk),
+    kind("bulk", [12, 0], bulk),
+    kind("slow", [2, 0], slow),
     kind("feed", [15, 5], feed),
     kind("replaced-function", [10, 2], replaced_function),
     kind("scratch", [5, 0], scratch),
@@ -285,22 +286,56 @@ fn document(dice: &mut Dice) -> Option<Statement> {
     })
 }
 
-/// Writes up to one row for each 256 bytes of the largest value.
+/// Covers up to one row for each 256 bytes of the largest value.
 fn bulk(dice: &mut Dice) -> Option<Statement> {
-    let first = dice.between(100, 1000);
+    let first = dice.between(1, 1000);
     let last = first + dice.of_any_size(dice.value_bytes_max / 256 + 1) as i64;
-    let text = dice.pick(&[
-        "INSERT INTO documents SELECT $1, g, repeat('x', g % 200) FROM generate_series($2::integer, $3::integer) g \
-         ON CONFLICT DO NOTHING",
-        "UPDATE documents SET body = md5(body) || id WHERE port = $1 AND id BETWEEN $2 AND $3 RETURNING id, body",
-        "DELETE FROM documents WHERE port = $1 AND id BETWEEN $2 AND $3 AND id % 3 > 0",
-    ])?;
-    Some(Statement::new(Writes, text, [dice.writable(), first.into(), last.into()]).unordered())
+    let range = [dice.writable(), first.into(), last.into()];
+    let stamped = range.clone().into_iter().chain([dice.tx()]);
+    Some(match dice.between(0, 5) {
+        0 | 1 => {
+            let text = "INSERT INTO manifests SELECT $1, g, repeat('x', g % 400), $4 \
+                        FROM generate_series($2::integer, $3::integer) g \
+                        ON CONFLICT (port, id) DO UPDATE SET line = excluded.line, tx = excluded.tx";
+            Statement::new(Stamps, text, stamped)
+        }
+        2 => {
+            let text = "UPDATE manifests SET line = left(md5(line) || line, 400), tx = $4 \
+                        WHERE port = $1 AND id BETWEEN $2 AND $3 RETURNING id, line";
+            Statement::new(Stamps, text, stamped).unordered()
+        }
+        3 => Statement::new(
+            Writes,
+            "DELETE FROM manifests WHERE port = $1 AND id BETWEEN $2 AND $3 AND id % 3 > 0",
+            range,
+        ),
+        4 => {
+            let text = "SELECT count(*), sum(tx), sum(length(line)) FROM manifests WHERE port = $1";
+            Statement::new(Reads, text, [dice.readable("manifests").into()])
+        }
+        _ => {
+            let text = "SELECT tx, count(*) FROM manifests WHERE port = $1 AND tx > $2 GROUP BY tx ORDER BY tx";
+            Statement::new(Reads, text, [dice.readable("manifests").into(), (dice.request - 5000).into()])
+        }
+    })
+}
+
+/// A write that computes for up to some tenths of a second, between reading one busy row and reading another.
+fn slow(dice: &mut Dice) -> Option<Statement> {
+    let text = "INSERT INTO ledger SELECT $1, $2, (SELECT free FROM sailings WHERE port = $4 AND voyage = $5) || ' ' || \
+                (SELECT count(*) FROM generate_series(1, $6::integer) g WHERE g % 7 = 1) || ' ' || \
+                (SELECT max(tx) FROM cargo WHERE port = $1), $3 RETURNING seen";
+    let steps = 1000 * dice.of_any_size(500) as i64;
+    Some(Statement::new(
+        Stamps,
+        text,
+        [dice.here(), dice.ticket(), dice.tx(), dice.partner(), dice.voyage(0.5), steps.into()],
+    ))
 }
 
 /// Follows a feed from where this client last saw it end, so that the newest changes are always among those asked for.
 fn feed(dice: &mut Dice) -> Option<Statement> {
-    let table = dice.pick(&["sailings", "cargo", "pools", "berth_plans"])?;
+    let table = dice.pick(&["sailings", "cargo", "pools", "berth_plans", "manifests"])?;
     let owner = dice.readable(table);
     let name = format!("feed of {table} {owner}");
     let after = (dice.recall(&name) - dice.between(0, 3)).max(0);
@@ -308,7 +343,7 @@ fn feed(dice: &mut Dice) -> Option<Statement> {
         true => {
             ("SELECT position, op, new_row->>'tx' AS tx, seq FROM tidemark.changes($1, $2, $3, $4) ORDER BY seq", 50)
         }
-        false => ("SELECT count(*), max(position), max(seq) FROM tidemark.changes($1, $2, $3, $4)", 100_000),
+        false => ("SELECT count(*), max(position), max(seq) FROM tidemark.changes($1, $2, $3, $4)", 20_000),
     };
     let statement = Statement::new(Reads, text, [table.into(), owner.into(), after.into(), rows_max.into()]);
     // A holder that has been reseeded lacks the older changes.
@@ -372,7 +407,7 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
     let index = format!("cargo_{}", &column[..3]);
     let charge = "CREATE OR REPLACE FUNCTION charge(here text, ticket bigint, request bigint) RETURNS bigint AS";
     let scratch = "CREATE TABLE IF NOT EXISTS scratch (port text, id integer";
-    let text = match dice.between(0, 10) {
+    let text = match dice.between(0, 12) {
         0 | 1 => format!("CREATE OR REPLACE FUNCTION fee() RETURNS bigint AS 'SELECT {number}::bigint' LANGUAGE sql"),
         2 => format!("{charge} 'SELECT fee() + {number}' LANGUAGE sql"),
         3 => format!("{charge} 'SELECT note(here, ticket, request) + {number}' LANGUAGE sql"),
@@ -383,6 +418,8 @@ pub fn schema_change(dice: &mut Dice) -> Statement {
         }
         8 => format!("{scratch}, extra bigint DEFAULT {number}, PRIMARY KEY (port, id))"),
         9 => format!("{scratch}, other text DEFAULT 'v{number}', PRIMARY KEY (port, id))"),
+        10 => "CREATE UNIQUE INDEX IF NOT EXISTS revisions ON berth_plans (port, revision, voyage)".into(),
+        11 => "DROP INDEX IF EXISTS revisions".into(),
         _ => "DROP TABLE IF EXISTS scratch".into(),
     };
     Statement { kind: "ddl", ..Statement::new(Writes, text, []) }
