@@ -3,11 +3,8 @@
 use clap::Parser;
 use tidemark_replay::Options;
 
-/// Sessions still get these wrong.
-const KNOWN_TO_FAIL: &str = "no-owner,report-copy,portal,row-limit-on-writes,late-after,reused-id,write-under-at";
-
 #[test]
 fn random_sql_under_faults_gives_the_answers_of_postgresql() {
-    let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "20", "--skip", KNOWN_TO_FAIL];
+    let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "20"];
     tidemark_replay::run(&Options::parse_from(arguments)).unwrap();
 }

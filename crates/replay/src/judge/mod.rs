@@ -44,3 +44,6 @@ pub fn judge<'a>(records: &'a [Record], feeds: &'a Feeds, anomalies: &mut Anomal
     replay::replay(&commits, errors::refusals(records, &commits), feeds, anomalies)?;
     Ok(commits)
 }
+
+#[cfg(test)]
+mod tests;
