@@ -26,7 +26,8 @@ all of it in one step, or never ask. So every node stops after the same number o
 the next table is the first that any node has. A run of deletions is not bounded by that, so a node may also answer "ask for less".
 
 **An owner may have eleven holders**, and would scan its rows for each. A holder therefore asks one node of the owner, a
-different one each time, and all of them only when that one disagrees.
+different one each time, and all of them only when that one disagrees. At first a node that was dead was asked
+again at every third range, at 8 s each time, because the retry had succeeded without it.
 
 ## What is done about a mismatch
 
@@ -44,6 +45,12 @@ A holder that differs from its owner may have the last good copy. The next updat
 The pin is not released when the copies agree again, since that is also what happens when the owner overwrites the good rows.
 Its price is that of a long outage: deletions and dropped tables are not reclaimed at that site meanwhile.
 
+## What it costs
+
+On a busy machine, `tidemark check` compared 1.4 million rows of about 80 bytes among three nodes in 1.2 s, while 100 of them
+were being updated. That took 0.6 s of CPU at each node, or 0.45 µs a row, so the default pace of 5,000 rows a second is about
+0.2% of a core. Against an owner 100 ms away, the round trip of each range of 8,192 rows sets the speed of a check.
+
 ## What is left
 
 - A member that is rebuilt from one that is wrong in another range, before that is found, makes a wrong majority.
@@ -54,4 +61,5 @@ Its price is that of a long outage: deletions and dropped tables are not reclaim
 
 Two thirds of the simulator's seeds compare in the background through all their faults, and any alarm fails the seed. A changed
 row would give wrong answers until it was found, which the other checkers would rightly report. So seeds change one only at
-their end, at a member or at a whole holder, and require that it is found.
+their end, at a member or at a whole holder, and require that it is found. With one member made to skip the wait for completeness,
+6 seeds of 60 failed on a false alarm. Without that mistake, none of 3,000 did.

@@ -227,9 +227,9 @@ impl Simulation {
         self.poll(node)
     }
 
-    /// Now and then, long enough for the store to be collected or replaced under the job.
+    /// Now and then while faults are drawn, long enough for the store to be collected or replaced under the job.
     fn digest_time(&mut self) -> Duration {
-        let longest = if !self.is_healed && self.dice.chance(0.02) { 2000 } else { 2 };
+        let longest = if self.now < self.mix.length && self.dice.chance(0.02) { 2000 } else { 2 };
         self.dice.millis(0..=longest)
     }
 

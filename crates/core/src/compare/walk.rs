@@ -33,8 +33,7 @@ pub(super) struct Walk {
     round: Option<Round>,
     /// When the round times out or, between rounds, when the next may begin.
     due_at: Moment,
-    /// These have given no digest in all the tries at some range. They are still asked, but nobody waits for them until
-    /// they give one again.
+    /// These gave no digest in the last try at some range. Nobody waits for them until they give one again.
     unresponsive: BTreeSet<NodeId>,
 }
 
@@ -189,10 +188,8 @@ impl Walk {
     /// `end` is how far the round got. Without any digest, there is no telling what else the layout holds.
     fn go_past(&mut self, round: &Round, end: Option<Bytes>) {
         let has_no_digest = |answer: &Option<Answer>| !matches!(answer, Some(Answer::Digest { .. }));
-        if self.tries == TRIES_MAX {
-            let failed = round.answers.iter().filter(|(_, answer)| has_no_digest(answer));
-            self.unresponsive.extend(failed.map(|(&node, _)| node));
-        }
+        let failed = round.answers.iter().filter(|(_, answer)| has_no_digest(answer));
+        self.unresponsive.extend(failed.map(|(&node, _)| node));
         let fragment_end = round.question.fragment().span().end;
         match end {
             Some(start) if start < fragment_end => {

@@ -122,3 +122,21 @@ fn a_holder_keeps_the_last_good_rows_through_new_writes_a_reseed_and_a_failover_
     assert_eq!(simulation.stored_rows(members(LOW)[0], fragment, kept_at.parse().unwrap()), []);
     Ok(())
 }
+
+#[test]
+fn a_check_waits_only_once_for_a_dead_node_of_the_owner() -> Script {
+    let mut mix = mix();
+    mix.tuning.compare_step_rows = 1;
+    let (mut simulation, berths, _) = start_with_berths(mix)?;
+    for key in 5..40 {
+        simulation.commit(simulation.roles(TOP)[0], berths, key)?;
+    }
+    simulation.inject(Fault::Kill(simulation.roles(TOP)[1]))?;
+    simulation.run_for(millis(1000))?;
+    let began = simulation.now();
+    let report = simulation.check_copies(MIDDLE, false)?;
+    assert!(report.rows >= 40 && report.not_compared.is_empty() && report.mismatches.is_empty(), "{report:?}");
+    let took = simulation.now() - began;
+    assert!(took < millis(20_000), "{took:?}");
+    simulation.finish().map(drop)
+}
