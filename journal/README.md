@@ -38,6 +38,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking files, and disk quotas](checking-files.md)
 - [Comparing copies](comparing-copies.md)
 - [Ten minutes without a port, and a power cut](long-outages.md)
+- [When most of a site's disks are bad](restart-rule.md)
+- [A leader that has lost its links](leaders-links.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md)
 - [The model check and the fuzzers](model-check-and-fuzzing.md)
