@@ -35,10 +35,10 @@ mod tests {
     use tidemark_base::{Fragment, Operation, Placement, PlacementSpec, Position, SiteId, Tick};
 
     use super::*;
-    use crate::consensus::Incarnation;
     use crate::site::{Event, SiteState, Tidy};
     use crate::stream::{Item, Lineage, StreamNumber, Update, Write};
     use crate::{Batch, EntryId, LogIndex, MemoryStore, Term};
+    use tidemark_consensus::Incarnation;
 
     const ADVICE: &str = "the format on disk has changed: see VERSION, and the peer protocol's";
 

@@ -19,7 +19,7 @@ use tidemark_base::{Moment, Position, Tick};
 
 use crate::aside::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
-use crate::message::{Errand, Forwarded};
+use crate::message::{Forwarded, GatewayMessage};
 use crate::{AsideJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
@@ -122,13 +122,13 @@ impl Gateway {
         });
     }
 
-    pub fn cancel(&mut self, ticket: Ticket) -> Option<Errand> {
+    pub fn cancel(&mut self, ticket: Ticket) -> Option<GatewayMessage> {
         if let Some(open) = self.held.iter_mut().find(|open| open.ticket == ticket) {
             open.is_cancelled = true;
         }
         let (&sequence, sent) = self.sent.iter_mut().find(|(_, sent)| sent.open.ticket == ticket)?;
         sent.open.is_cancelled = true;
-        Some(Errand::Cancel { sequence })
+        Some(GatewayMessage::Cancel { sequence })
     }
 
     pub fn take_back(&mut self, now: Moment, sequences: &[u64]) {
@@ -192,7 +192,13 @@ impl Gateway {
     }
 
     /// Answers what cannot go on, and returns what is to go to the leader.
-    pub fn poll(&mut self, now: Moment, reach: Reach, view: &Arc<View>, outputs: &mut Vec<Output>) -> Vec<Errand> {
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        reach: Reach,
+        view: &Arc<View>,
+        outputs: &mut Vec<Output>,
+    ) -> Vec<GatewayMessage> {
         let mut requests = Vec::new();
         let is_sweeping = now >= self.sweep_at;
         if is_sweeping {
@@ -260,22 +266,22 @@ impl Gateway {
     }
 
     /// All that piled up during an election could be too much for one message.
-    fn pack(&self, term: Term, requests: Vec<Forwarded>) -> Vec<Errand> {
+    fn pack(&self, term: Term, requests: Vec<Forwarded>) -> Vec<GatewayMessage> {
         let Some(&oldest_open) = self.sent.keys().next() else { return Vec::new() };
-        let (mut errands, mut bytes) = (Vec::new(), 0);
+        let (mut messages, mut bytes) = (Vec::new(), 0);
         for request in requests {
             bytes += request.request.program.len();
-            match errands.last_mut() {
-                Some(Errand::Run { requests, .. }) if bytes <= self.context.tuning.packet_bytes => {
+            match messages.last_mut() {
+                Some(GatewayMessage::Run { requests, .. }) if bytes <= self.context.tuning.packet_bytes => {
                     requests.push(request)
                 }
                 _ => {
                     bytes = request.request.program.len();
-                    errands.push(Errand::Run { term, oldest_open, requests: vec![request] });
+                    messages.push(GatewayMessage::Run { term, oldest_open, requests: vec![request] });
                 }
             }
         }
-        errands
+        messages
     }
 
     fn sweep(&mut self, now: Moment, reach: Reach, repeats: &mut Vec<Forwarded>, outputs: &mut Vec<Output>) {

@@ -8,7 +8,6 @@ mod aside;
 mod client;
 mod codec;
 mod compare;
-mod consensus;
 mod context;
 mod disk;
 mod driver;
@@ -37,10 +36,7 @@ mod tuning;
 pub use aside::{AsideJob, AsideResult};
 pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
-pub use disk::{
-    Batch, Damage, DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, Part,
-    RecordWrite, RecoveryState, Remedy, Store, Term, Version, Visit, WriteKind,
-};
+pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Version, Visit, WriteKind};
 pub use driver::{Apply, Input, Output, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
 pub use message::Message;
@@ -50,6 +46,10 @@ pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{ClockOffset, CopyStatus, FenceStatus, Role, Status, StorageStatus, StreamStatus, TideStatus};
+pub use status::{ClockOffset, CopyStatus, FenceStatus, Status, StorageStatus, StreamStatus, TideStatus};
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
+pub use tidemark_consensus::{
+    DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,
+    Term,
+};
 pub use tuning::Tuning;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Moment, NodeId, Tick};
+use tidemark_consensus::{Envelope, Incarnation};
 
 use crate::compare::CompareMessage;
-use crate::consensus::{Addressed, Incarnation};
 use crate::leader::TimetableNews;
 use crate::link_survey::SurveyMessage;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
@@ -20,14 +20,14 @@ pub struct Message(pub(crate) Body);
 pub(crate) enum Body {
     /// Between the members of a site's Raft group. Those that are sent at each heartbeat also carry the network's time.
     Member {
-        addressed: Addressed,
+        envelope: Envelope,
         time: Option<Tick>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
     Gateway {
         from: Incarnation,
         to: Incarnation,
-        errand: Errand,
+        message: GatewayMessage,
     },
     /// Between any two nodes, while a leader's links to other sites are in doubt.
     Survey(SurveyMessage),
@@ -111,7 +111,7 @@ pub(crate) struct Origin {
 
 /// From a gateway to its leader, and back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Errand {
+pub(crate) enum GatewayMessage {
     /// Only the leader of `term` may run these. No request below `oldest_open` is of interest any more.
     Run {
         term: Term,

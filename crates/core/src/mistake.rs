@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tidemark_base::{Position, Tick};
+use tidemark_consensus::Mistake as ConsensusMistake;
 
 use crate::context::Context;
 use crate::site::Inbox;
@@ -88,9 +89,28 @@ impl Mistake {
     /// Every node that `run` drives on this thread makes this mistake.
     pub fn plant<T>(self, run: impl FnOnce() -> T) -> T {
         PLANTED.set(Some(self));
+        ConsensusMistake::plant(self.in_consensus());
         let result = run();
         PLANTED.set(None);
+        ConsensusMistake::plant(None);
         result
+    }
+
+    /// The part of this mistake that the Raft group makes.
+    fn in_consensus(self) -> Option<ConsensusMistake> {
+        Some(match self {
+            Self::AcknowledgeBeforeSync => ConsensusMistake::AcknowledgeBeforeSync,
+            Self::VoteWithEmptyDisk => ConsensusMistake::VoteWithEmptyDisk,
+            Self::ForgetWhatWasCommitted => ConsensusMistake::ForgetWhatWasCommitted,
+            Self::TrustHalfFilledLog => ConsensusMistake::TrustHalfFilledLog,
+            Self::TrustLostMember => ConsensusMistake::TrustLostMember,
+            Self::JoinWithForeignDisk => ConsensusMistake::JoinWithForeignDisk,
+            Self::TrustAnyDiskAfterStop => ConsensusMistake::TrustAnyDiskAfterStop,
+            Self::VouchTwice => ConsensusMistake::VouchTwice,
+            Self::IgnoreGracefulStop => ConsensusMistake::IgnoreGracefulStop,
+            Self::WaitForSuccessorWhenDamaged => ConsensusMistake::WaitForSuccessorWhenDamaged,
+            _ => return None,
+        })
     }
 
     pub fn is_planted(self) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
 
-use crate::{ComparisonStatus, View};
+use crate::{ComparisonStatus, Role, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -87,16 +87,6 @@ pub struct TideStatus {
     /// Its standing fences that are open now, and how often one has had to close.
     pub fences_open: usize,
     pub fences_closed: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Leader,
-    Follower,
-    Candidate,
-    /// Restarted, and not yet trusted to vote.
-    Recovering,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,7 +29,8 @@ fn the_layers_stay_apart() {
     let layers: [(&str, &[&str]); _] = [
         ("base", &[]),
         ("plan", &["base"]),
-        ("core", &["base"]),
+        ("consensus", &["base"]),
+        ("core", &["base", "consensus"]),
         ("value", &[]),
         ("sql", &["base", "value"]),
         ("harness", &[]),
@@ -42,7 +43,17 @@ fn the_layers_stay_apart() {
             assert!(allowed.contains(&used), "{name} depends on {used}");
         }
     }
-    assert!(!dependencies_of("core").contains("tokio"), "the core does no I/O");
+    for name in ["consensus", "core"] {
+        assert!(!dependencies_of(name).contains("tokio"), "{name} does no I/O");
+    }
+    for folder in fs::read_dir(CRATES).unwrap() {
+        let name = folder.unwrap().file_name().into_string().unwrap();
+        assert_eq!(
+            dependencies_of(&name).contains("raft"),
+            name == "consensus",
+            "only one crate knows raft-rs: {name}"
+        );
+    }
 }
 
 fn sources_where(is_wrong: impl Fn(&str) -> bool) -> Vec<String> {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::consensus::Incarnation;
+use tidemark_consensus::Incarnation;
+
 use crate::message::{Forwarded, Origin};
 
 #[derive(Default)]
@@ -11,7 +12,7 @@ pub(super) struct Intake {
     gateways: BTreeMap<u8, Received>,
 }
 
-/// The requests of one errand, without the repeats of those that are under way or over.
+/// The requests of one message, without the repeats of those that are under way or over.
 #[derive(Default)]
 pub(super) struct Sorted {
     pub new: Vec<Forwarded>,

@@ -39,6 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, Position, SiteId, Tick};
+use tidemark_consensus::Incarnation;
 
 use self::ahead::Ahead;
 use self::clock::Clock;
@@ -51,9 +52,8 @@ use self::sender::Sender;
 use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
 use crate::aside::Done;
-use crate::consensus::Incarnation;
 use crate::context::Context;
-use crate::message::{Errand, Origin, Ping};
+use crate::message::{GatewayMessage, Origin, Ping};
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 use crate::site::{Event, SiteState, Tidy};
@@ -165,17 +165,17 @@ impl Leader {
     }
 
     /// Returns the requests among these that have been given back before.
-    pub fn handle_errand(
+    pub fn handle_gateway_message(
         &mut self,
         around: &mut Surroundings,
         member: u8,
         incarnation: Incarnation,
-        errand: Errand,
+        message: GatewayMessage,
     ) -> Vec<u64> {
         let origin = |sequence| Origin { member, incarnation, sequence };
-        let (oldest_open, requests) = match errand {
-            Errand::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
-            Errand::Cancel { sequence } => {
+        let (oldest_open, requests) = match message {
+            GatewayMessage::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
+            GatewayMessage::Cancel { sequence } => {
                 self.with_scheduler(around, |scheduler, env| scheduler.cancel(env, origin(sequence)));
                 return Vec::new();
             }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId};
+use tidemark_consensus::StoreCondition;
 
 use super::Node;
 #[cfg(debug_assertions)]
 use crate::Mistake;
-use crate::consensus::StoreCondition;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;

@@ -1,13 +1,13 @@
-//! Passes each message to the part of the node that it is for. Errands between a node's own gateway and its own leader
+//! Passes each message to the part of the node that it is for. Those between a node's own gateway and its own leader
 //! go the same way, without the network.
 
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId};
+use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 
 use super::Node;
-use crate::consensus::Incarnation;
-use crate::message::{Body, Errand};
+use crate::message::{Body, GatewayMessage};
 use crate::{DiskError, Output};
 
 impl Node {
@@ -23,18 +23,18 @@ impl Node {
             return Ok(());
         }
         match body {
-            Body::Member { addressed, time } => {
-                let (is_congested, (sender, to)) = (self.is_congested(), addressed.incarnations());
-                if let Some(restarted) = self.consensus.handle_message(now, from.member, addressed, is_congested) {
+            Body::Member { envelope, time } => {
+                let (is_congested, (sender, to)) = (self.is_congested(), envelope.incarnations());
+                if let Some(restarted) = self.consensus.handle_message(now, from.member, envelope, is_congested) {
                     self.admit(from.member, restarted);
                 }
                 if let Some(time) = time.filter(|_| self.consensus.is_current(from.member, sender, to)) {
                     self.time.hear(now, time, Duration::ZERO);
                 }
             }
-            Body::Gateway { from: sender, to, errand } => {
+            Body::Gateway { from: sender, to, message } => {
                 if self.consensus.is_current(from.member, sender, Some(to)) {
-                    self.handle_errand(now, from.member, sender, errand);
+                    self.handle_gateway_message(now, from.member, sender, message);
                 }
             }
             Body::Survey(message) => self.survey.handle(now, from, message, self.leader.is_some(), &mut self.outbox),
@@ -53,44 +53,52 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn handle_errand(&mut self, now: Moment, member: u8, incarnation: Incarnation, errand: Errand) {
-        if let Errand::Returned { sequences } = errand {
+    pub(super) fn handle_gateway_message(
+        &mut self,
+        now: Moment,
+        member: u8,
+        incarnation: Incarnation,
+        message: GatewayMessage,
+    ) {
+        if let GatewayMessage::Returned { sequences } = message {
             self.gateway.take_back(now, &sequences);
         } else if self.leader.is_some() {
-            let returned =
-                self.with_leader(now, |leader, around| leader.handle_errand(around, member, incarnation, errand));
+            let returned = self
+                .with_leader(now, |leader, around| leader.handle_gateway_message(around, member, incarnation, message));
             if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
-                self.send_errand(now, member, Errand::Returned { sequences });
+                self.send_gateway_message(now, member, GatewayMessage::Returned { sequences });
             }
-        } else if self.consensus.is_leader() && self.early_errands.len() < self.context.tuning.requests_max {
-            self.early_errands.push((member, incarnation, errand));
+        } else if self.consensus.is_leader() && self.early_messages.len() < self.context.tuning.requests_max {
+            self.early_messages.push((member, incarnation, message));
         }
     }
 
-    pub(super) fn send_to_leader(&mut self, now: Moment, errand: Errand) {
+    pub(super) fn send_to_leader(&mut self, now: Moment, message: GatewayMessage) {
         if let Some(member) = self.consensus.leader() {
-            self.send_errand(now, member, errand);
+            self.send_gateway_message(now, member, message);
         }
     }
 
-    pub(super) fn send_errand(&mut self, now: Moment, member: u8, errand: Errand) {
+    pub(super) fn send_gateway_message(&mut self, now: Moment, member: u8, message: GatewayMessage) {
         if member == self.id.member {
-            self.handle_errand(now, member, self.consensus.incarnation(), errand);
+            self.handle_gateway_message(now, member, self.consensus.incarnation(), message);
         } else if let Some(to) = self.consensus.incarnation_of(member) {
-            let body = Body::Gateway { from: self.consensus.incarnation(), to, errand };
+            let body = Body::Gateway { from: self.consensus.incarnation(), to, message };
             self.outbox.push(body.to(NodeId { member, ..self.id }));
         }
     }
 
     /// Passes on what the Raft group wants sent and written.
     pub(super) fn drain_consensus(&mut self, now: Moment, outputs: &mut Vec<Output>) {
-        let first = outputs.len();
-        self.consensus.drain(outputs);
-        for output in &mut outputs[first..] {
-            if let Output::Send { message: crate::Message(Body::Member { addressed, time }), .. } = output {
-                *time = self.time.shared(now).filter(|_| addressed.is_hello());
+        self.consensus.drain(&mut self.consensus_outputs);
+        let time = self.time.shared(now);
+        outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
+            ConsensusOutput::Send { to, envelope } => {
+                let time = time.filter(|_| envelope.is_hello());
+                Body::Member { envelope, time }.to(NodeId { member: to, ..self.id })
             }
-        }
+            ConsensusOutput::WriteLog(write) => Output::WriteLog(write),
+        }));
     }
 
     pub(super) fn admit(&mut self, member: u8, incarnation: Incarnation) {

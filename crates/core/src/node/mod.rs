@@ -10,16 +10,16 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
+use tidemark_consensus::{Consensus, Incarnation};
 
 use crate::aside::Done;
 use crate::codec::decode;
 use crate::compare::Comparison;
-use crate::consensus::{Consensus, Incarnation};
 use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::Leader;
 use crate::link_survey::LinkSurvey;
-use crate::message::Errand;
+use crate::message::GatewayMessage;
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 use crate::site::{Event, PieceRecords};
@@ -36,6 +36,8 @@ pub struct Node {
     context: Arc<Context>,
     time: NetworkTime,
     consensus: Consensus,
+    /// Empty between polls. It is kept only for its allocation.
+    consensus_outputs: Vec<tidemark_consensus::Output>,
     replica: Replica,
     storage: Storage,
     gateway: Gateway,
@@ -46,12 +48,12 @@ pub struct Node {
     /// The last term in which it took office. It does so once a term, since only that leader knows which requests it ran.
     office_term: Term,
     /// Requests that came between the election and then.
-    early_errands: Vec<(u8, Incarnation, Errand)>,
+    early_messages: Vec<(u8, Incarnation, GatewayMessage)>,
     /// The site's lineage, should this node be its first leader.
     lineage: Lineage,
-    /// When the node last ran, and until when it is still getting over a stall of its own.
+    /// When the node last ran, and until when it excuses its peers' silence because it was itself paused.
     ran_at: Moment,
-    dazed_until: Moment,
+    grace_until: Moment,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -69,12 +71,14 @@ impl Node {
         let (replica, damage) = disks::load_replica(&context, setup.store.clone(), time)?;
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
         let lineage = Lineage::new(setup.wall, random.random());
-        let mut consensus = Consensus::start(&setup, replica.state.applied, random)?;
+        let mut consensus =
+            Consensus::start(consensus_config(&setup), setup.log.clone(), replica.state.applied, setup.now, random)?;
         replica.state.frontier.lineage.map_or(Ok(()), |lineage| consensus.identify(LogId(lineage.0)))?;
         let mut node = Self {
             id: setup.node,
             lineage,
             consensus,
+            consensus_outputs: Vec::new(),
             storage: Storage::new(&setup.tuning, replica.saved),
             gateway: Gateway::new(context.clone()),
             survey: LinkSurvey::new(context.clone(), setup.node),
@@ -84,9 +88,9 @@ impl Node {
             replica,
             leader: None,
             office_term: Term(0),
-            early_errands: Vec::new(),
+            early_messages: Vec::new(),
             ran_at: setup.now,
-            dazed_until: Moment(0),
+            grace_until: Moment(0),
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -112,8 +116,8 @@ impl Node {
             }
             Input::Submit { ticket, request } => self.gateway.submit(now, self.time.at(now), ticket, request),
             Input::Cancel(ticket) => {
-                if let Some(errand) = self.gateway.cancel(ticket) {
-                    self.send_to_leader(now, errand);
+                if let Some(message) = self.gateway.cancel(ticket) {
+                    self.send_to_leader(now, message);
                 }
             }
             Input::LogSynced(number) => {
@@ -159,8 +163,8 @@ impl Node {
         self.take_office(now);
         self.hand_over_if_cut_off(now);
 
-        for errand in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
-            self.send_to_leader(now, errand);
+        for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
+            self.send_to_leader(now, message);
         }
         self.poll_comparison(now)?;
         let led = self.lead(now);
@@ -242,7 +246,7 @@ impl Node {
         let usual = 3 * self.context.tuning.heartbeat;
         let away = now.since(std::mem::replace(&mut self.ran_at, now));
         if away > usual {
-            self.dazed_until = now + usual;
+            self.grace_until = now + usual;
             self.leader.iter_mut().for_each(|leader| leader.excuse_silence(now, away));
         }
     }
@@ -258,7 +262,7 @@ impl Node {
         let is_stuck = self.consensus.is_disk_stuck(self.context.tuning.wait_max);
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
-            has_majority: (self.consensus.reaches_quorum(now) || now < self.dazed_until) && !is_stuck,
+            has_majority: (self.consensus.reaches_quorum(now) || now < self.grace_until) && !is_stuck,
             is_disk_blocked: self.consensus.is_disk_full || is_stuck || !self.storage.is_whole(self.replica.stored),
             published: self.replica.view.position(),
         }
@@ -331,5 +335,21 @@ impl Node {
             }
             _ => {}
         }
+    }
+}
+
+fn consensus_config(setup: &Setup) -> tidemark_consensus::Config {
+    let (placement, tuning) = (&setup.plan.placement, &setup.tuning);
+    tidemark_consensus::Config {
+        member: setup.node.member,
+        names: placement.nodes(setup.node.site).map(|node| placement.node_name(node)).collect(),
+        lost_members: setup.lost_members.clone(),
+        accepted_loss: setup.accepted_loss,
+        heartbeat: tuning.heartbeat,
+        election: tuning.election,
+        silence: tuning.silence,
+        message_bytes: tuning.packet_bytes,
+        recent_bytes: tuning.recent_bytes,
+        log_bytes_max: tuning.log_bytes_max,
     }
 }

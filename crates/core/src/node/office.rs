@@ -8,7 +8,7 @@ use tidemark_base::{Moment, Tick};
 use super::Node;
 use crate::codec::encode;
 use crate::leader::{Leader, Surroundings};
-use crate::message::Errand;
+use crate::message::GatewayMessage;
 use crate::{DiskError, Term};
 
 impl Node {
@@ -33,8 +33,8 @@ impl Node {
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());
         }
-        for (member, incarnation, errand) in std::mem::take(&mut self.early_errands) {
-            self.handle_errand(now, member, incarnation, errand);
+        for (member, incarnation, message) in std::mem::take(&mut self.early_messages) {
+            self.handle_gateway_message(now, member, incarnation, message);
         }
     }
 
@@ -67,7 +67,7 @@ impl Node {
     }
 
     pub(super) fn lead(&mut self, now: Moment) -> Result<(), DiskError> {
-        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.dazed_until {
+        if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.grace_until {
             self.return_requests(now);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
@@ -87,10 +87,10 @@ impl Node {
             time: self.time,
             replica: &self.replica,
             can_propose: self.consensus.can_propose()
-                && (now >= self.dazed_until || self.consensus.reaches_majority(now)),
+                && (now >= self.grace_until || self.consensus.reaches_majority(now)),
             majority_at: self.consensus.majority_at(now),
             is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
-            is_disk_full: !self.consensus.has_room(),
+            is_disk_full: !self.consensus.majority_has_space(),
             outputs: &mut self.outbox,
         };
         Some(act(leader, &mut around))
@@ -100,7 +100,7 @@ impl Node {
     fn return_requests(&mut self, now: Moment) {
         for (member, incarnation, sequences) in self.leader.as_mut().map(Leader::return_requests).unwrap_or_default() {
             if self.consensus.incarnation_of(member) == Some(incarnation) {
-                self.send_errand(now, member, Errand::Returned { sequences });
+                self.send_gateway_message(now, member, GatewayMessage::Returned { sequences });
             }
         }
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Position, SiteId, Tick};
+use tidemark_consensus::Incarnation;
 
 use super::KeptCopy;
 use crate::Outcome;
-use crate::consensus::Incarnation;
 use crate::message::Origin;
 use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
 

@@ -5,11 +5,11 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::members::Hello;
+use crate::members::Hello;
 use crate::{EntryId, LogEntry, LogId, LogIndex, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Letter {
+pub(crate) enum Message {
     Hello(Box<Hello>),
     Raft(RaftMessage),
     Committed(EntryId),
@@ -26,7 +26,7 @@ pub(super) enum Letter {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RaftMessage {
+pub(crate) struct RaftMessage {
     /// An index into [`KINDS`].
     kind: u8,
     term: u64,
@@ -94,10 +94,10 @@ impl RaftMessage {
     }
 }
 
-pub(super) fn from_raft_entry(entry: eraftpb::Entry) -> LogEntry {
+pub(crate) fn from_raft_entry(entry: eraftpb::Entry) -> LogEntry {
     LogEntry { id: EntryId { term: Term(entry.term), index: LogIndex(entry.index) }, data: entry.data }
 }
 
-pub(super) fn to_raft_entry(entry: LogEntry) -> eraftpb::Entry {
+pub(crate) fn to_raft_entry(entry: LogEntry) -> eraftpb::Entry {
     eraftpb::Entry { term: entry.id.term.0, index: entry.id.index.0, data: entry.data, ..Default::default() }
 }

@@ -23,7 +23,7 @@ use crate::{EntryId, LogId, LostLog, RecoveryState, Term};
 
 /// What a member says of its disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     pub is_voter: bool,
     pub term: Term,
     pub last: EntryId,
@@ -35,7 +35,7 @@ pub(super) struct Report {
 
 /// Where a group goes on from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Resumption {
+pub(crate) struct Resumption {
     pub log_id: Option<LogId>,
     /// No member has taken part in a later term.
     pub term: Term,
@@ -46,7 +46,7 @@ pub(super) struct Resumption {
 
 /// Why a group cannot go on without an operator.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Obstacle {
+pub(crate) enum Obstacle {
     /// These members' disks show that an entry was committed which no log holds.
     MissingEntry { witnesses: Vec<u8>, entry: EntryId, best: EntryId, term: Term },
     /// These members have set aside logs that may hold committed entries which no other log holds.
@@ -83,7 +83,7 @@ impl Report {
 }
 
 /// `reports` has every member of a group of `size`, except those that an operator has declared lost.
-pub(super) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption, Obstacle> {
+pub(crate) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption, Obstacle> {
     let log_id = group_of(reports, size);
     let is_stray = |id: Option<LogId>| id.is_some() && id != log_id;
     if reports.iter().any(|(_, it)| is_stray(it.state.log_id) || log_id.is_none() && is_stray(it.log_id())) {
@@ -130,7 +130,7 @@ pub(super) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption
 ///
 /// Voters have been vouched for, so they are believed. Otherwise a majority decides, unless another disk comes from a
 /// group that was founded later: most machines may have been given the folders of an earlier cluster.
-pub(super) fn group_of(reports: &[(u8, Report)], size: usize) -> Option<LogId> {
+pub(crate) fn group_of(reports: &[(u8, Report)], size: usize) -> Option<LogId> {
     let ids = || reports.iter().filter_map(|(_, report)| report.log_id());
     let of_voters = reports.iter().filter(|(_, report)| report.is_voter).filter_map(|(_, it)| it.state.log_id).max();
     let is_settled =

@@ -1,8 +1,11 @@
-//! Which run of each other member this node is talking to, and whether it is there.
+//! Which incarnation of each other member this node is talking to, and whether it is within reach.
 //!
-//! Every message names the run of its sender and of its receiver, and is dropped unless both are current. So nothing
-//! that a member promised before a restart is counted after the restart is known, and nothing said to the earlier
-//! run is believed by the later.
+//! An *incarnation* is one life of a node's process. Every message travels in an [`Envelope`] that names the incarnations
+//! of its sender and of its receiver, and is dropped unless both are current. So nothing that a member promised before a
+//! restart is counted once the restart is known, and nothing that was said to the earlier incarnation reaches the later.
+//!
+//! Members learn all this from *hellos*, which each sends to every other at every heartbeat. A hello echoes the time of
+//! the last one that came the other way, which proves that the link works in both directions.
 //!
 //! This is also where the final state of a member that stopped gracefully is kept. It becomes a *voucher* for that
 //! member's next incarnation only if no other incarnation can have taken part in Raft in between. To be sure of that,
@@ -13,30 +16,28 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::Moment;
 
-use super::StoreCondition;
-use super::census::Report;
-use super::recovery::FinalState;
-use super::wire::Letter;
-use crate::Output;
-use crate::message::Body;
+use crate::census::Report;
+use crate::recovery::FinalState;
+use crate::wire::Message;
+use crate::{Output, StoreCondition};
 
 /// Two other incarnations are as bad for a voucher as any greater number.
 const RIVALS_MAX: usize = 3;
 
-/// One run of a node, from a start to the next crash. Random, since an old disk would repeat a counter.
+/// One life of a node, from a start to the next stop or crash. It is random, since an old disk would repeat a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Incarnation(pub u64);
+pub struct Incarnation(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Addressed {
-    pub(super) from: Incarnation,
+pub struct Envelope {
+    pub(crate) from: Incarnation,
     to: Option<Incarnation>,
-    pub(super) letter: Letter,
+    pub(crate) message: Message,
 }
 
-impl Addressed {
+impl Envelope {
     /// Those of its sender and, if the sender knows it, of its receiver.
     pub fn incarnations(&self) -> (Incarnation, Option<Incarnation>) {
         (self.from, self.to)
@@ -44,12 +45,12 @@ impl Addressed {
 
     /// Whether this is one of the messages that every member sends to every other at each heartbeat.
     pub fn is_hello(&self) -> bool {
-        matches!(self.letter, Letter::Hello(_))
+        matches!(self.message, Message::Hello(_))
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Hello {
+pub(crate) struct Hello {
     pub sent: Moment,
     /// When the receiver's latest hello was sent. It shows that messages get through both ways.
     pub echo: Moment,
@@ -66,7 +67,7 @@ pub(super) struct Hello {
 
 /// What a member says of itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Condition {
+pub(crate) struct Condition {
     pub report: Report,
     pub is_disk_full: bool,
     /// It is about to stop, and will not lead.
@@ -74,11 +75,11 @@ pub(super) struct Condition {
     pub store: StoreCondition,
 }
 
-pub(super) struct Members {
-    node: NodeId,
+pub(crate) struct Members {
+    own: u8,
     incarnation: Incarnation,
     silence: Duration,
-    /// By member. This node's own place stays empty.
+    /// By member. This node's own slot stays empty.
     known: Vec<Option<Member>>,
     /// By member: the incarnations besides the known one that may be later than it, and when each was last heard of.
     rivals: Vec<BTreeMap<Incarnation, Moment>>,
@@ -87,16 +88,16 @@ pub(super) struct Members {
 struct Member {
     incarnation: Incarnation,
     known_since: Moment,
-    /// Its latest hello, which it sent after it had heard from this run.
+    /// Its latest hello, which it sent after it had heard from this incarnation.
     hello: Hello,
     /// The final state of the incarnation just before this one.
     voucher: Option<FinalState>,
 }
 
 impl Members {
-    pub fn new(node: NodeId, size: u8, incarnation: Incarnation, silence: Duration) -> Self {
+    pub fn new(own: u8, size: u8, incarnation: Incarnation, silence: Duration) -> Self {
         let (known, rivals) = (0..size).map(|_| (None, BTreeMap::new())).unzip();
-        Self { node, incarnation, silence, known, rivals }
+        Self { own, incarnation, silence, known, rivals }
     }
 
     pub fn size(&self) -> usize {
@@ -108,7 +109,7 @@ impl Members {
     }
 
     pub fn others(&self) -> impl Iterator<Item = u8> + use<> {
-        let own = self.node.member;
+        let own = self.own;
         (0..self.known.len() as u8).filter(move |&member| member != own)
     }
 
@@ -164,63 +165,63 @@ impl Members {
         echoes().chain([now]).filter(is_backed).max().unwrap_or_default()
     }
 
-    /// Takes in a hello, and says whether it comes from what is now the member's current run.
+    /// Takes in a hello, and says whether it comes from what is now the member's current incarnation.
     ///
-    /// A run replaces the known one only by echoing a hello sent since the known one was adopted. An earlier run had
-    /// died by then, so a stray message of its own cannot bring it back.
-    pub fn hear(&mut self, now: Moment, member: u8, addressed: &Addressed, hello: &Hello) -> bool {
-        self.hear_of(now, member, addressed.from);
+    /// An incarnation replaces the known one only by echoing a hello sent since the known one was adopted. Any earlier
+    /// one had died by then, so a delayed message of its own cannot bring it back.
+    pub fn hear(&mut self, now: Moment, member: u8, envelope: &Envelope, hello: &Hello) -> bool {
+        self.hear_of(now, member, envelope.from);
         for other in self.others().filter(|&other| other != member) {
             if let Some(&Some(incarnation)) = hello.incarnations.get(usize::from(other)) {
                 self.hear_of(now, other, incarnation);
             }
         }
-        if addressed.to != Some(self.incarnation) {
+        if envelope.to != Some(self.incarnation) {
             return false;
         }
         let rivals = &mut self.rivals[usize::from(member)];
         match &mut self.known[usize::from(member)] {
-            Some(known) if known.incarnation == addressed.from => {
+            Some(known) if known.incarnation == envelope.from => {
                 if hello.sent >= known.hello.sent {
                     known.hello = hello.clone();
                 }
             }
             Some(known) if hello.echo <= known.known_since => return false,
-            place => {
-                let is_next = rivals.keys().all(|&rival| rival == addressed.from);
-                let voucher = place.as_ref().and_then(|known| known.hello.final_state).filter(|_| is_next);
+            slot => {
+                let is_next = rivals.keys().all(|&rival| rival == envelope.from);
+                let voucher = slot.as_ref().and_then(|known| known.hello.final_state).filter(|_| is_next);
                 #[cfg(debug_assertions)]
                 let voucher = match crate::Mistake::VouchTwice.is_planted() {
-                    true => place.as_ref().and_then(|known| known.hello.final_state.or(known.voucher)),
+                    true => slot.as_ref().and_then(|known| known.hello.final_state.or(known.voucher)),
                     false => voucher,
                 };
-                *place = Some(Member { incarnation: addressed.from, known_since: now, hello: hello.clone(), voucher });
+                *slot = Some(Member { incarnation: envelope.from, known_since: now, hello: hello.clone(), voucher });
             }
         }
         // The sender was alive after the moment that it echoes, so any other incarnation heard of by then is earlier.
-        rivals.retain(|&rival, heard_at| rival != addressed.from && *heard_at >= hello.echo);
+        rivals.retain(|&rival, heard_at| rival != envelope.from && *heard_at >= hello.echo);
         true
     }
 
-    /// Addresses `hello` to the member's known run, or else to a `stranger` that sent one at the given moment.
-    pub fn greeting(&self, member: u8, stranger: Option<(Incarnation, Moment)>, hello: Hello) -> Output {
-        let to = stranger.or(self.get(member).map(|known| (known.incarnation, known.hello.sent)));
-        let letter = Letter::Hello(Box::new(Hello {
+    /// Addresses `hello` to the member's known incarnation, or else to a `newcomer` that sent one at the given moment.
+    pub fn address_hello(&self, member: u8, newcomer: Option<(Incarnation, Moment)>, hello: Hello) -> Output {
+        let to = newcomer.or(self.get(member).map(|known| (known.incarnation, known.hello.sent)));
+        let message = Message::Hello(Box::new(Hello {
             echo: to.map_or(Moment(0), |(_, sent)| sent),
             incarnations: self.known.iter().map(|known| known.as_ref().map(|known| known.incarnation)).collect(),
-            voucher: self.get(member).filter(|_| stranger.is_none()).and_then(|known| known.voucher),
+            voucher: self.get(member).filter(|_| newcomer.is_none()).and_then(|known| known.voucher),
             ..hello
         }));
-        self.address(member, to.map(|(incarnation, _)| incarnation), letter)
+        self.envelope(member, to.map(|(incarnation, _)| incarnation), message)
     }
 
-    /// `None` while no run of that member is known.
-    pub fn seal(&self, member: u8, letter: Letter) -> Option<Output> {
-        Some(self.address(member, Some(self.incarnation_of(member)?), letter))
+    /// `None` while no incarnation of that member is known.
+    pub fn address(&self, member: u8, message: Message) -> Option<Output> {
+        Some(self.envelope(member, Some(self.incarnation_of(member)?), message))
     }
 
-    pub fn open(&self, member: u8, addressed: Addressed) -> Option<Letter> {
-        self.is_current(member, addressed.from, addressed.to).then_some(addressed.letter)
+    pub fn accept(&self, member: u8, envelope: Envelope) -> Option<Message> {
+        self.is_current(member, envelope.from, envelope.to).then_some(envelope.message)
     }
 
     pub fn is_current(&self, member: u8, from: Incarnation, to: Option<Incarnation>) -> bool {
@@ -239,9 +240,8 @@ impl Members {
         }
     }
 
-    fn address(&self, member: u8, to: Option<Incarnation>, letter: Letter) -> Output {
-        Body::Member { addressed: Addressed { from: self.incarnation, to, letter }, time: None }
-            .to(NodeId { member, ..self.node })
+    fn envelope(&self, member: u8, to: Option<Incarnation>, message: Message) -> Output {
+        Output::Send { to: member, envelope: Envelope { from: self.incarnation, to, message } }
     }
 
     fn get(&self, member: u8) -> Option<&Member> {

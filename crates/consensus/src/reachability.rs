@@ -2,7 +2,7 @@
 
 use tidemark_base::Moment;
 
-use super::Consensus;
+use crate::Consensus;
 
 impl Consensus {
     /// The leader, if messages are getting through to it and back. For the leader itself, that is to a majority.
@@ -31,7 +31,7 @@ impl Consensus {
             members.is_reachable(now, member) && (is_voter || has_leader && members.is_admitted(member))
         };
         let own = usize::from(self.is_voter() || has_leader && !self.wants_admission());
-        let is_accounted_for = |member| members.is_reachable(now, member) || self.lost_members.contains(&member);
+        let is_accounted_for = |member| members.is_reachable(now, member) || self.config.lost_members.contains(&member);
         own + members.others().filter(counts).count() >= members.majority()
             || self.reaches_majority(now) && members.others().all(is_accounted_for)
     }
@@ -47,8 +47,8 @@ impl Consensus {
         members.others().any(is_behind) && 1 + members.others().filter(acknowledges).count() < members.majority()
     }
 
-    /// Whether this node, and enough others to make a majority, have room on their disks, as far as it has heard.
-    pub fn has_room(&self) -> bool {
+    /// Whether this node, and enough others to make a majority, have space on their disks, as far as it has heard.
+    pub fn majority_has_space(&self) -> bool {
         let is_full = |&member: &u8| self.members.condition(member).is_some_and(|it| it.is_disk_full);
         !self.is_disk_full && self.members.others().filter(is_full).count() * 2 <= self.members.others().count()
     }

@@ -1,21 +1,20 @@
-//! Applies the restart rule (see [`super::recovery`]) to Raft, and tells the operator when a group cannot go on.
+//! Applies the restart rule (see [`crate::recovery`]) to Raft, and tells the operator when a group cannot go on.
 
 use std::time::Duration;
 
 use raft::INVALID_ID;
 use tidemark_base::Moment;
 
-use super::census::{self, Obstacle, Report};
-use super::recovery::FinalState;
-use super::wire::Letter;
-use super::{Consensus, Incarnation};
-use crate::{DiskError, EntryId, HardState, LogId, LogIndex, LostLog, Term};
+use crate::census::{self, Obstacle, Report};
+use crate::recovery::FinalState;
+use crate::wire::Message;
+use crate::{Consensus, DiskError, EntryId, HardState, Incarnation, LogId, LogIndex, LostLog, Term};
 
 /// Reports are a heartbeat apart, so an obstacle is logged only once it has lasted for this long.
 const OBSTACLE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A graceful stop that is under way.
-pub(super) struct Stop {
+pub(crate) struct Stop {
     pub at: Moment,
     /// The one member that is asked to keep the final state. There is never a second.
     pub keeper: Option<(u8, FinalState)>,
@@ -28,7 +27,7 @@ impl Consensus {
         if incarnation == self.incarnation() {
             self.handle_admitted(log_id, entry);
         } else if self.members.incarnation_of(member) == Some(incarnation) {
-            self.send(member, Letter::Admitted { log_id, entry });
+            self.send(member, Message::Admitted { log_id, entry });
         }
     }
 
@@ -82,7 +81,7 @@ impl Consensus {
         {
             return None;
         }
-        let awaited = self.members.others().filter(|member| !self.lost_members.contains(member));
+        let awaited = self.members.others().filter(|member| !self.config.lost_members.contains(member));
         let absent: Vec<_> = awaited.filter(|member| !is_present(member)).collect();
         if absent.is_empty() {
             return census::decide(&self.reports(), self.members.size()).err().map(|it| self.describe(&it));
@@ -95,7 +94,7 @@ impl Consensus {
     }
 
     /// Takes the next step towards voting, if there is one.
-    pub(super) fn recover(&mut self, now: Moment) -> Result<(), DiskError> {
+    pub(crate) fn recover(&mut self, now: Moment) -> Result<(), DiskError> {
         if self.is_voter() {
             return Ok(());
         }
@@ -103,7 +102,7 @@ impl Consensus {
         if !self.recovery.has_joined() && !self.recovery.has_stopped() && self.has_voucher() {
             tracing::info!("another node confirms that this disk is as a graceful stop left it, so it votes at once");
             self.recovery.resume_after_graceful_stop();
-            self.campaign_soon(now, self.node.member);
+            self.campaign_soon(now, self.config.member);
         }
         if self.recovery.wants_census() {
             self.take_census(now);
@@ -115,7 +114,7 @@ impl Consensus {
     }
 
     /// Logs the advice once, when it has stood for a while.
-    pub(super) fn log_advice(&mut self, now: Moment) {
+    pub(crate) fn log_advice(&mut self, now: Moment) {
         let advice = self.advice(now);
         if advice != self.advised.0 {
             self.advised = (advice, Some(now + OBSTACLE_PATIENCE));
@@ -125,7 +124,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn handle_admitted(&mut self, log_id: Option<LogId>, entry: EntryId) {
+    pub(crate) fn handle_admitted(&mut self, log_id: Option<LogId>, entry: EntryId) {
         let is_ours = log_id.is_none_or(|log_id| self.recovery.identify(log_id));
         #[cfg(debug_assertions)]
         let is_ours = is_ours || crate::Mistake::JoinWithForeignDisk.is_planted();
@@ -140,14 +139,14 @@ impl Consensus {
 
     /// Records the commit index for the next write. Only an entry of the current term will do: any log that ends at or
     /// after such an entry holds it, which is not so for an older entry that has been committed late.
-    pub(super) fn note_committed(&mut self) {
+    pub(crate) fn note_committed(&mut self) {
         let log = &self.raft.raft.raft_log;
         if log.term(log.committed).is_ok_and(|term| Term(term) == self.term()) {
             self.recovery.note_committed(EntryId { term: self.term(), index: LogIndex(log.committed) });
         }
     }
 
-    pub(super) fn report(&self) -> Report {
+    pub(crate) fn report(&self) -> Report {
         let log = &self.raft.raft.raft_log;
         Report {
             is_voter: self.is_voter(),
@@ -155,7 +154,7 @@ impl Consensus {
             last: EntryId { term: Term(log.last_term()), index: LogIndex(log.last_index()) },
             state: self.recovery.state(),
             lost_log: self.recovery.lost_log(),
-            accepted_loss: self.accepted_loss,
+            accepted_loss: self.config.accepted_loss,
         }
     }
 
@@ -178,9 +177,9 @@ impl Consensus {
 
     /// The reports of this node, and of each other that it has heard from and that is not declared lost.
     fn reports(&self) -> Vec<(u8, Report)> {
-        let others = self.members.others().filter(|member| !self.lost_members.contains(member));
+        let others = self.members.others().filter(|member| !self.config.lost_members.contains(member));
         let others = others.filter_map(|member| Some((member, self.members.condition(member)?.report)));
-        others.chain([(self.node.member, self.report())]).collect()
+        others.chain([(self.config.member, self.report())]).collect()
     }
 
     /// A node with another group's log never joins, so there is no hurry to have that log set aside. It takes more than
@@ -191,11 +190,11 @@ impl Consensus {
             return Ok(());
         }
         let mut reports = self.reports();
-        reports.retain(|&(member, _)| member == self.node.member || self.members.is_reachable(now, member));
+        reports.retain(|&(member, _)| member == self.config.member || self.members.is_reachable(now, member));
         let ids = self.recovery.state().log_id.zip(census::group_of(&reports, self.members.size()));
         let since = self.foreign_since.unwrap_or(now);
         self.foreign_since = ids.is_some_and(|(own, group)| own != group).then_some(since);
-        match self.foreign_since.is_some() && now.since(since) > self.tuning.silence {
+        match self.foreign_since.is_some() && now.since(since) > self.config.silence {
             true => Err(DiskError::Foreign("the site's other nodes have the data of another cluster".into())),
             false => Ok(()),
         }
@@ -203,7 +202,7 @@ impl Consensus {
 
     fn take_census(&mut self, now: Moment) {
         let reports = self.reports();
-        let expected = 1 + self.members.others().filter(|member| !self.lost_members.contains(member)).count();
+        let expected = 1 + self.members.others().filter(|member| !self.config.lost_members.contains(member)).count();
         let voters = reports.iter().filter(|(_, report)| report.is_voter).count();
         if reports.len() < expected || voters >= self.members.majority() {
             return;
@@ -220,7 +219,7 @@ impl Consensus {
         }
         self.recovery.resume(resumption);
         self.join(resumption.term);
-        self.campaign_soon(now, self.node.member);
+        self.campaign_soon(now, self.config.member);
     }
 
     /// Starts to take part, in no term before `term`. It may have voted in that one and forgotten, so it does not again.
@@ -264,7 +263,7 @@ impl Consensus {
     }
 
     fn names(&self, members: &[u8]) -> String {
-        let mut names: Vec<_> = members.iter().map(|&member| self.names[usize::from(member)].as_str()).collect();
+        let mut names: Vec<_> = members.iter().map(|&member| self.config.names[usize::from(member)].as_str()).collect();
         names.sort_unstable();
         names.join(", ")
     }

@@ -3,10 +3,9 @@
 use raft::eraftpb::MessageType;
 use tidemark_base::Moment;
 
-use super::members::{Condition, Hello};
-use super::wire::{Letter, RaftMessage};
-use super::{Addressed, Consensus, Incarnation, raft_id};
-use crate::{EntryId, LogIndex, Term};
+use crate::members::{Condition, Hello};
+use crate::wire::{Message, RaftMessage};
+use crate::{Consensus, EntryId, Envelope, Incarnation, LogIndex, Term, raft_id};
 
 impl Consensus {
     /// Returns the sender if it has restarted, and asks for an admission entry to be proposed from now on.
@@ -17,25 +16,25 @@ impl Consensus {
         &mut self,
         now: Moment,
         member: u8,
-        addressed: Addressed,
+        envelope: Envelope,
         is_congested: bool,
     ) -> Option<Incarnation> {
-        if let Letter::Hello(hello) = &addressed.letter {
-            return self.handle_hello(now, member, &addressed, hello);
+        if let Message::Hello(hello) = &envelope.message {
+            return self.handle_hello(now, member, &envelope, hello);
         }
-        match self.members.open(member, addressed)? {
-            Letter::Hello(_) => {}
-            Letter::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
-            Letter::Raft(message) if is_congested && !message.entries.is_empty() => {}
-            Letter::Raft(message) => self.handle_raft(member, message),
-            Letter::Committed(entry) if self.recovery.has_joined() => self.learn_committed(entry),
-            Letter::Committed(_) => {}
-            Letter::Trimmed { term, base } => self.handle_trimmed(member, term, base),
+        match self.members.accept(member, envelope)? {
+            Message::Hello(_) => {}
+            Message::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
+            Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
+            Message::Raft(message) => self.handle_raft(member, message),
+            Message::Committed(entry) if self.recovery.has_joined() => self.learn_committed(entry),
+            Message::Committed(_) => {}
+            Message::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }
         None
     }
 
-    pub(super) fn greet(&mut self, now: Moment, member: u8, stranger: Option<(Incarnation, Moment)>) {
+    pub(crate) fn send_hello(&mut self, now: Moment, member: u8, newcomer: Option<(Incarnation, Moment)>) {
         let keeper = self.stop.as_ref().and_then(|stop| stop.keeper);
         let hello = Hello {
             sent: now,
@@ -47,10 +46,10 @@ impl Consensus {
             final_state: keeper.filter(|&(keeper, _)| keeper == member).map(|(_, state)| state),
             voucher: None,
         };
-        self.outbox.push(self.members.greeting(member, stranger, hello));
+        self.outbox.push(self.members.address_hello(member, newcomer, hello));
     }
 
-    pub(super) fn condition(&self) -> Condition {
+    pub(crate) fn condition(&self) -> Condition {
         Condition {
             report: self.report(),
             is_leaving: self.is_leaving,
@@ -59,10 +58,10 @@ impl Consensus {
         }
     }
 
-    fn handle_hello(&mut self, now: Moment, member: u8, addressed: &Addressed, hello: &Hello) -> Option<Incarnation> {
-        let was_known = self.members.incarnation_of(member) == Some(addressed.from);
-        if !self.members.hear(now, member, addressed, hello) {
-            self.greet(now, member, Some((addressed.from, hello.sent)));
+    fn handle_hello(&mut self, now: Moment, member: u8, envelope: &Envelope, hello: &Hello) -> Option<Incarnation> {
+        let was_known = self.members.incarnation_of(member) == Some(envelope.from);
+        if !self.members.hear(now, member, envelope, hello) {
+            self.send_hello(now, member, Some((envelope.from, hello.sent)));
             return None;
         }
         // Should the others lose their disks before the entry gets here, this one will still show that it is missing.
@@ -73,13 +72,13 @@ impl Consensus {
         if !was_known {
             self.forget_progress(member);
             self.recovery.member_restarted();
-            self.greet(now, member, None);
+            self.send_hello(now, member, None);
         }
         let may_admit = hello.has_joined || self.members.has_announced(member);
-        (hello.wants_admission && may_admit).then_some(addressed.from)
+        (hello.wants_admission && may_admit).then_some(envelope.from)
     }
 
-    pub(super) fn handle_raft(&mut self, member: u8, message: RaftMessage) {
+    pub(crate) fn handle_raft(&mut self, member: u8, message: RaftMessage) {
         let Some(message) = message.into_raft(raft_id(member), self.raft.raft.id) else { return };
         let is_allowed = match message.get_msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {

@@ -8,13 +8,13 @@
 //! follows, in that term or later, and votes once it holds the entry, and with it all that it ever acknowledged.
 //!
 //! **A census.** If too few voters are left to commit anything, the node waits to hear from every member, and
-//! [`census`](super::census) decides whether the most advanced of their logs can be trusted to hold every committed
+//! [`census`](crate::census) decides whether the most advanced of their logs can be trusted to hold every committed
 //! entry. If so, the node takes the latest term that anyone has, votes only for a log at least as advanced as that
 //! best one, and is an ordinary voter once its own is.
 //!
 //! **A graceful stop**, in a group of three. A voter that is stopping leaves Raft, and tells one other member its
 //! [`FinalState`]. That member keeps it in memory, and gives it to the next incarnation and to no later one (see
-//! [`members`](super::members)). A node whose disk matches it has forgotten nothing, and votes at once. So a node can
+//! [`members`](crate::members)). A node whose disk matches it has forgotten nothing, and votes at once. So a node can
 //! be restarted while another is dead. A group of five does not need this, because three others can admit the node.
 //! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
 //! a disk that had been rolled back.
@@ -23,19 +23,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::census::Resumption;
+use crate::census::Resumption;
 use crate::{EntryId, HardState, LogId, LogIndex, LostLog, RecoveryState};
 
 /// All that a voter had promised when it stopped gracefully.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct FinalState {
+pub(crate) struct FinalState {
     pub log_id: Option<LogId>,
     pub hard_state: HardState,
     pub last: EntryId,
 }
 
 /// How far this incarnation has got with the restart rule.
-pub(super) struct Recovery {
+pub(crate) struct Recovery {
     /// As it will be after the next write to the log.
     state: RecoveryState,
     /// As the last write left it.

@@ -6,9 +6,8 @@ use raft::INVALID_ID;
 use rand::RngExt;
 use tidemark_base::Moment;
 
-use super::members::Condition;
-use super::{Consensus, raft_id};
-use crate::DiskError;
+use crate::members::Condition;
+use crate::{Consensus, DiskError, raft_id};
 
 /// A leader proposes nothing while its successor catches up, so by choice it hands over only to one that lacks at most
 /// this many entries.
@@ -28,14 +27,15 @@ impl Consensus {
         if now < self.tick_at {
             return Ok(());
         }
-        self.tick_at = now + self.tuning.heartbeat;
-        self.syncs.note_beat();
+        self.tick_at = now + self.config.heartbeat;
+        self.syncs.note_heartbeat();
         if self.is_leader() {
             self.raft.tick();
             self.offer_snapshots();
             self.seek_successor(now);
         } else if may_campaign {
-            // raft-rs draws its timeout from a global generator, which would make runs unrepeatable.
+            // raft-rs draws its timeout from a global generator, which would make a simulation unrepeatable.
+            // So the timeout is decided here, tick by tick: once the least has passed, it fires with a chance of one in three.
             let least = self.raft.raft.election_timeout();
             let timeout = match self.raft.raft.election_elapsed.checked_sub(least) {
                 Some(over) if over >= least / 2 || self.random.random_ratio(1, 3) => least,
@@ -44,11 +44,11 @@ impl Consensus {
             self.raft.raft.set_randomized_election_timeout(timeout);
             self.raft.tick();
         } else {
-            // Its loyalty to a leader must still run out, or it would ignore every other candidate.
+            // Raft ignores candidates until a follower's election timer has run out, so that must run here too.
             self.raft.raft.election_elapsed += 1;
         }
         for member in self.members.others() {
-            self.greet(now, member, None);
+            self.send_hello(now, member, None);
         }
         self.log_advice(now);
         Ok(())
@@ -58,8 +58,8 @@ impl Consensus {
     pub fn handle_disconnect(&mut self, now: Moment, member: u8) {
         if self.leader() == Some(member) && !self.is_leader() {
             self.raft.raft.become_follower(self.raft.raft.term, INVALID_ID);
-            let place = self.node.member - u8::from(member < self.node.member);
-            self.campaign_soon(now, place);
+            let turn = self.config.member - u8::from(member < self.config.member);
+            self.campaign_soon(now, turn);
         }
     }
 
@@ -68,13 +68,13 @@ impl Consensus {
     }
 
     /// Members stand one after another, so that they do not split the vote.
-    pub(super) fn campaign_soon(&mut self, now: Moment, place: u8) {
-        self.campaign_at = Some(now + Duration::from_millis(5) + self.tuning.heartbeat / 2 * u32::from(place));
+    pub(crate) fn campaign_soon(&mut self, now: Moment, turn: u8) {
+        self.campaign_at = Some(now + Duration::from_millis(5) + self.config.heartbeat / 2 * u32::from(turn));
     }
 
     /// One disk that is full, stuck or damaged should cost the site no more than one dead node does.
     fn seek_successor(&mut self, now: Moment) {
-        let is_stuck = self.is_disk_stuck(2 * self.tuning.election);
+        let is_stuck = self.is_disk_stuck(2 * self.config.election);
         let must_go = self.is_leaving || !self.store.is_usable;
         if must_go || self.is_disk_full || is_stuck {
             self.transfer_to_best(now, self.members.others(), must_go);
@@ -91,7 +91,7 @@ impl Consensus {
     /// Says whether a transfer has begun. A leader that `must_go` takes even a successor whose disk is full.
     fn transfer_to_best(&mut self, now: Moment, members: impl Iterator<Item = u8>, must_go: bool) -> bool {
         let fit = |&member: &u8| {
-            let has_store = |it: Condition| it.store.is_usable && it.store.stalled_for < self.tuning.election;
+            let has_store = |it: Condition| it.store.is_usable && it.store.stalled_for < self.config.election;
             let is_better = |it: Condition| it.report.is_voter && has_store(it) && (must_go || !it.is_disk_full);
             self.members.is_reachable(now, member)
                 && self.members.condition(member).is_some_and(|it| is_better(it) && !it.is_leaving)

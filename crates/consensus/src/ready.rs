@@ -6,9 +6,8 @@ use std::time::Duration;
 use raft::eraftpb;
 use tidemark_base::Moment;
 
-use super::Consensus;
-use super::wire::{self, Letter, RaftMessage};
-use crate::{DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
+use crate::wire::{self, Message, RaftMessage};
+use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWrite, Output, Term};
 
 /// How many times the usual length of log is kept for a member that is catching up.
 const CATCH_UP_FACTOR: u64 = 32;
@@ -16,8 +15,8 @@ const CATCH_UP_FACTOR: u64 = 32;
 const REPLAY_BYTES: u64 = 1 << 20;
 
 /// The log writes that are under way.
-pub(super) struct Syncs {
-    /// The last one given to the driver, synced or not.
+pub(crate) struct Syncs {
+    /// The last one given to the caller, synced or not.
     hard_state: HardState,
     /// What is to go into the next write besides Raft's own entries.
     next: LogWrite,
@@ -26,7 +25,7 @@ pub(super) struct Syncs {
     /// The last commit index that followers were told of.
     announced: u64,
     /// How many heartbeats have passed with writes under way and none finishing.
-    stuck_beats: u32,
+    stuck_heartbeats: u32,
 }
 
 /// Acknowledgements and votes, which promise that everything up to a write is durable.
@@ -39,20 +38,20 @@ struct Waiting {
 impl Syncs {
     pub fn new(hard_state: HardState, reset: Option<EntryId>) -> Self {
         let next = LogWrite { reset, ..LogWrite::default() };
-        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0, stuck_beats: 0 }
+        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0, stuck_heartbeats: 0 }
     }
 
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    pub fn note_beat(&mut self) {
-        self.stuck_beats = if self.waiting.is_empty() { 0 } else { self.stuck_beats.saturating_add(1) };
+    pub fn note_heartbeat(&mut self) {
+        self.stuck_heartbeats = if self.waiting.is_empty() { 0 } else { self.stuck_heartbeats.saturating_add(1) };
     }
 }
 
 impl Consensus {
-    /// Gives the driver its work.
+    /// Appends the messages to send and the writes to make.
     pub fn drain(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outbox);
         if !self.raft.has_ready() && self.syncs.next.trim.is_none() {
@@ -62,7 +61,7 @@ impl Consensus {
         let given = LogIndex(self.raft.raft.raft_log.applied);
         self.raft.mut_store().evict_through(given);
         let mut ready = self.raft.ready();
-        outputs.extend(self.seal_all(ready.take_messages()));
+        outputs.extend(self.address_all(ready.take_messages()));
 
         let mut write = std::mem::take(&mut self.syncs.next);
         if !ready.snapshot().is_empty() {
@@ -81,7 +80,7 @@ impl Consensus {
         }
 
         self.note_committed();
-        let messages = self.seal_all(ready.take_persisted_messages());
+        let messages = self.address_all(ready.take_persisted_messages());
         let synced = ready.take_committed_entries().last().map(|last| last.index);
         let number = ready.number();
         self.raft.advance_append_async(ready);
@@ -122,7 +121,7 @@ impl Consensus {
     /// lose power, it is only a member whose log is behind; and it has acknowledged nothing that it had not synced.
     pub fn applicable(&self) -> LogIndex {
         let log = &self.raft.raft.raft_log;
-        let is_near = self.log_bytes_after(LogIndex(log.applied)) <= self.tuning.recent_bytes as u64;
+        let is_near = self.log_bytes_after(LogIndex(log.applied)) <= self.config.recent_bytes as u64;
         LogIndex(if is_near { log.committed } else { log.applied })
     }
 
@@ -150,7 +149,7 @@ impl Consensus {
 
     pub fn log_synced(&mut self, number: u64) {
         while let Some(mut waiting) = self.syncs.waiting.pop_front_if(|waiting| waiting.write <= number) {
-            self.syncs.stuck_beats = 0;
+            self.syncs.stuck_heartbeats = 0;
             self.raft.on_persist_ready(waiting.ready);
             self.outbox.append(&mut waiting.messages);
         }
@@ -160,20 +159,20 @@ impl Consensus {
     /// have not, they are no better.
     pub fn is_disk_stuck(&self, span: Duration) -> bool {
         let log = &self.raft.raft.raft_log;
-        let is_log_stuck = self.tuning.heartbeat * self.syncs.stuck_beats > span && log.committed > log.persisted;
+        let is_log_stuck = self.config.heartbeat * self.syncs.stuck_heartbeats > span && log.committed > log.persisted;
         is_log_stuck || self.store.stalled_for > span
     }
 
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks
     /// is kept, up to a limit: it is much cheaper to send than a snapshot. The limit is far higher while that member is
     /// there and catching up, or a large snapshot would be too old by the time that it had arrived, again and again.
-    /// But no more is kept for others than `bytes_max`, for which the disk has room, and nothing that is damaged.
+    /// But no more is kept for others than `bytes_max`, for which the disk has space, and nothing that is damaged.
     pub fn trim(&mut self, now: Moment, flushed: LogIndex, bytes_max: u64) {
         let spared_by = |member| {
             let condition = self.members.condition(member);
             let can_catch_up = self.members.is_reachable(now, member) && condition.is_some_and(|it| !it.is_disk_full);
             let factor = if can_catch_up { CATCH_UP_FACTOR } else { 1 };
-            let limit = self.tuning.log_bytes_max.saturating_mul(factor).min(bytes_max);
+            let limit = self.config.log_bytes_max.saturating_mul(factor).min(bytes_max);
             let at_limit = self.raft.store().index_leaving(limit);
             condition.map_or(at_limit, |it| it.report.last.index.max(at_limit))
         };
@@ -211,17 +210,18 @@ impl Consensus {
         if std::mem::replace(&mut self.syncs.announced, committed) < committed && self.is_leader() {
             let term = Term(self.raft.raft.raft_log.term(committed).unwrap_or(0));
             let entry = EntryId { term, index: LogIndex(committed) };
-            outputs
-                .extend(self.members.others().filter_map(|member| self.members.seal(member, Letter::Committed(entry))));
+            outputs.extend(
+                self.members.others().filter_map(|member| self.members.address(member, Message::Committed(entry))),
+            );
         }
     }
 
-    /// Messages are addressed now, so that one held for the disk cannot reach a later run of its receiver.
-    fn seal_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {
-        let seal = |message: eraftpb::Message| {
+    /// Messages are addressed now, so that one held for the disk cannot reach a later incarnation of its receiver.
+    fn address_all(&self, messages: Vec<eraftpb::Message>) -> Vec<Output> {
+        let address = |message: eraftpb::Message| {
             let member = message.to.checked_sub(1)? as u8;
-            self.members.seal(member, Letter::Raft(RaftMessage::from_raft(message)?))
+            self.members.address(member, Message::Raft(RaftMessage::from_raft(message)?))
         };
-        messages.into_iter().filter_map(seal).collect()
+        messages.into_iter().filter_map(address).collect()
     }
 }

@@ -10,13 +10,12 @@ use std::sync::Arc;
 use raft::eraftpb::{self, ConfState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use super::{raft_id, wire};
-use crate::{DiskError, EntryId, HardState, Log, LogEntry, LogIndex, Term};
+use crate::{DiskError, EntryId, HardState, Log, LogEntry, LogIndex, Term, raft_id, wire};
 
 /// What an entry costs beyond its data, so that a long run of tiny ones is trimmed too.
 const ENTRY_OVERHEAD: u64 = 512;
 
-pub(super) struct LogWindow {
+pub(crate) struct LogWindow {
     log: Arc<dyn Log>,
     size: u8,
     /// How much that is already applied stays in memory.

@@ -1,4 +1,4 @@
-//! How a member that has restarted or fallen behind comes back: it joins as [`super::recovery`] allows, and takes a
+//! How a member that has restarted or fallen behind comes back: it joins as [`crate::recovery`] allows, and takes a
 //! snapshot if the leader's log no longer reaches it.
 
 use std::time::Duration;
@@ -7,13 +7,12 @@ use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
 use tidemark_base::Moment;
 
-use super::wire::{Letter, RaftMessage};
-use super::{Consensus, raft_id};
-use crate::{EntryId, LogIndex, Term};
+use crate::wire::{Message, RaftMessage};
+use crate::{Consensus, EntryId, LogIndex, Term, raft_id};
 
 /// What a member says of its store. From this the others tell who can lead, and whose snapshot would be of use.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StoreCondition {
+pub struct StoreCondition {
     /// False from when the store is found damaged until it has been rebuilt, and whenever it needs a snapshot.
     pub is_usable: bool,
     /// The last entry whose effects it holds.
@@ -54,7 +53,7 @@ impl Consensus {
     /// What `member`, which may be this node, last said of its store. A disk from another group is ignored: its entries
     /// may have the same terms and indexes as this group's.
     pub fn store_of(&self, member: u8) -> Option<StoreCondition> {
-        if member == self.node.member {
+        if member == self.config.member {
             return Some(self.store);
         }
         let condition = self.members.condition(member)?;
@@ -91,7 +90,7 @@ impl Consensus {
     }
 
     /// What a member acknowledged before it restarted, it may no longer have.
-    pub(super) fn forget_progress(&mut self, member: u8) {
+    pub(crate) fn forget_progress(&mut self, member: u8) {
         let next = self.raft.raft.raft_log.last_index() + 1;
         let progress = self.raft.raft.mut_prs().get_mut(raft_id(member)).expect("every member has a progress");
         progress.matched = 0;
@@ -100,17 +99,17 @@ impl Consensus {
     }
 
     /// Tells each member that needs entries from before the log's start where the log starts.
-    pub(super) fn offer_snapshots(&mut self) {
+    pub(crate) fn offer_snapshots(&mut self) {
         let base = self.raft.store().trimmed();
         for member in self.members.others() {
             if self.raft.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= base.index.0) {
-                self.send(member, Letter::Trimmed { term: self.term(), base });
+                self.send(member, Message::Trimmed { term: self.term(), base });
             }
         }
     }
 
     /// Answers as to an empty append at `base`, which puts the leader right if this node is not so far behind after all.
-    pub(super) fn handle_trimmed(&mut self, member: u8, term: Term, base: EntryId) {
+    pub(crate) fn handle_trimmed(&mut self, member: u8, term: Term, base: EntryId) {
         self.handle_raft(member, RaftMessage::empty_append(term, base));
         if self.leader() == Some(member) {
             self.leader_base = Some(base);

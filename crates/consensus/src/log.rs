@@ -1,0 +1,131 @@
+//! The log on disk. This crate only reads it, through [`Log`]. What it wants written it hands out as a [`LogWrite`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// What is on the disk is not what was written.
+    #[error("the data is corrupt: {0}")]
+    Corrupt(String),
+    /// The data is sound, but comes from another cluster. It must be set aside whole, and kept.
+    #[error("the data is not this cluster's: {0}")]
+    Foreign(String),
+    #[error("the disk is full: {0}")]
+    Full(String),
+    /// The disk was full and has space again, but the store takes no more writes until it is opened again.
+    #[error("the store must be opened again: {0}")]
+    NeedsReopen(String),
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+/// Names a log entry. Of two logs, the one whose last entry's id is greater is the more advanced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub id: EntryId,
+    pub data: Bytes,
+}
+
+/// What Raft must remember of elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: Term,
+    pub vote: u64,
+}
+
+/// Tells one Raft group's log from any other's, such as that of the same site in an earlier cluster. A group that was
+/// founded later has a greater id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId(pub u64);
+
+/// What the restart rule keeps beside the log. An empty disk gives the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryState {
+    pub log_id: Option<LogId>,
+    /// The latest entry that the node knew to be committed. It may be past the end of the log.
+    pub committed: EntryId,
+    /// Whether the node has been a voter with this log. Until then, the log may lack entries that the node acknowledged
+    /// with an earlier disk.
+    pub is_complete: bool,
+}
+
+/// What can still be told of a log that has been set aside. The default is for one of which nothing can be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostLog {
+    pub log_id: Option<LogId>,
+    pub term: Term,
+    pub last: Option<EntryId>,
+    pub committed: EntryId,
+    /// Whether its node is known to have acknowledged nothing after `last`.
+    pub is_complete: bool,
+}
+
+impl LostLog {
+    /// One record for two logs that the same node has set aside. Of two groups' logs, the later group's counts.
+    pub fn merge(self, other: Self) -> Self {
+        if self.log_id.is_some() && other.log_id.is_some() && self.log_id != other.log_id {
+            return Self { is_complete: false, ..if self.log_id > other.log_id { self } else { other } };
+        }
+        Self {
+            log_id: self.log_id.or(other.log_id),
+            term: self.term.max(other.term),
+            last: self.last.max(other.last),
+            committed: self.committed.max(other.committed),
+            is_complete: self.is_complete && other.is_complete,
+        }
+    }
+}
+
+impl From<LogState> for LostLog {
+    fn from(state: LogState) -> Self {
+        let RecoveryState { log_id, committed, is_complete } = state.recovery;
+        Self { log_id, term: state.hard_state.term, last: Some(state.last), committed, is_complete }
+    }
+}
+
+/// The outline of a log. An empty disk gives the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogState {
+    pub hard_state: HardState,
+    pub recovery: RecoveryState,
+    /// The entry just before the first that is kept.
+    pub trimmed: EntryId,
+    /// The last entry, or `trimmed` if none is kept.
+    pub last: EntryId,
+}
+
+pub trait Log: Send + Sync {
+    fn state(&self) -> Result<LogState, DiskError>;
+
+    /// Entries from `from` up to but not including `to`: at least one, and no more once `bytes_max` is reached.
+    /// A missing entry is corruption. The caller asks only for entries that it knows to be synced and not trimmed.
+    fn entries(&self, from: LogIndex, to: LogIndex, bytes_max: usize) -> Result<Vec<LogEntry>, DiskError>;
+}
+
+/// Writes to the log, made all at once or not at all, in the order of their fields, and then synced.
+#[derive(Debug, Default)]
+pub struct LogWrite {
+    /// Report this to [`crate::Consensus::log_synced`]. One sync may cover several writes.
+    pub number: u64,
+    /// Discard every entry, and go on after this one.
+    pub reset: Option<EntryId>,
+    /// Discard the entries up to and including this one.
+    pub trim: Option<EntryId>,
+    /// Consecutive entries. They replace every entry from the first one's index on.
+    pub entries: Vec<LogEntry>,
+    pub hard_state: Option<HardState>,
+    pub recovery: Option<RecoveryState>,
+}
