@@ -55,6 +55,10 @@ tests:
       - { series: 'tidemark_scrub_age_seconds{site="H",node="H-1"}', values: 0+15x80 }
       - { series: 'tidemark_compare_age_seconds{site="H",node="H-1"}', values: 0+15x80 }
       - { series: 'tidemark_damage_found_total{site="A",node="A-1"}', values: 0x10 1x69 }
+      - { series: 'tidemark_disk_hung{site="H",node="H-1"}', values: 0x69 1x2 0x8 }
+      - { series: 'tidemark_data_set_aside{site="H",node="H-1"}', values: 0x40 1x40 }
+      - { series: 'tidemark_disk_hung{site="D",node="D-1"}', values: 1x80 }
+      - { series: 'tidemark_data_set_aside{site="D",node="D-2"}', values: 1x80 }
       - { series: 'tidemark_outvoted{site="A",node="A-2",table="t",owner="A"}', values: 1x80 }
       - { series: 'tidemark_copy_differs{site="B",node="B-1",table="t",owner="A"}', values: 1x80 }
       - { series: 'tidemark_copy_differs{site="B",node="B-2",table="t",owner="A"}', values: 1x80 }
@@ -65,6 +69,8 @@ tests:
         eval_time: 18m
         exp_samples:
           - { labels: '{alertname="TidemarkDamageFound",site="A"}', value: 1 }
+          - { labels: '{alertname="TidemarkDiskHung",site="D"}', value: 1 }
+          - { labels: '{alertname="TidemarkDataSetAside",site="D"}', value: 1 }
           - { labels: '{alertname="TidemarkNodeOutvoted",site="A",table="t",owner="A"}', value: 1 }
           - { labels: '{alertname="TidemarkCopiesDiffer",site="B",table="t",owner="A"}', value: 1 }
           - { labels: '{alertname="TidemarkScrubOverdue",site="C"}', value: 1 }

@@ -87,6 +87,22 @@ groups:
           summary: "{{ $labels.node }} is out of disk space"
           runbook: A disk is full
 
+      - alert: TidemarkDiskHung
+        expr: tidemark_disk_hung == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.node }} has stopped taking writes"
+          runbook: A disk hangs
+
+      - alert: TidemarkDataSetAside
+        expr: tidemark_data_set_aside == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} still keeps data that was damaged, or is another cluster's"
+          runbook: A node has found damage
+
       # The node mends itself, but its machine needs looking at. This and the next stay on until the node is restarted.
       - alert: TidemarkDamageFound
         expr: tidemark_damage_found_total > 0

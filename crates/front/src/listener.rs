@@ -55,6 +55,7 @@ pub async fn serve(
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
+    background.spawn(close_sessions_while_not_serving(front.clone()));
     let mut connections = JoinSet::new();
     let capacity = front.limits.connections_max + SPARE_CONNECTIONS;
     let limiter = ConnectionLimiter::new("client", capacity);
@@ -85,6 +86,16 @@ pub async fn serve(
     let _ = timeout(SHUTDOWN_GRACE, async { while connections.join_next().await.is_some() {} }).await;
     connections.shutdown().await;
     Ok(())
+}
+
+/// A node whose store is being rebuilt answers nothing, perhaps for many minutes. Its clients should try their next host.
+async fn close_sessions_while_not_serving(front: Arc<Front>) {
+    loop {
+        tokio::time::sleep(CATCH_UP_WAIT).await;
+        if front.backend.view().is_none() {
+            front.registry.close_present().await;
+        }
+    }
 }
 
 async fn connect(front: Arc<Front>, pending: Arc<PendingConnection>, stream: TcpStream) {

@@ -71,16 +71,21 @@ impl Registry {
         }
     }
 
-    /// Asks every connection to end once it is not in the middle of a statement.
+    /// Asks every connection to end, and any that logs in later.
+    pub async fn close_all(&self) {
+        {
+            let _connections = self.connections.lock();
+            self.is_closing.store(true, Ordering::Relaxed);
+        }
+        self.close_present().await;
+    }
+
+    /// Asks every connection that has logged in to end, once it is not in the middle of a statement.
     ///
     /// They are asked a few at a time. Thousands of farewells at once overflow the network's queues, so that clients
     /// send on connections that are closed, and then they all log in at the other nodes together.
-    pub async fn close_all(&self) {
-        let connections: Vec<_> = {
-            let connections = self.connections.lock();
-            self.is_closing.store(true, Ordering::Relaxed);
-            connections.values().cloned().collect()
-        };
+    pub async fn close_present(&self) {
+        let connections: Vec<_> = self.connections.lock().values().cloned().collect();
         let mut steps = tokio::time::interval(CLOSING_STEP);
         for some in connections.chunks(connections.len().div_ceil(CLOSING_STEPS_MAX).max(CLOSED_AT_ONCE_MIN)) {
             steps.tick().await;

@@ -52,6 +52,8 @@ pub enum Fault {
     EmptyCache(NodeId),
     /// The node reads all that is on its disk, past any cache.
     Scrub(NodeId),
+    /// From its next start on, the node keeps as much log as by default, whatever the others keep.
+    KeepLongLog(NodeId),
     HandOver(NodeId),
     /// The last step of a graceful stop: the node leaves Raft. A kill follows.
     Stop(NodeId),
@@ -126,6 +128,7 @@ impl Simulation {
             Fault::FailWrite(node, kind) => self.machine_mut(node).disk.failing = Some(kind),
             Fault::Damage(node, harm) => self.damage(node, harm),
             Fault::EmptyCache(node) => self.machine(node).disk.rot.empty_cache(),
+            Fault::KeepLongLog(node) => self.machine_mut(node).keeps_long_log = true,
             Fault::Scrub(node) => self.scrub(node)?,
             Fault::DeclareLost(node) => {
                 self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
@@ -186,7 +189,9 @@ impl Simulation {
         self.open_store(node);
         let applied = saved_in(&self.machine(node).disk.store);
         let mut tuning = self.mix.tuning.clone();
-        if self.mix.faults.long_logs > 0.0 && self.dice.chance(self.mix.faults.long_logs) {
+        if self.machine(node).keeps_long_log
+            || self.mix.faults.long_logs > 0.0 && self.dice.chance(self.mix.faults.long_logs)
+        {
             tuning.log_bytes_max = Tuning::default().log_bytes_max;
         }
         let setup = Setup {
@@ -255,6 +260,7 @@ impl Simulation {
             Fault::FailWrite(node, kind) => format!("the next {kind:?} write of {} fails", self.name(*node)),
             Fault::Damage(node, harm) => format!("the disk of {} is damaged: {harm:?}", self.name(*node)),
             Fault::EmptyCache(node) => format!("the cache of {} is emptied", self.name(*node)),
+            Fault::KeepLongLog(node) => format!("{} is to keep a long log", self.name(*node)),
             Fault::Scrub(node) => format!("{} scrubs its disk", self.name(*node)),
             Fault::DeclareLost(node) => format!("{} is declared lost", self.name(*node)),
             Fault::SetWallClock(node, wall) => format!("the wall clock of {} is set to {wall:?}", self.name(*node)),

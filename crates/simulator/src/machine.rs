@@ -27,6 +27,7 @@ pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
     pub starts: u32,
+    pub keeps_long_log: bool,
     pub lost_members: Vec<u8>,
     pub accepted_loss: Option<tidemark_core::Term>,
     /// What its wall clock would have shown when the run began.

@@ -50,6 +50,11 @@ struct Evidence {
 }
 
 impl Simulation {
+    /// For scripts: lets more than a minority of a site's disks be at fault, as far as the promise goes.
+    pub fn allow_majority_of_faults(&mut self) {
+        self.mix.faults.may_exceed_minority = true;
+    }
+
     /// Swaps a stopped node's disk, unless nothing would be promised after that.
     pub(crate) fn tamper(&mut self, node: NodeId, disk: Return) -> Result<(), Violation> {
         let loss = match disk {

@@ -44,6 +44,12 @@ enum Stage {
 pub struct TransferStep(SnapshotId);
 
 impl Simulation {
+    /// Whether the source of the node's snapshot has frozen its copy and is sending it.
+    pub fn is_receiving_snapshot(&self, node: NodeId) -> bool {
+        let transfer = self.machine(node).process.as_ref().and_then(|process| process.transfer.as_ref());
+        transfer.is_some_and(|transfer| matches!(transfer.stage, Stage::Sending { .. }))
+    }
+
     pub(crate) fn begin_transfer(&mut self, node: NodeId, id: SnapshotId, source: NodeId) -> Result<(), Violation> {
         let is_busy = self.process(node).transfer.is_some();
         ensure!(!is_busy, Contract, "{} asked for a snapshot while it was fetching another", self.name(node));

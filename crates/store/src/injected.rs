@@ -18,6 +18,9 @@ pub enum Fault {
     StoreSyncFails,
     /// A snapshot is sent, all but its end.
     SnapshotStalls,
+    /// The source of a snapshot sends nothing, and keeps the connection open.
+    SnapshotHangs,
+    StoreHangs,
 }
 
 impl Fault {
@@ -36,12 +39,21 @@ impl Fault {
         io::Result::Err(errno.into()).at(path)
     }
 
+    /// Returns only once this fault is not in force.
+    pub fn hang(self) {
+        while self.is_in_force() {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    }
+
     fn name(self) -> &'static str {
         match self {
             Self::Full => "full",
             Self::LogSyncFails => "log-sync-fails",
             Self::StoreSyncFails => "store-sync-fails",
             Self::SnapshotStalls => "snapshot-stalls",
+            Self::SnapshotHangs => "snapshot-hangs",
+            Self::StoreHangs => "store-hangs",
         }
     }
 }

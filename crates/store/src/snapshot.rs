@@ -93,6 +93,7 @@ impl Checkpoint {
         if self.has_ended {
             return Ok(None);
         }
+        Fault::SnapshotHangs.hang();
         let mut piece = self.next_piece()?;
         if matches!(piece, Piece::End) && Fault::SnapshotStalls.is_in_force() {
             std::thread::sleep(Duration::from_millis(20));

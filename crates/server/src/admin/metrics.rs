@@ -147,6 +147,8 @@ impl Reading {
             "Times that its own data was wrong.",
             [plain(core.storage.damage_found)],
         )?;
+        out.gauge("tidemark_disk_hung", "Whether its disk has stopped taking writes.", core.storage.hung)?;
+        out.gauge("tidemark_data_set_aside", "Whether it keeps damaged or foreign data.", core.storage.set_aside)?;
         out.gauge("tidemark_store_rebuilding", "Whether its store is being replaced.", core.storage.rebuilding)?;
         out.counters("tidemark_compared_rows", "Read here to compare copies.", [plain(comparison.rows_read)])?;
         let age = comparison.compared_age_seconds.map(plain);

@@ -6,6 +6,7 @@ mod bugs;
 mod clocks;
 mod cluster;
 mod comparing;
+mod disks;
 mod hot_rows;
 mod large_updates;
 mod leaders_links;

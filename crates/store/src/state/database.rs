@@ -103,6 +103,7 @@ impl Database {
 
     pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
         Fault::Full.strike(self.rocks.path())?;
+        Fault::StoreHangs.hang();
         let mut written = self.written.lock();
         let mut progress = Progress { applied: batch.applied, ..written.progress };
         let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch).min(2 * PIECE_BYTES));

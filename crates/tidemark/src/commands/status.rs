@@ -172,6 +172,8 @@ fn describe_node(node: &Node) -> String {
         (!core.voter, ", NO VOTE YET"),
         (!core.serving, ", NOT SERVING"),
         (disk.full, ", DISK FULL"),
+        (core.storage.hung, ", DISK HUNG"),
+        (core.storage.set_aside, ", HAS DATA SET ASIDE"),
         (core.storage.rebuilding, ", REBUILDING ITS STORE"),
         (core.storage.damage_found > 0, ", HAS FOUND DAMAGE"),
     ];

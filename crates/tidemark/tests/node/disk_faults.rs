@@ -5,6 +5,7 @@ use tidemark_core::Role;
 use tidemark_server::Faults;
 use tokio_postgres::error::SqlState;
 
+use crate::damage_tables;
 use crate::site::{Site, eventually};
 
 #[tokio::test]
@@ -89,4 +90,52 @@ async fn one_snapshot_is_enough_even_if_it_outlasts_the_kept_log() {
     (0..2).for_each(|node| site.set_disk_fault(node, "snapshot-stalls", false));
     assert_eq!(site.count(2).await, 120);
     assert_eq!(site.log(2).matches("installed a snapshot").count(), 1);
+}
+
+#[tokio::test]
+async fn a_leader_whose_store_hangs_hands_over_and_its_clients_get_their_answers() {
+    let site = Site::serving(3, &[]).await;
+    let leader = site.leader().await;
+    let client = site.connect(leader).await.unwrap();
+    // So that the statement below needs nothing that the store has yet to write.
+    site.insert(leader, 0..1, 10).await;
+    site.set_disk_fault(leader, "store-hangs", true);
+    let outcome = client.batch_execute("INSERT INTO items VALUES ('A', 1, 'hung')").await;
+    site.status_when(leader, |status| status.core.storage.hung && status.core.role != Role::Leader).await;
+    site.insert((leader + 1) % 3, 2..5, 10).await;
+    site.set_disk_fault(leader, "store-hangs", false);
+    // On a busy machine the hang may be noticed before the statement comes, which is then refused.
+    assert_eq!(site.count(leader).await, 4 + u32::from(outcome.is_ok()), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_snapshot_whose_source_hangs_is_fetched_from_another_member() {
+    let flags = ["--log-kept-mib", "1"];
+    let mut site = Site::with_trimmed_logs(&flags).await;
+    let leader = site.leader().await;
+    let emptied = (leader + 1) % 3;
+    site.stop(emptied, Signal::KILL).await;
+    std::fs::remove_dir_all(site.data_dir(emptied)).unwrap();
+    site.set_disk_fault(leader, "snapshot-hangs", true);
+    site.start(emptied, &flags);
+    assert_eq!(site.count(emptied).await, 40);
+}
+
+#[tokio::test]
+async fn a_node_that_rebuilds_its_store_keeps_voting_and_sends_its_clients_elsewhere() {
+    let mut site = Site::with_trimmed_logs(&["--log-kept-mib", "1", "--check-interval-seconds", "1"]).await;
+    let leader = site.leader().await;
+    let (sound, dead) = ((leader + 1) % 3, (leader + 2) % 3);
+    let client = site.connect(leader).await.unwrap();
+    site.stop(dead, Signal::KILL).await;
+    site.set_disk_fault(sound, "snapshot-hangs", true);
+    assert!(damage_tables(&site.data_dir(leader)) > 0);
+    site.status_when(leader, |status| status.core.storage.set_aside && !status.core.serving).await;
+    eventually("the client to be sent away", async || client.is_closed().then_some(())).await;
+    site.insert(sound, 40..45, 10).await;
+    assert!(site.data_dir(leader).join("damaged-store-1").exists());
+
+    site.set_disk_fault(sound, "snapshot-hangs", false);
+    assert_eq!(site.count(leader).await, 45);
+    site.logs(leader, "the damaged data has been deleted").await;
 }

@@ -111,6 +111,38 @@ async fn a_site_whose_nodes_all_cry_damage_keeps_its_data_and_does_not_start_afr
     assert_eq!(site.count(0).await, 20);
 }
 
+/// The steps of docs/deploying.md, "When a disk fails", for a site in which no store is left.
+#[tokio::test]
+async fn a_site_whose_stores_are_all_damaged_waits_until_one_is_mended() {
+    let flags = ["--log-kept-mib", "1"];
+    let mut site = Site::with_trimmed_logs(&flags).await;
+    let mut pointers = Vec::new();
+    for node in 0..3 {
+        site.stop(node, Signal::KILL).await;
+    }
+    for node in 0..3 {
+        let names = fs::read_dir(site.data_dir(node)).unwrap().map(|entry| entry.unwrap().path());
+        let pointer = names.map(|folder| folder.join("CURRENT")).filter(|file| file.exists()).max().unwrap();
+        pointers.push(fs::read(&pointer).unwrap());
+        fs::write(pointer, "rubbish").unwrap();
+        site.start(node, &flags);
+    }
+    for node in 0..3 {
+        let advises = |advice: &String| advice.contains("damaged-store");
+        site.status_when(node, |status| status.core.voter && status.core.advice.as_ref().is_some_and(advises)).await;
+        assert!(!site.admin(node).is_ready().await);
+    }
+
+    site.stop(0, Signal::KILL).await;
+    let kept = site.data_dir(0).join("damaged-store-1");
+    fs::write(kept.join("CURRENT"), &pointers[0]).unwrap();
+    fs::rename(kept, site.data_dir(0).join("store-100")).unwrap();
+    site.start(0, &flags);
+    for node in 0..3 {
+        assert_eq!(site.count(node).await, 40);
+    }
+}
+
 #[tokio::test]
 async fn a_leader_with_latent_damage_copies_none_of_it_and_waits_to_be_spared() {
     let flags = ["--log-kept-mib", "1"];

@@ -54,6 +54,16 @@ impl Site {
         site
     }
 
+    /// Three nodes with 40 rows, which a new member could get only from a snapshot. The flags must keep the logs short.
+    pub async fn with_trimmed_logs(flags: &[&str]) -> Self {
+        let site = Self::serving(3, flags).await;
+        site.insert(0, 0..40, 100_000).await;
+        for node in 0..3 {
+            site.status_when(node, |status| status.core.log_first > 2).await;
+        }
+        site
+    }
+
     pub fn name(node: usize) -> String {
         format!("A-{}", node + 1)
     }
@@ -177,7 +187,7 @@ impl Site {
         format!("postgresql://{client_user}:{client_password}@{}/tidemark", self.client_address(node))
     }
 
-    async fn connect(&self, node: usize) -> Result<Client, tokio_postgres::Error> {
+    pub async fn connect(&self, node: usize) -> Result<Client, tokio_postgres::Error> {
         let (client, connection) = tokio_postgres::connect(&self.url(node), NoTls).await?;
         tokio::spawn(connection);
         Ok(client)

@@ -1,0 +1,257 @@
+//! What is promised when disks are damaged, hung or full. Where a script is for a defect that once was there, it is also
+//! run with that defect planted, and must then fail.
+
+use tidemark_base::NodeId;
+use tidemark_core::{Outcome, Refusal, Status, WriteKind};
+use tidemark_simulator::{Fault, Harm, Mix, Op, Path, Return, Simulation};
+
+use crate::cluster::*;
+
+#[test]
+fn a_snapshot_that_comes_after_the_log_has_caught_up_skips_no_entry() -> Script {
+    must_fail_with!(InstallLateSnapshot, || {
+        let mut cluster = start_with(short_logs())?;
+        let (notes, [source, late, other]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.keep_whole_log(other)?;
+        cluster.leave_behind_the_log(late, source)?;
+        cluster.inject(Fault::Mend(vec![source], vec![late]))?;
+        // The copy has been made, and then stalls while the other member takes over and sends its longer log.
+        assert!(cluster.run_until(millis(3000), |cluster| cluster.is_receiving_snapshot(late))?);
+        cluster.inject(Fault::Cut(vec![source], members(TOP)))?;
+        cluster.inject(Fault::Mend(vec![other], vec![late]))?;
+        cluster.run_for(millis(1200))?;
+        (0..5).try_for_each(|key| cluster.commit(late, notes, key).map(drop))?;
+        cluster.inject(Fault::Mend(vec![source], members(TOP)))?;
+        cluster.run_for(millis(3000))?;
+        assert_eq!(keys(&cluster.scan(late, notes)), [0, 1, 2, 3, 4]);
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_site_heals_from_a_restarted_member_when_its_leader_is_damaged_and_the_third_is_behind() -> Script {
+    must_fail_with!(AskOnlyLeaderForSnapshot, || {
+        let mut cluster = start_with(short_logs())?;
+        let (notes, [leader, behind, whole]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.commit(leader, notes, 7)?;
+        cluster.leave_behind_the_log(behind, leader)?;
+        cluster.inject(Fault::Damage(leader, Harm::CachedBlock))?;
+        cluster.inject(Fault::Crash(whole))?;
+        cluster.inject(Fault::Start(whole, Return::Intact))?;
+        cluster.inject(Fault::Mend(vec![leader, whole], vec![behind]))?;
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(behind, notes)), [7]);
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_damaged_node_with_the_best_log_does_not_leave_nobody_to_elect() -> Script {
+    must_fail_with!(WaitForSuccessorWhenDamaged, || {
+        let mut cluster = start_with(short_logs())?;
+        let (notes, [leader, followers @ ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.commit(leader, notes, 7)?;
+        followers.into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.run_for(millis(1500))?;
+        cluster.damage_store(leader)?;
+        followers.into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        cluster.settle()?;
+        assert_eq!(keys(&cluster.scan(leader, notes)), [7]);
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_node_with_a_damaged_store_keeps_its_vote_and_so_its_site_survives_a_dead_one_too() -> Script {
+    for role in [0, 1] {
+        let mut cluster = start_with(short_logs())?;
+        let (notes, roles) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        let (damaged, sound) = (roles[role], roles[1 - role]);
+        cluster.commit(sound, notes, 0)?;
+        cluster.inject(Fault::Kill(roles[2]))?;
+        cluster.inject(Fault::HangSnapshots(sound, true))?;
+        cluster.damage_store(damaged)?;
+        cluster.commit(sound, notes, 1)?;
+        assert!(cluster.is_silent(damaged, notes) && cluster.shows(damaged, |it| it.voter && it.storage.set_aside));
+
+        cluster.inject(Fault::HangSnapshots(sound, false))?;
+        assert!(cluster.run_until(millis(20_000), |cluster| cluster.shows(damaged, |it| !it.storage.set_aside))?);
+        cluster.run_for(millis(200))?;
+        assert_eq!(keys(&cluster.scan(damaged, notes)), [0, 1]);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_source_that_hangs_is_given_up_for_another() -> Script {
+    must_fail_with!(WaitForSnapshotForever, || {
+        let mut cluster = start_with(short_logs())?;
+        let [leader, emptied, _] = cluster.roles(TOP);
+        cluster.inject(Fault::HangSnapshots(leader, true))?;
+        cluster.inject(Fault::Kill(emptied))?;
+        cluster.inject(Fault::Start(emptied, Return::Empty))?;
+        cluster.settle()?;
+        assert!(cluster.coverage().count(Path::SnapshotHung) > 0);
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_damaged_entry_is_trimmed_away_and_nothing_is_set_aside() -> Script {
+    let mut mix = mix();
+    mix.tuning.recent_bytes = 0;
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, away, emptied]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.inject(Fault::Kill(away))?;
+    (0..5).try_for_each(|key| cluster.commit(leader, notes, key).map(drop))?;
+    cluster.allow_majority_of_faults();
+    cluster.inject(Fault::Damage(leader, Harm::LogEntry))?;
+    cluster.inject(Fault::Kill(emptied))?;
+    cluster.inject(Fault::Start(emptied, Return::Empty))?;
+    cluster.inject(Fault::Start(away, Return::Intact))?;
+    cluster.settle()?;
+    assert_eq!(keys(&cluster.scan(emptied, notes)), [0, 1, 2, 3, 4]);
+    let count = |path| cluster.coverage().count(path);
+    assert_eq!([Path::DamagedLogTrimmed, Path::EverythingSetAside, Path::StoreSetAside].map(count), [1, 0, 0]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_site_whose_every_store_is_damaged_keeps_them_all_and_says_what_to_do() -> Script {
+    must_fail_with!(DeleteSetAsideEarly, || {
+        let mut cluster = start_with(short_logs())?;
+        let (notes, nodes) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.commit(nodes[0], notes, 7)?;
+        cluster.run_for(millis(2500))?;
+        cluster.allow_majority_of_faults();
+        nodes.into_iter().try_for_each(|node| cluster.damage_store(node))?;
+        cluster.run_for(millis(5000))?;
+        for node in nodes {
+            let advises = |it: &Status| it.advice.as_ref().is_some_and(|advice| advice.contains("damaged-store"));
+            assert!(cluster.is_silent(node, notes) && cluster.shows(node, |it| it.storage.set_aside && advises(it)));
+        }
+        // An operator mends the stores, and the row must then be there.
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_leader_whose_store_hangs_lets_another_lead_and_answers_what_has_committed() -> Script {
+    must_fail_with!(OverlookHungStore, || {
+        let mut cluster = start()?;
+        let (notes, [leader, follower, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.inject(Fault::Hang(leader, WriteKind::Store, true))?;
+        assert!(matches!(cluster.write(leader, vec![Op::put(notes, 0)])?, Outcome::Finished(_)));
+        assert_ne!(cluster.roles(TOP)[0], leader);
+        assert_eq!(cluster.write(leader, vec![Op::put(notes, 1)])?, Outcome::Refused(Refusal::Unreachable(TOP)));
+        cluster.commit(follower, notes, 2)?;
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn the_log_that_is_kept_for_a_hung_member_gives_way_before_writes_do() -> Script {
+    must_fail_with!(KeepLogRegardlessOfRoom, || {
+        let mut mix = mix();
+        (mix.disk_bytes, mix.tuning.reserve_bytes) = (Some(1_000_000), 100_000);
+        (mix.tuning.log_bytes_max, mix.tuning.flush_bytes) = (400_000, 100_000);
+        let mut cluster = start_with(mix)?;
+        let (notes, [leader, hung, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+        cluster.inject(Fault::Hang(hung, WriteKind::Log, true))?;
+        for _ in 0..150 {
+            let outcome = cluster.write(leader, vec![Op::Put { place: notes, key: 0, padding: 10_000 }])?;
+            assert!(matches!(outcome, Outcome::Finished(_)), "{outcome:?}");
+            cluster.run_for(millis(100))?;
+        }
+        cluster.finish().map(drop)
+    })
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_snapshot_that_its_majority_needs() -> Script {
+    let mut cluster = start_with(short_logs())?;
+    let (notes, [leader, behind, dead]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.leave_behind_the_log(behind, leader)?;
+    cluster.inject(Fault::HangSnapshots(leader, true))?;
+    cluster.inject(Fault::Mend(vec![leader, dead], vec![behind]))?;
+    cluster.run_for(millis(300))?;
+    cluster.inject(Fault::Kill(dead))?;
+    cluster.run_for(millis(600))?;
+    assert_eq!(cluster.write(leader, vec![Op::put(notes, 0)])?, Outcome::Refused(Refusal::Unreachable(TOP)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn another_clusters_data_is_kept_even_when_this_ones_is_set_aside_beside_it() -> Script {
+    let mut cluster = start()?;
+    let [_, node, _] = cluster.roles(TOP);
+    cluster.inject(Fault::Kill(node))?;
+    cluster.inject(Fault::Start(node, Return::Foreign))?;
+    cluster.settle()?;
+    cluster.inject(Fault::Kill(node))?;
+    cluster.inject(Fault::Damage(node, Harm::LogEntry))?;
+    cluster.inject(Fault::Start(node, Return::Intact))?;
+    cluster.settle()?;
+    assert_eq!(cluster.coverage().count(Path::EverythingSetAside), 2);
+    assert!(cluster.shows(node, |status| status.storage.set_aside));
+    cluster.finish().map(drop)
+}
+
+/// Runs a script, which must pass. In a debug build, it must also fail once the mistake is planted.
+macro_rules! must_fail_with {
+    ($mistake:ident, $script:expr) => {{
+        let script: fn() -> Script = $script;
+        script()?;
+        #[cfg(debug_assertions)]
+        {
+            let outcome = tidemark_core::Mistake::$mistake.plant(|| std::panic::catch_unwind(script));
+            assert!(!matches!(outcome, Ok(Ok(()))), "the script passes with the mistake too");
+        }
+        Ok(())
+    }};
+}
+use must_fail_with;
+
+/// Logs are trimmed within a second or two, whoever needs them.
+fn short_logs() -> Mix {
+    let mut mix = mix();
+    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max) = (1000, 1000);
+    mix
+}
+
+trait DiskWords {
+    /// Damages the node's store, and has it find that out.
+    fn damage_store(&mut self, node: NodeId) -> Script;
+    /// Lets `node` hear nothing from the others until `leader` has trimmed what it needs next.
+    fn leave_behind_the_log(&mut self, node: NodeId, leader: NodeId) -> Script;
+    /// Restarts a follower so that it keeps as much log as a node does by default.
+    fn keep_whole_log(&mut self, node: NodeId) -> Script;
+    fn shows(&self, node: NodeId, holds: impl Fn(&Status) -> bool) -> bool;
+}
+
+impl DiskWords for Simulation {
+    fn damage_store(&mut self, node: NodeId) -> Script {
+        self.inject(Fault::Damage(node, Harm::Block))?;
+        self.inject(Fault::Scrub(node))
+    }
+
+    fn leave_behind_the_log(&mut self, node: NodeId, leader: NodeId) -> Script {
+        self.inject(Fault::Cut(members(TOP).into_iter().filter(|&other| other != node).collect(), vec![node]))?;
+        self.run_for(millis(4000))?;
+        let last = self.status(node).expect("it is running").log_last;
+        assert!(self.shows(leader, |status| status.log_first > last + 1));
+        Ok(())
+    }
+
+    fn keep_whole_log(&mut self, node: NodeId) -> Script {
+        self.inject(Fault::KeepLongLog(node))?;
+        self.inject(Fault::Kill(node))?;
+        self.inject(Fault::Start(node, Return::Intact))?;
+        self.settle()
+    }
+
+    fn shows(&self, node: NodeId, holds: impl Fn(&Status) -> bool) -> bool {
+        self.status(node).is_some_and(|status| holds(&status))
+    }
+}
