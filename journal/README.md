@@ -48,6 +48,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A stranger at the ports](attack-review.md)
 - [Holes in our own defences](unauthenticated-callers.md)
 - [A last read of the SQL crates](last-read-of-sql.md)
+- [What a statement sees of its own writes](statement-snapshots.md)
+- [When a cached plan may be used](plans-and-schemas.md)
 
 **Running and measuring**
 

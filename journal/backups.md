@@ -53,3 +53,20 @@ write once. Only a snapshot takes a connection of its own, which is why the step
 We also followed the written steps by hand, on seven nodes with TLS and a million rows at 600 transactions a second: a leader killed
 and replaced at another address, then the other five nodes of two sites restarted in turn. No site went more than 210 ms without a write, two
 transactions lost their connection, and the invariants held.
+
+## A backup that is known to restore
+
+Outside tests made backups that passed `--check` and could never be loaded: a 17 MB `bytea`, a CHECK that looks at another table, and a
+default whose function had been dropped. Another restore exited 0 with stubs in place of its upsert functions. The cause was that a restore
+made the new cluster judge everything again, and took some failures for warnings.
+
+Ordering the tables by their dependencies would not have been enough, since a row need not still pass its CHECK at all. A special mode that
+switches checks off would be a way round every constraint, for whoever could set it. So the restore uses what PostgreSQL has for this:
+tables are made bare, and after the rows come the defaults and `ADD CHECK ... NOT VALID`; functions are made with
+`SET check_function_bodies = off`. The statements are taken apart at restore time, so the format is unchanged, and backups from 6632af8 take the
+same path. DROP now refuses to leave a default, a check or a result type dangling, so a new backup cannot hold one.
+
+Three more limits came up. Text doubles a `bytea`, so long rows go in binary. A batch of 1 MiB can have more than 64 MiB of index entries, so a
+batch that gets `54000` is halved. And a row may be too long for an index that was added later, so that index is made after the rows.
+
+`round_trip.rs` makes random schemas and rows, with awkward names and values, and compares every table after a restore.
