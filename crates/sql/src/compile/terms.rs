@@ -32,8 +32,10 @@ pub fn conjunction(mut terms: Vec<Expr>) -> Option<Expr> {
 pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -> Option<Expr> {
     let mut terms = Vec::new();
     split_terms(filter?, &mut terms);
+    // A volatile term would be tested more often below what removes duplicates.
+    let merges_rows = matches!(source, Source::Combination(combination) if !combination.all);
     let mut queries = match source {
-        _ if !has_volatile_output(source) => vec![],
+        _ if !may_call_for_output(source) => vec![],
         Source::Select(inner) => vec![&mut **inner],
         Source::Combination(union)
             if union.operator == SetOperator::Union && union.branches.iter().all(|branch| branch.casts.is_empty()) =>
@@ -47,7 +49,13 @@ pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -
     if !queries.is_empty() && !queries.iter().any(picks_rows) {
         let varies =
             |slot: Slot| row.contains(&slot) && queries.iter().any(|query| is_volatile_output(query, slot - row.start));
-        let moved: Vec<_> = terms.extract_if(.., |term| term.is_steady(&varies)).collect();
+        let can_move = |term: &mut Expr| {
+            let mut slots = BTreeSet::new();
+            term.add_slots_read(&mut slots);
+            !slots.into_iter().any(varies)
+                && !(term.is_volatile() && (merges_rows || queries.iter().any(|query| query.distinct)))
+        };
+        let moved: Vec<_> = terms.extract_if(.., can_move).collect();
         queries.iter_mut().for_each(|query| add_terms(query, &moved, row));
     }
     conjunction(terms)
@@ -65,9 +73,11 @@ pub fn having_to_where(
     [conjunction(filter.into_iter().chain(moved).collect()), conjunction(terms)]
 }
 
-fn has_volatile_output(source: &Source) -> bool {
+/// Whether anything could tell for which rows the outputs are computed. Even a `STABLE` function may call one that writes.
+fn may_call_for_output(source: &Source) -> bool {
     let of_query = |query: &Select| {
-        (0..query.width).any(|index| is_volatile_output(query, index)) || has_volatile_output(&query.source)
+        (0..query.width).any(|index| is_volatile_output(query, index) || query.outputs[index].cost() > 0)
+            || may_call_for_output(&query.source)
     };
     match source {
         Source::Select(inner) => of_query(inner),

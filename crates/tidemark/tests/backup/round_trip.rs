@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use postgres::{Client, NoTls, SimpleQueryMessage};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -76,10 +77,13 @@ fn random_schemas_and_rows_come_back_as_they_were() {
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         let (old, mut maker) =
             (Cluster::start(TWO_SITES, ""), Maker { random: ChaCha8Rng::seed_from_u64(seed), tables: vec![] });
-        let mut accepted = 0;
+        let (mut at_a, mut at_b, mut accepted) = (connect(&old, "A"), connect(&old, "B"), 0);
         for step in 0..STEPS {
             let (site, statement) = maker.step();
-            let outcome = settled(&old, site, &format!("SET tidemark.request_id = 'step {step}'; {statement}"));
+            let outcome = settled(
+                if site == "A" { &mut at_a } else { &mut at_b },
+                &format!("SET tidemark.request_id = 'step {step}'; {statement}"),
+            );
             accepted += usize::from(outcome.is_ok());
         }
         let new = restored(&old, TWO_SITES);
@@ -112,7 +116,7 @@ fn rows_that_strain_a_limit_come_back() {
         "SELECT count(*), sum(length(note)) FROM indexed",
         DUMP,
     ] {
-        assert_eq!(settled(&new, "A", query).unwrap(), settled(&old, "A", query).unwrap());
+        assert_eq!(settled(&mut connect(&new, "A"), query).unwrap(), settled(&mut connect(&old, "A"), query).unwrap());
     }
 }
 
@@ -121,18 +125,19 @@ fn rows_that_strain_a_limit_come_back() {
 fn a_backup_from_the_first_release_restores() {
     let new = Cluster::start(TWO_SITES, "");
     new.run(&format!("restore {}", fixture("6632af8")));
-    let ask = |query: &str| settled(&new, "A", query).unwrap_or_else(|error| error[..5].to_owned());
+    let mut client = connect(&new, "A");
+    let mut ask = |query: &str| settled(&mut client, query).unwrap_or_else(|code| code);
     assert_eq!(ask("SELECT * FROM kinds WHERE port = 'A'"), KINDS);
     assert_eq!(ask("SELECT id, voyage, ref, fee, late FROM bookings WHERE port = 'A'"), "1|7|x|5|t\n2|8|y|5|t");
     assert_eq!(ask("SELECT free FROM pools"), "90");
-    assert_eq!(settled(&new, "B", "SELECT count(*) FROM all_bookings()").unwrap(), "1");
+    assert_eq!(settled(&mut connect(&new, "B"), "SELECT count(*) FROM all_bookings()").unwrap(), "1");
     assert_eq!(ask("SELECT book(3, 'x')"), "6");
     assert_eq!(ask("INSERT INTO bookings VALUES ('A', 4, 7, 'z') RETURNING fee, late, made IS NULL"), "5|t|f");
     assert_eq!(ask("INSERT INTO bookings VALUES ('A', 5, 8, 'w')"), "23514");
     assert_eq!(ask("SELECT orphan()"), "42P01");
     assert_eq!(ask("CREATE TABLE gone (port text PRIMARY KEY); SELECT orphan()"), "0");
     let as_desk = format!("postgresql://desk:secret@{}", new.dsn("A").split_once('@').unwrap().1);
-    eventually(|| postgres::Client::connect(&as_desk, postgres::NoTls).map(drop), Result::is_ok).unwrap();
+    eventually(|| Client::connect(&as_desk, NoTls).map(drop), Result::is_ok).unwrap();
 }
 
 const KINDS: &str = "A|t|-1|1.50|NaN|a\tb\\N|00000000-0000-0000-0000-000000000001|2027-01-04|2027-01-04 10:00:00+00|1 mon -2 days|\\x005c|{\"a\": 1}|{x,NULL}";
@@ -141,8 +146,10 @@ const KINDS: &str = "A|t|-1|1.50|NaN|a\tb\\N|00000000-0000-0000-0000-00000000000
 fn a_restore_that_cannot_make_something_loads_the_rest_and_fails() {
     let new = Cluster::start(ONE_SITE, "");
     new.check_fails(&format!("restore {}", fixture("6632af8-dropped-function")), "SET DEFAULT fee()");
-    assert_eq!(settled(&new, "A", "SELECT * FROM bookings, zones").unwrap(), "A|1|5|A");
-    assert!(settled(&new, "A", "INSERT INTO bookings VALUES ('A', -1, 1)").unwrap_err().starts_with("23514"));
+    assert_eq!(settled(&mut connect(&new, "A"), "SELECT * FROM bookings, zones").unwrap(), "A|1|5|A");
+    assert!(
+        settled(&mut connect(&new, "A"), "INSERT INTO bookings VALUES ('A', -1, 1)").unwrap_err().starts_with("23514")
+    );
 }
 
 fn fixture(name: &str) -> String {
@@ -163,22 +170,43 @@ fn require_same(old: &Cluster, new: &Cluster, sites: &[&str], tables: &[&str]) -
         ["SELECT fee()", "SELECT total()", "SELECT count(*) FROM rows_of()", "SELECT counted()"].map(String::from);
     let mut lines = 0;
     for site in sites {
-        assert_eq!(settled(new, site, DUMP).unwrap(), settled(old, site, DUMP).unwrap());
+        let (old, new) = (&mut connect(old, site), &mut connect(new, site));
+        assert_eq!(settled(new, DUMP).unwrap(), settled(old, DUMP).unwrap());
         for query in tables.iter().map(|table| format!("SELECT * FROM {table}")).chain(calls.clone()) {
-            let expected = settled(old, site, &query);
-            assert_eq!(settled(new, site, &query), expected, "{query}");
+            let expected = settled(old, &query);
+            assert_eq!(settled(new, &query), expected, "{query}");
             lines += expected.map_or(0, |rows| rows.lines().count());
         }
     }
     lines
 }
 
-/// The outcome at the present, once it is not a passing refusal.
-fn settled(cluster: &Cluster, site: &str, sql: &str) -> Result<String, String> {
+/// A connection whose reads are at the present.
+fn connect(cluster: &Cluster, site: &str) -> Client {
+    let mut client = None;
+    eventually(|| Client::connect(&cluster.dsn(site), NoTls).map(|connected| client = Some(connected)), Result::is_ok)
+        .unwrap();
+    let mut client = client.unwrap();
+    client.batch_execute("SET tidemark.max_lag = 0").unwrap();
+    client
+}
+
+/// The rows as `a|b` lines, or the SQLSTATE, once that is not a passing refusal.
+fn settled(client: &mut Client, sql: &str) -> Result<String, String> {
     let may_pass =
-        |error: &String| ["55T01", "55T02", "53T", "532", "57", "40"].iter().any(|class| error.starts_with(class));
-    let sql = format!("SET tidemark.max_lag = 0; {sql}");
-    eventually(|| cluster.try_sql(site, &sql), |answer| !answer.as_ref().is_err_and(may_pass))
+        |code: &String| ["55T01", "55T02", "53T", "532", "57", "40"].iter().any(|class| code.starts_with(class));
+    let line = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|at| row.get(at).unwrap_or("<null>")).collect::<Vec<_>>().join("|"))
+        }
+        _ => None,
+    };
+    let ask = || {
+        let messages =
+            client.simple_query(sql).map_err(|error| error.code().expect("the connection holds").code().to_owned())?;
+        Ok(messages.iter().filter_map(line).collect::<Vec<_>>().join("\n"))
+    };
+    eventually(ask, |answer| !answer.as_ref().is_err_and(may_pass))
 }
 
 /// Makes statements at random. Many are refused, which is of no concern here.
