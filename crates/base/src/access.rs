@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fragment, Mode, OwnerId, Placement, Position, SiteId, Span, TableId};
+use crate::{Fragment, Mode, OwnerId, Placement, Position, SiteId, Span, Summary, TableId};
 
 /// The reads and writes of one run. It sees its own writes.
 pub trait Access {
@@ -25,6 +25,23 @@ pub trait Access {
     /// The first rows of `span` in `direction`: at most `limit`, and fewer if they are large. Only the part of the span
     /// that was covered counts as read, so ask for no more than is needed, and use [`Page::advance`] to go on.
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop>;
+
+    /// As [`Self::get`], for a caller that uses no more of the row than `summary` keeps. It may be given only that, with a
+    /// `version` of zero. In return it need not wait for other sites' writes that leave the summary as it is.
+    fn get_summary(&mut self, key: &[u8], _summary: &Summary) -> Result<Option<Row>, Stop> {
+        self.get(key)
+    }
+
+    /// As [`Self::scan`], on the terms of [`Self::get_summary`].
+    fn scan_summaries(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        _summary: &Summary,
+    ) -> Result<Page<(Bytes, Row)>, Stop> {
+        self.scan(span, direction, limit)
+    }
 
     /// True only if `key` cannot have this `_version` here in the serial order, because it has had a higher one. This
     /// is no read: it never waits, and says false whenever it cannot tell at once.
@@ -89,6 +106,12 @@ pub trait Executor: Send + Sync {
     fn table_name(&self, fragment: Fragment, access: &mut dyn Access) -> String {
         let named = access.placement().layout_name(fragment.table.layout);
         named.map_or_else(|| format!("#{}", fragment.table.serial), str::to_owned)
+    }
+
+    /// A row's `value` with no more in it than `summary` keeps, in the same format. Two rows have the same summary if
+    /// this gives the same bytes for both. Keeping more is safe, and so is giving back a value that it cannot read.
+    fn summarize(&self, value: &Bytes, _summary: &Summary) -> Bytes {
+        value.clone()
     }
 }
 

@@ -10,6 +10,7 @@ mod names;
 mod placement;
 mod plan;
 mod position;
+mod summary;
 mod time;
 
 pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Page, Row, Stop, Verdict};
@@ -17,6 +18,7 @@ pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
 pub use names::{LayoutId, NodeId, OwnerId, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};
-pub use plan::{FencePolicy, Plan, Settings};
-pub use position::Position;
+pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
+pub use position::{Lane, Position};
+pub use summary::{Detail, Summary};
 pub use time::{Moment, Tick};

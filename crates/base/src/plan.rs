@@ -57,6 +57,17 @@ impl Plan {
         trips.max().unwrap_or_default()
     }
 
+    /// The longest time that a stream takes from `writer` straight to one of its holders.
+    pub fn longest_link_from(&self, writer: SiteId) -> Duration {
+        let links = self.placement.audience(writer).into_iter().map(|holder| self.round_trip(writer, holder) / 2);
+        links.max().unwrap_or_default()
+    }
+
+    /// The same for any writer.
+    pub fn longest_link(&self) -> Duration {
+        self.placement.sites().map(|writer| self.longest_link_from(writer)).max().unwrap_or_default()
+    }
+
     pub fn lag(&self, site: SiteId) -> Duration {
         self.lags[site.index()]
     }
@@ -68,12 +79,32 @@ pub struct Settings {
     /// Whether sites go on without an upstream site that has stalled.
     pub leave_behind: bool,
     pub fences: FencePolicy,
+    pub lanes: LanePolicy,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { leave_behind: true, fences: FencePolicy::default() }
+        Self { leave_behind: true, fences: FencePolicy::default(), lanes: LanePolicy::default() }
     }
+}
+
+impl Settings {
+    /// The policy in force. The literal form of the protocol has one lane. So has a network whose clocks wait for a
+    /// stalled site, since answers wait for the late clock.
+    pub fn lane_policy(&self) -> LanePolicy {
+        if self.leave_behind && self.fences == FencePolicy::Adaptive { self.lanes } else { LanePolicy::Off }
+    }
+}
+
+/// Whether sites have two lanes. Which tables are late, and with which summaries, is always learned from the traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LanePolicy {
+    /// Two lanes if that makes most writers wait much less.
+    #[default]
+    Auto,
+    On,
+    Off,
 }
 
 /// Which fences a site asks for, and when.

@@ -12,8 +12,20 @@ use crate::{SiteId, Tick};
 pub struct Position {
     pub tick: Tick,
     pub site: SiteId,
+    /// Its top bit is set in the late lane.
     pub counter: u32,
 }
+
+/// One of a site's two clocks, and the transactions that run by it. A site that has only one has the early lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Runs ahead of the present, so that its writes have reached their holders by the time that they take effect.
+    Early,
+    /// Runs at the present.
+    Late,
+}
+
+const LATE_BIT: u32 = 1 << 31;
 
 impl Position {
     pub const MIN: Self = Self::start_of(Tick(0), SiteId(0));
@@ -23,6 +35,21 @@ impl Position {
     /// Just before everything that `site` commits in `tick`.
     pub const fn start_of(tick: Tick, site: SiteId) -> Self {
         Self { tick, site, counter: 0 }
+    }
+
+    /// Just before everything that `site` commits in `tick` and `lane`.
+    pub const fn start_of_lane(tick: Tick, site: SiteId, lane: Lane) -> Self {
+        Self { tick, site, counter: if matches!(lane, Lane::Late) { LATE_BIT } else { 0 } }
+    }
+
+    pub fn lane(self) -> Lane {
+        if self.counter & LATE_BIT == 0 { Lane::Early } else { Lane::Late }
+    }
+
+    /// The next position in the same tick and lane.
+    pub fn next(self) -> Self {
+        assert!(self.counter | LATE_BIT != u32::MAX, "a clock moves before its counter runs out");
+        Self { counter: self.counter + 1, ..self }
     }
 
     /// After everything that any site commits in `tick`.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Stop};
+use tidemark_base::{Lane, Moment, Position, Stop};
 
 use crate::run::{Discipline, Overlay, Ran, ReadIndex, Run};
 use crate::site::Frontier;
@@ -39,8 +39,9 @@ pub(crate) struct LongJob {
     pub program: Bytes,
     pub view: Arc<View>,
     pub frontier: Frontier,
-    /// With the overlay, it has the site to itself and runs at the next position. Without, it runs optimistically.
+    /// With the overlay, it has the site to itself and runs at the next position of `lane`. Without, it runs optimistically.
     pub overlay: Option<Overlay>,
+    pub lane: Lane,
     pub deadline: Moment,
     pub is_cancelled: Arc<AtomicBool>,
 }
@@ -94,7 +95,10 @@ impl LongJob {
         let interrupted = || self.is_cancelled.load(Ordering::Relaxed) || clock() >= self.deadline;
         // No run is ten times quicker than its units say, so this only matters where the clock stands still.
         let units = (self.deadline.since(began).as_micros() as u64).saturating_mul(100);
-        let discipline = if self.overlay.is_some() { Discipline::Serial } else { Discipline::Optimistic };
+        let discipline = match self.overlay {
+            Some(_) => (Discipline::Serial, self.frontier.next_position(self.lane)),
+            None => (Discipline::Optimistic, Position::MAX),
+        };
         let budget = Budget { units, interrupted: &interrupted };
         let run = Run::new(&self.view, &self.frontier, self.overlay.as_ref(), discipline, began, budget);
         let mut ran = run.execute(&self.program)?;
@@ -111,7 +115,8 @@ impl WarmingJob {
     fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
         let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
         let warm = |(id, program): &(u64, Bytes)| {
-            Run::new(&self.view, &self.view.frontier, None, Discipline::Optimistic, now, budget).execute(program)?;
+            Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), now, budget)
+                .execute(program)?;
             Ok(*id)
         };
         self.programs.iter().map(warm).collect()
@@ -122,8 +127,9 @@ impl ProbeJob {
     fn run(self, clock: &dyn Fn() -> Moment) -> ProbeResult {
         let began = clock();
         let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
-        let ran = Run::new(&self.view, &self.view.frontier, None, Discipline::Optimistic, began, budget)
-            .execute(&self.program);
+        let ran =
+            Run::new(&self.view, &self.view.frontier, None, (Discipline::Optimistic, Position::MAX), began, budget)
+                .execute(&self.program);
         // A failure of this node's disk is not the request's fault.
         let is_long = ran.is_ok_and(|ran| ran.result == Err(Stop::OutOfTime));
         ProbeResult { ticket: self.ticket, took: clock().since(began), is_long }

@@ -58,7 +58,7 @@ mod tests {
                 lineage: Lineage(8),
                 items: Vec::new(),
                 through: StreamNumber(3),
-                mark: Tick(200),
+                marks: crate::stream::Marks::all(Tick(200)),
             },
             Event::Tidy(Tidy {
                 elapsed: seconds(1),
@@ -78,8 +78,8 @@ mod tests {
 
     #[test]
     fn the_bytes_of_a_log_entry_are_pinned() {
-        let pinned = "0107000701010902ac020300ac020001010900000000000000006b010501760005ac0200010601080003c8010801\
-                      000101000500643c00655a00";
+        let pinned = "0107000701010902ac020700ac020001010900000000000000006b010501760009ac0200010a01080003c801c8\
+                      01c8010c01000101000500643c00655a00";
         assert_eq!(hex(&entry()), pinned, "{ADVICE}");
     }
 
@@ -89,8 +89,9 @@ mod tests {
         let placement = Placement::new(PlacementSpec { sites, ..Default::default() });
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
-        let pinned = "010204ac020001010702000000000000000000000000010803c801000000000000000000000001000101010000\
-                      000001011a00000000000000000000ffff03ffffffff0f000000000000000100010100ac02000100000000000000";
+        let pinned = "010204ac02000100ab02ab02ab02000000000000010702000000000000000000000000000000000000010803c8\
+                      01c801c80100000000000000000000000000000001000101010000000001011e00000000000000000000ffff03\
+                      ffffffff0f000000000000000100010100ac02000100000000000000";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }
 

@@ -18,8 +18,8 @@ use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
 #[cfg(doc)]
 use crate::DiskError;
 use crate::{
-    AsideJob, AsideResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, Log, LogIndex, LogWrite, LostLog,
-    Message, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
+    AsideJob, AsideResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, LateTables, Log, LogIndex, LogWrite,
+    LostLog, Message, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
 };
 
 /// All that a node starts from.
@@ -50,6 +50,9 @@ pub enum Input {
     },
     /// The connection from a node was closed at its end. A hint that shortens a failover.
     Disconnected(NodeId),
+    /// Proposes to all sites that they write these tables in their late lanes. Only a leader acts on it, and a choice that
+    /// the sites make later from their traffic replaces it.
+    ChooseLanes(LateTables),
     /// Gets exactly one outcome, in [`Output::Answer`] or in [`Apply::outcomes`].
     Submit {
         ticket: Ticket,

@@ -11,12 +11,15 @@
 //! request, whose client notices nothing. One that holds the thread for half an election timeout is refused, with no effect.
 //! A probe cannot tell what a long transaction does later on, so one of those goes to a second leader but not to a third.
 
+mod answers;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Tick};
 
+use self::answers::Answers;
 use crate::aside::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
 use crate::message::{Forwarded, GatewayMessage};
@@ -34,8 +37,7 @@ pub(crate) struct Gateway {
     next_sequence: u64,
     /// The probes of held requests, with their results once they have finished.
     probes: BTreeMap<Ticket, Option<ProbeResult>>,
-    /// Committed schema changes, whose answers wait until they are in force at every site.
-    spreading: Vec<Spreading>,
+    answers: Answers,
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
     sweep_at: Moment,
@@ -81,30 +83,22 @@ struct Sent {
     answer_start: Vec<u8>,
 }
 
-struct Spreading {
-    ticket: Ticket,
-    outcome: Outcome,
-    position: Position,
-    /// From then on it waits only for this node's own readers to see it.
-    deadline: Moment,
-}
-
 impl Gateway {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
-            context,
             held: VecDeque::new(),
             sent: BTreeMap::new(),
             next_sequence: 0,
             probes: BTreeMap::new(),
-            spreading: Vec::new(),
+            answers: Answers::new(&context.tuning),
             resume_at: Moment(0),
             sweep_at: Moment(0),
+            context,
         }
     }
 
     pub fn open_count(&self) -> usize {
-        self.held.len() + self.sent.len()
+        self.held.len() + self.sent.len() + self.answers.len()
     }
 
     pub fn submit(&mut self, now: Moment, began: Tick, ticket: Ticket, request: Request) {
@@ -163,32 +157,26 @@ impl Gateway {
         }
     }
 
-    /// Returns the answer to give out now, if any.
-    pub fn conclude(
-        &mut self,
-        now: Moment,
-        sequence: u64,
-        outcome: &Outcome,
-        changes_schema: bool,
-    ) -> Option<(Ticket, Outcome)> {
-        let Sent { open: Open { ticket, .. }, mut answer_start, .. } = self.sent.remove(&sequence)?;
+    /// The log has the request's outcome. [`Self::take_answers`] gives it out.
+    pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, changes_schema: bool) {
+        let Some(Sent { open, mut answer_start, .. }) = self.sent.remove(&sequence) else { return };
         let mut outcome = outcome.clone();
-        let Outcome::Finished(finished) = &mut outcome else { return Some((ticket, outcome)) };
-        if !answer_start.is_empty() {
+        if let Outcome::Finished(finished) = &mut outcome
+            && !answer_start.is_empty()
+        {
             answer_start.extend_from_slice(&finished.answer);
             finished.answer = answer_start.into();
         }
-        if !changes_schema {
-            return Some((ticket, outcome));
-        }
-        let (position, deadline) = (finished.position, now + self.context.tuning.wait_max);
-        self.spreading.push(Spreading { ticket, outcome, position, deadline });
-        None
+        self.answers.push(now, open.ticket, outcome, changes_schema);
     }
 
-    pub fn note_spread(&mut self, through: Position, outcomes: &mut Vec<(Ticket, Outcome)>) {
-        let spread = self.spreading.extract_if(.., |change| change.position <= through);
-        outcomes.extend(spread.map(|change| (change.ticket, change.outcome)));
+    pub fn note_spread(&mut self, through: Position) {
+        self.answers.note_spread(through);
+    }
+
+    /// The outcomes to give out with a view whose present is `present`.
+    pub fn take_answers(&mut self, now: Moment, present: Position) -> Vec<(Ticket, Outcome)> {
+        self.answers.take_ready(now, present)
     }
 
     /// Answers what cannot go on, and returns what is to go to the leader.
@@ -305,9 +293,8 @@ impl Gateway {
             }
             true
         });
-        let may_answer = |change: &Spreading| change.position <= reach.published || reach.is_disk_blocked;
-        let overdue = self.spreading.extract_if(.., |change| now >= change.deadline && may_answer(change));
-        outputs.extend(overdue.map(|Spreading { ticket, outcome, .. }| Output::Answer { ticket, outcome }));
+        let overdue = self.answers.take_overdue(now, reach);
+        outputs.extend(overdue.into_iter().map(|(ticket, outcome)| Output::Answer { ticket, outcome }));
     }
 }
 

@@ -39,14 +39,14 @@ pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, Digest
 pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Version, Visit, WriteKind};
 pub use driver::{Apply, Input, Output, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
-pub use message::Message;
+pub use message::{LateTables, Message};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{ClockOffset, CopyStatus, FenceStatus, Status, StorageStatus, StreamStatus, TideStatus};
+pub use status::{ClockOffset, CopyStatus, FenceStatus, LaneStatus, Status, StorageStatus, StreamStatus, TideStatus};
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,

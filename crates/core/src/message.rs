@@ -1,9 +1,11 @@
 //! What nodes say to each other.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Moment, NodeId, Tick};
+use tidemark_base::{Fragment, Moment, NodeId, Position, Summary, TableId, Tick};
 use tidemark_consensus::{Envelope, Incarnation};
 
 use crate::compare::CompareMessage;
@@ -56,6 +58,7 @@ pub(crate) struct Ping {
     pub wall: Tick,
     pub acquaintance: Acquaintance,
     pub timetable: TimetableNews,
+    pub lanes: LaneChoice,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
     pub interest: Vec<Fragment>,
     /// Asks for pings in return, from a site that would not send any for its own sake.
@@ -71,6 +74,18 @@ pub(crate) struct Acquaintance {
     pub lineage: Option<Lineage>,
     /// Whether the receiver has ever confirmed part of the sender's stream.
     pub has_confirmed: bool,
+}
+
+/// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
+pub type LateTables = BTreeMap<TableId, Option<Summary>>;
+
+/// Which tables all sites should write in their late lanes. With none, they should have one lane. Sites pass on the
+/// newest that they know. While they disagree they are safe, but slow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LaneChoice {
+    /// When and where it was made.
+    pub made: Position,
+    pub late: Arc<LateTables>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -65,6 +65,20 @@ pub enum Mistake {
     WriteAfterPostponing,
     /// A leader reuses what a transaction read, although it was written again before the clock next moved.
     OverlookChanges,
+    /// A holder reads whole rows of a late fragment as far as their summary's mark.
+    ReadRowBySummaryMark,
+    /// A writer takes a deletion or an insert to leave a row's summary as it was.
+    ExistenceIsNoSummary,
+    /// A site's early lane reads rows that its late lane may still write.
+    EarlyLaneIgnoresLate,
+    /// A writer uses a late fragment before the start that a holder on a backedge has granted.
+    LateBeforeGrantedStart,
+    /// A writer narrows a summary without waiting for the old one's mark.
+    NarrowSummaryAtOnce,
+    /// The end of a reseed lifts the fences that the writer has announced, too.
+    ReseedDropsAnnouncedFences,
+    /// An early write is answered before the site's present has passed it.
+    AnswerBeforePresent,
     /// A reseed leaves out what its writer commits while it runs.
     ReseedSkipsStream,
     /// A reseed whose step ends between two versions of a row goes on with the next row.
@@ -135,7 +149,7 @@ pub(crate) fn misread(
     is_direct: bool,
     (mut packet, mut items): (Packet, Vec<Item>),
 ) -> (Packet, Vec<Item>) {
-    let is_open = |id| inbox.fences.iter().any(|fence| fence.id == id);
+    let is_open = |id| inbox.promises.fence(id).is_some();
     let lifts = |item: &Item| matches!(item, Item::Notice { notice: Notice::Lift(id), .. } if is_open(*id));
     match PLANTED.get() {
         Some(Mistake::SkipClockWait) => {
@@ -148,11 +162,11 @@ pub(crate) fn misread(
         Some(Mistake::ReadPastMarkOnBypass)
             if is_direct && !context.plan.relays(packet.writer, context.site).is_empty() =>
         {
-            packet.mark = packet.mark + context.tuning.heartbeat;
+            packet.marks.early = packet.marks.early + context.tuning.heartbeat;
         }
         Some(Mistake::LiftBeforeUpdate) if items.iter().any(lifts) => {
             items.retain(lifts);
-            (packet.through, packet.mark) = (inbox.received, inbox.mark);
+            (packet.through, packet.marks) = (inbox.received, inbox.promises.marks);
         }
         _ => {}
     }

@@ -53,6 +53,11 @@ impl NetworkTime {
         Tick(moment.0.wrapping_add(self.wall_offset))
     }
 
+    /// The time that early clocks go by, if they run `lead` ahead.
+    pub fn ahead_by(self, lead: Duration) -> Self {
+        Self { offset: self.offset.wrapping_add(lead.as_micros() as u64), ..self }
+    }
+
     /// The moment at which the time will be `tick`, or `now` if that has passed.
     pub fn when(self, now: Moment, tick: Tick) -> Moment {
         now + tick.since(self.at(now))

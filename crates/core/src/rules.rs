@@ -1,15 +1,18 @@
 //! The two rules that make every transaction serializable. They are pure functions, and know no policy: nothing here
-//! decides when a clock moves, which fences are asked for, or who waits.
+//! decides when a clock moves, which table is in which lane, which fences are asked for, or who waits.
 //!
 //! Every transaction has a position, and position order is the serial order. So it is enough that a read at position
 //! `p` sees exactly the writes below `p`. A site that holds a copy learns that it has all of those in one of two ways.
 //!
 //! - A **mark** is the writer's promise to commit nothing more at or before some tick. It travels in the writer's
 //!   stream, behind every update that it covers.
-//! - A **fence** is the holder's promise not to read some keys from a position on, until the writer lifts it. The lift
-//!   travels behind the updates too. A writer that sends a holder no marks may write only behind such a fence.
+//! - A **fence** keeps the holder from reading some keys from a position on, until the writer lifts it. The lift travels
+//!   behind the updates too. A writer may write below its mark, or where it has no mark, only behind such a fence.
 //!
-//! # Example
+//! A fence must start above all that its holder may have read. If it starts above the writer's mark, that is known, so
+//! the writer just *announces* it. Where there is no mark, the writer must *ask*, and the holder *grants* a start.
+//!
+//! # Example: a backedge
 //!
 //! Sites A and B copy each other's rows, and A comes first in the order. So B goes by A's marks, and A by B's fences.
 //!
@@ -25,13 +28,44 @@
 //! ```
 //!
 //! A never read `b` above tick 20 before B's write had come, and B never wrote it below tick 20.
+//!
+//! # Example: a summary
+//!
+//! A writer with two lanes has three [`Marks`], and its [`Promises`] say which of them goes for which read. Here B's
+//! `sailings` are in its late lane, with a summary that tells only whether `free > 0`.
+//!
+//! ```text
+//! tick   at A                                     at B
+//! 100                                             takes free from 2 to 1; sends late mark 100, summary mark 190
+//! 170    has those marks: may ask whether free > 0
+//!        at tick 170, but read free only at 100
+//! 171                                             wants to take free to 0. Its summary mark is 260 by now, so it
+//!                                                 announces a fence that starts at 261, and waits
+//! 261    may not ask about that row any more      writes free = 0, then lifts the fence
+//! 330    has the update and the lift
+//! ```
+//!
+//! Any write that A lacks when it asks leaves the summary as it was, so A gets the answer that it would have got with it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Keys, Position, SiteId, Span, Tick};
+use tidemark_base::{Fragment, Keys, Lane, LayoutId, Position, SiteId, Span, Summary, Tick};
 
-use crate::stream::{FenceId, Sites};
+use crate::stream::{FenceId, FenceKind, LateFragment, Marks, Sites};
+
+/// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
+/// holds it to that, and its early lane reads by it as if the late lane were another writer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Promises {
+    pub marks: Marks,
+    /// The fragments that it writes in its late lane. All others are early.
+    pub late: Arc<BTreeMap<Fragment, LateFragment>>,
+    /// The fences that are not lifted. Among a site's own promises, only those that it has announced.
+    pub fences: Arc<Vec<Fence>>,
+}
 
 /// A fence as its holder knows it: from `start` on, the holder will not read `spans` until the writer lifts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,11 +73,10 @@ pub(crate) struct Fence {
     pub id: FenceId,
     pub start: Position,
     pub spans: Arc<[Span]>,
-    /// Whether the writer means to postpone it again and again. The rules do not look at this.
-    pub is_standing: bool,
+    pub kind: FenceKind,
 }
 
-/// A fence as its writer knows it.
+/// A fence that a writer has asked for, as the writer knows it.
 pub(crate) struct HeldFence {
     pub spans: Arc<[Span]>,
     /// The holders that were asked for it.
@@ -54,46 +87,113 @@ pub(crate) struct HeldFence {
     pub start: Position,
 }
 
+/// What one read covered, whether or not rows exist there, and how much of each row it used.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Read<'a> {
+    pub keys: Keys<'a>,
+    /// `None` for the whole rows.
+    pub summary: Option<&'a Summary>,
+}
+
+/// What one transaction writes to one fragment.
+pub(crate) struct Written<'a> {
+    pub fragment: Fragment,
+    /// The holders on a backedge.
+    pub eager_peers: &'a [SiteId],
+    /// Of a late fragment, the keys whose summary changes. Of an early one, all the keys; they may be left out if the
+    /// transaction is early too and there are no eager peers.
+    pub keys: &'a [Bytes],
+    /// For a large update, a range that has all of those.
+    pub range: Option<&'a Span>,
+}
+
 /// What keeps a copy from being complete at some position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Obstacle {
     /// The newest earlier position that this obstacle allows.
     pub through: Position,
-    /// The fence in the way, or `None` if it is the writer's mark.
+    /// The fence in the way, or `None` if it is one of the writer's marks.
     pub fence: Option<FenceId>,
+    /// The writer's lane that must move on for it to clear.
+    pub lane: Lane,
 }
 
 /// Proof that the write rule holds at a position. Only [`write_rule`] makes one, and a commit needs one.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Covered(Position);
 
-impl Covered {
-    pub fn position(&self) -> Position {
-        self.0
-    }
-}
-
-/// **The read rule**, for one writer of `keys`. Returns `None` if all that it writes to them below `at` has arrived, and
-/// otherwise the lowest obstacle. `mark` is `None` for a writer that is bound by fences alone.
-pub(crate) fn read_rule(mark: Option<Tick>, fences: &[Fence], keys: Keys, at: Position) -> Option<Obstacle> {
-    let by_mark = mark.map(|mark| Obstacle { through: Position::end_of(mark), fence: None });
+/// **The read rule**, for one writer of the rows. Returns `None` if every write of its below `at` that could change what
+/// `read` finds has arrived, and otherwise the lowest obstacle. `is_lazy` is false if the writer is on a backedge.
+pub(crate) fn read_rule(promises: &Promises, is_lazy: bool, read: Read, at: Position) -> Option<Obstacle> {
+    let mark = promises.mark_for(read.keys.fragment(), is_lazy, read.summary);
+    let by_mark = mark.map(|(mark, lane)| Obstacle { through: Position::end_of(mark), fence: None, lane });
     // A fence starts just before its writer's first commit in a tick, so a read at the start itself is safe.
-    let in_the_way = |fence: &&Fence| fence.start < at && fence.spans.iter().any(|span| keys.overlaps(span));
-    let by_fences = fences.iter().filter(in_the_way).map(|it| Obstacle { through: it.start, fence: Some(it.id) });
+    let in_the_way = |fence: &&Fence| fence.start < at && fence.spans.iter().any(|span| read.keys.overlaps(span));
+    let fences = promises.fences.iter().filter(in_the_way);
+    let by_fences =
+        fences.map(|fence| Obstacle { through: fence.start, fence: Some(fence.id), lane: fence.kind.lane() });
     by_mark.into_iter().chain(by_fences).filter(|obstacle| obstacle.through < at).min_by_key(|it| it.through)
 }
 
-/// **The write rule.** Each key or range, given with the holders that get no marks for it, must be behind a fence that all of
-/// those have granted, and that starts no later than `at`.
+/// **The write rule**: at each holder, the site's other lane included, a write at `at` must be above the mark that the
+/// holder goes by, or else behind a fence that has started. `own` is what the site has promised, and `granted` are fences
+/// that it has asked for and not lifted.
 pub(crate) fn write_rule<'a>(
-    writes: impl IntoIterator<Item = (Keys<'a>, &'a [SiteId])>,
-    fences: &[&HeldFence],
+    own: &Promises,
+    granted: &[&HeldFence],
+    writes: impl IntoIterator<Item = Written<'a>>,
     at: Position,
 ) -> Option<Covered> {
-    let is_covered = |(keys, eager_peers): (Keys, &[SiteId])| {
-        eager_peers.is_empty() || fences.iter().any(|fence| fence.is_usable(at) && fence.covers(keys, eager_peers))
+    let is_allowed = |Written { fragment, eager_peers, keys, range }: Written| {
+        let keys = || keys.iter().map(|key| Keys::One(key)).chain(range.map(|it| Keys::Span(&it.start, &it.end)));
+        let is_behind_announced = || keys().all(|keys| own.is_fenced(keys, at));
+        if let Some(late) = own.late.get(&fragment) {
+            let has_begun = at.lane() == Lane::Late && late.missing.is_empty() && at.tick >= late.from;
+            return has_begun && (at.tick > own.marks.summary || is_behind_announced());
+        }
+        // A request id is looked up at the newest position whatever the lane, and no other site holds it.
+        let is_above_mark = at.tick > own.marks.early || fragment.table.layout == LayoutId::REQUESTS;
+        let is_granted = |keys| granted.iter().any(|it| it.is_usable(at) && it.covers(keys, eager_peers));
+        (is_above_mark || is_behind_announced()) && (eager_peers.is_empty() || keys().all(is_granted))
     };
-    writes.into_iter().all(is_covered).then_some(Covered(at))
+    writes.into_iter().all(is_allowed).then_some(Covered(at))
+}
+
+impl Promises {
+    /// The mark that a read of `fragment` goes by, if any, and the lane that moves it.
+    pub fn mark_for(&self, fragment: Fragment, is_lazy: bool, needed: Option<&Summary>) -> Option<(Tick, Lane)> {
+        let Some(late) = self.late.get(&fragment) else { return is_lazy.then_some((self.marks.early, Lane::Early)) };
+        let is_summarized = late.summary.as_ref().zip(needed).is_some_and(|(kept, needed)| kept.covers(needed));
+        #[cfg(debug_assertions)]
+        let is_summarized =
+            is_summarized || late.summary.is_some() && crate::Mistake::ReadRowBySummaryMark.is_planted();
+        let mark = if is_summarized { self.marks.summary } else { self.marks.late };
+        Some((mark.max(late.from.previous()), Lane::Late))
+    }
+
+    /// Every position at which these promises now stop some read. Whatever is still to come is after the lowest.
+    /// `is_lazy` says whether any fragment of the writer's comes by a lazy edge.
+    pub fn stops(&self, is_lazy: bool) -> impl Iterator<Item = Position> {
+        let of_late =
+            |late: &LateFragment| [self.marks.late, self.marks.summary].map(|it| it.max(late.from.previous()));
+        let marks = self.late.values().flat_map(of_late).chain(is_lazy.then_some(self.marks.early));
+        marks.map(Position::end_of).chain(self.fences.iter().map(|fence| fence.start))
+    }
+
+    /// Only those that bear on the fragments for which `is_held` holds.
+    pub fn concerning(&self, is_held: impl Fn(Fragment) -> bool) -> Self {
+        let late = self.late.iter().filter(|(fragment, _)| is_held(**fragment)).map(|(&it, late)| (it, late.clone()));
+        let fences = self.fences.iter().filter(|fence| fence.spans.iter().any(|span| is_held(span.fragment())));
+        Self { marks: self.marks, late: Arc::new(late.collect()), fences: Arc::new(fences.cloned().collect()) }
+    }
+
+    pub fn fence(&self, id: FenceId) -> Option<&Fence> {
+        self.fences.iter().find(|fence| fence.id == id)
+    }
+
+    fn is_fenced(&self, keys: Keys, at: Position) -> bool {
+        self.fences.iter().any(|fence| fence.start <= at && fence.spans.iter().any(|span| keys.is_within(span)))
+    }
 }
 
 impl HeldFence {
@@ -106,46 +206,97 @@ impl HeldFence {
     }
 }
 
+impl Covered {
+    pub fn position(&self) -> Position {
+        self.0
+    }
+}
+
+impl<'a> Read<'a> {
+    pub fn whole(keys: Keys<'a>) -> Self {
+        Self { keys, summary: None }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use tidemark_base::{Detail, OwnerId, TableId};
+
     use super::*;
     use crate::Term;
 
     const A: SiteId = SiteId(0);
     const B: SiteId = SiteId(1);
     const ID: FenceId = FenceId { term: Term(1), serial: 0 };
+    const ROWS: Fragment = Fragment { table: TableId { layout: LayoutId::PRIVATE, serial: 1 }, owner: OwnerId(1) };
 
-    fn at(tick: u64, site: SiteId) -> Position {
-        Position { counter: 1, ..Position::start_of(Tick(tick), site) }
+    fn at(tick: u64, site: SiteId, lane: Lane) -> Position {
+        Position::start_of_lane(Tick(tick), site, lane).next()
     }
 
     fn fence_on_b_from(tick: u64) -> Fence {
-        let start = Position::start_of(Tick(tick), B);
-        Fence { id: ID, start, spans: [Span::prefix(b"b")].into(), is_standing: false }
+        let (start, spans) = (Position::start_of(Tick(tick), B), [Span::prefix(&ROWS.key(b"b"))].into());
+        Fence { id: ID, start, spans, kind: FenceKind::Early }
+    }
+
+    fn one_lane(mark: u64, fences: &[Fence]) -> Promises {
+        Promises { marks: Marks::all(Tick(mark)), fences: Arc::new(fences.to_vec()), ..Promises::default() }
+    }
+
+    fn room_of(most: i64) -> Summary {
+        Summary::from_iter([(0, Detail::Clamped { low: 0, high: most })])
+    }
+
+    /// Late mark 100, summary mark 190 and early mark 300. `ROWS` has been late since tick 50.
+    fn two_lanes(fences: &[Fence]) -> Promises {
+        let late = LateFragment { id: ID, from: Tick(50), missing: Sites::new(), summary: Some(room_of(1)) };
+        let marks = Marks { late: Tick(100), summary: Tick(190), early: Tick(300) };
+        Promises { marks, late: Arc::new([(ROWS, late)].into()), fences: Arc::new(fences.to_vec()) }
+    }
+
+    fn stop(promises: &Promises, is_lazy: bool, summary: Option<&Summary>, tick: u64) -> Option<Obstacle> {
+        read_rule(promises, is_lazy, Read { keys: Keys::One(&ROWS.key(b"b")), summary }, at(tick, A, Lane::Late))
+    }
+
+    fn may_write(own: &Promises, granted: &[&HeldFence], eager_peers: &[SiteId], key: &[&[u8]], at: Position) -> bool {
+        let keys: Vec<_> = key.iter().map(|key| ROWS.key(key)).collect();
+        write_rule(own, granted, [Written { fragment: ROWS, eager_peers, keys: &keys, range: None }], at)
+            == Some(Covered(at))
     }
 
     #[test]
     fn a_mark_allows_reads_through_its_tick_and_no_further() {
-        let read = |tick| read_rule(Some(Tick(10)), &[], Keys::One(b"a"), at(tick, B));
-        assert_eq!(read(10), None);
-        assert_eq!(read(11), Some(Obstacle { through: Position::end_of(Tick(10)), fence: None }));
+        let through = |is_lazy, tick| stop(&one_lane(10, &[]), is_lazy, None, tick).map(|it| it.through);
+        assert_eq!([through(true, 10), through(true, 11)], [None, Some(Position::end_of(Tick(10)))]);
+        assert_eq!(through(false, 11), None, "a backedge has no mark");
     }
 
     #[test]
     fn a_fence_stops_only_reads_that_overlap_it_and_are_above_its_start() {
-        let fences = [fence_on_b_from(20)];
-        let is_stopped = |keys, tick| read_rule(None, &fences, keys, at(tick, A)).is_some();
-        assert!(is_stopped(Keys::One(b"b"), 21));
-        assert!(is_stopped(Keys::Span(b"a", b"c"), 21), "a range overlaps it whether or not the row exists");
-        assert!(!is_stopped(Keys::One(b"b"), 20), "A comes before B within a tick");
-        assert!(!is_stopped(Keys::One(b"c"), 21) && !is_stopped(Keys::Span(b"a", b"b"), 21));
+        let (promises, [a, b, c]) = (one_lane(0, &[fence_on_b_from(20)]), [b"a", b"b", b"c"].map(|key| ROWS.key(key)));
+        let is_stopped =
+            |keys, tick| read_rule(&promises, false, Read::whole(keys), at(tick, A, Lane::Early)).is_some();
+        assert!(is_stopped(Keys::One(&b), 21));
+        assert!(is_stopped(Keys::Span(&a, &c), 21), "a range overlaps it whether or not the row exists");
+        assert!(!is_stopped(Keys::One(&b), 20), "A comes before B within a tick");
+        assert!(!is_stopped(Keys::One(&c), 21) && !is_stopped(Keys::Span(&a, &b), 21));
     }
 
     #[test]
     fn the_lowest_obstacle_is_reported() {
-        let fences = [fence_on_b_from(20)];
-        let obstacle = |mark| read_rule(Some(Tick(mark)), &fences, Keys::One(b"b"), at(30, A)).unwrap().fence;
+        let obstacle = |mark| stop(&one_lane(mark, &[fence_on_b_from(20)]), true, None, 30).unwrap().fence;
         assert_eq!([obstacle(15), obstacle(25)], [None, Some(ID)]);
+    }
+
+    #[test]
+    fn a_late_fragment_goes_by_the_summary_mark_only_for_reads_that_its_summary_covers() {
+        for is_lazy in [false, true] {
+            let through = |summary, tick| stop(&two_lanes(&[]), is_lazy, summary, tick).map(|it| it.through.tick.0);
+            let (any_room, room_for_two) = (room_of(1), room_of(2));
+            assert_eq!([through(Some(&any_room), 190), through(Some(&any_room), 191)], [None, Some(190)]);
+            assert_eq!([through(Some(&room_for_two), 150), through(None, 150)], [Some(100); 2]);
+            assert!(stop(&two_lanes(&[fence_on_b_from(140)]), is_lazy, Some(&any_room), 150).is_some());
+        }
     }
 
     #[test]
@@ -154,13 +305,45 @@ mod tests {
         let granted = HeldFence { spans, peers: [A][..].into(), missing: Sites::new(), start };
         let asked = HeldFence { spans: granted.spans.clone(), peers: [A][..].into(), missing: [A][..].into(), start };
         let may_write = |key: &[u8], peers: &[SiteId], fence, tick| {
-            write_rule([(Keys::One(key), peers)], &[fence], at(tick, B)) == Some(Covered(at(tick, B)))
+            may_write(&one_lane(tick - 1, &[]), &[fence], peers, &[key], at(tick, B, Lane::Early))
         };
         assert!(may_write(b"b", &[A], &granted, 20));
-        assert!(may_write(b"c", &[], &asked, 0), "a lazy write needs no fence");
+        assert!(may_write(b"c", &[], &asked, 1), "a lazy write needs no fence");
         assert!(!may_write(b"b", &[A], &asked, 20));
         assert!(!may_write(b"b", &[A], &granted, 19));
         assert!(!may_write(b"c", &[A], &granted, 20));
         assert!(!may_write(b"b", &[A, SiteId(2)], &granted, 20));
+    }
+
+    #[test]
+    fn a_late_write_needs_a_fence_only_if_it_changes_a_summary() {
+        let (now, fenced) = (at(101, B, Lane::Late), two_lanes(&[fence_on_b_from(101)]));
+        assert!(may_write(&two_lanes(&[]), &[], &[A], &[], now));
+        assert!(!may_write(&two_lanes(&[]), &[], &[A], &[b"b"], now));
+        assert!(may_write(&fenced, &[], &[A], &[b"b"], now) && !may_write(&fenced, &[], &[A], &[b"b", b"c"], now));
+        assert!(!may_write(&two_lanes(&[fence_on_b_from(102)]), &[], &[A], &[b"b"], now));
+        assert!(!may_write(&two_lanes(&[]), &[], &[A], &[], at(301, B, Lane::Early)), "it is not the early lane's");
+    }
+
+    #[test]
+    fn a_fragment_is_written_late_only_from_where_every_holder_expects_that() {
+        let with = |change: fn(&mut LateFragment)| {
+            let mut own = two_lanes(&[]);
+            Arc::make_mut(&mut own.late).values_mut().for_each(change);
+            may_write(&own, &[], &[A], &[], at(101, B, Lane::Late))
+        };
+        assert!(with(|late| late.from = Tick(101)));
+        assert!(!with(|late| late.from = Tick(102)) && !with(|late| late.missing.push(A)));
+    }
+
+    #[test]
+    fn a_late_write_to_an_early_row_needs_an_announced_fence_and_its_eager_peers_grants_too() {
+        let (now, fence) = (at(101, B, Lane::Late), fence_on_b_from(101));
+        let granted =
+            HeldFence { spans: fence.spans.clone(), peers: [A][..].into(), missing: Sites::new(), start: now };
+        let (bare, fenced) = (one_lane(300, &[]), one_lane(300, &[fence]));
+        assert!(may_write(&fenced, &[], &[], &[b"b"], now) && may_write(&fenced, &[&granted], &[A], &[b"b"], now));
+        assert!(!may_write(&bare, &[], &[], &[b"b"], now) && !may_write(&bare, &[&granted], &[A], &[b"b"], now));
+        assert!(!may_write(&fenced, &[], &[A], &[b"b"], now));
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
 
+use crate::stream::FenceKind;
 use crate::{ComparisonStatus, Role, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +53,27 @@ pub struct Status {
     /// Refused since it took office, because it could not have run them in time.
     pub transactions_shed: u64,
     pub tides: TideStatus,
+    pub lanes: LaneStatus,
+}
+
+/// How the site uses its lanes. The counts are of commits since the leader took office.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaneStatus {
+    pub has_late_lane: bool,
+    /// How far ahead of the time the early clocks at the top of the order run.
+    pub lead_ms: u64,
+    /// The tables that it writes in its late lane, by id, each with whether it promises a summary.
+    pub late_tables: Vec<(TableId, bool)>,
+    /// Commits that waited for no other site, and whose answers did not wait for the present.
+    pub local_commits: u64,
+    /// Commits in the early lane, while there was a late one.
+    pub early_commits: u64,
+    /// Commits in the late lane that waited for a fence of their own to start.
+    pub fenced_commits: u64,
+    /// All other commits: they waited for another site.
+    pub waiting_commits: u64,
+    /// Commits, among those that waited, for which the late clock stood still.
+    pub turns_taken: u64,
 }
 
 /// How a node's own disk is doing.
@@ -128,7 +150,8 @@ impl View {
         let describe = |(layout, owner, holding): (_, _, &Holding)| {
             // One layout's tables differ only in their fences, so the oldest of its writers' stands for all.
             let is_here = |span: &Span| span.fragment().table.layout == layout && span.fragment().owner == owner;
-            let fences = placement.writers(owner).iter().flat_map(|&writer| self.frontier.inbox(writer).fences.iter());
+            let fences =
+                placement.writers(owner).iter().flat_map(|&writer| self.frontier.inbox(writer).promises.fences.iter());
             let fenced = fences.flat_map(|fence| fence.spans.iter().filter(|span| is_here(span)).map(Span::fragment));
             let fragments =
                 fenced.chain([Fragment { table: TableId { layout, serial: 0 }, owner }]).collect::<BTreeSet<_>>();
@@ -145,11 +168,11 @@ impl View {
 
     pub(crate) fn fences(&self, now: Moment) -> Vec<FenceStatus> {
         let of_writer = |writer| {
-            self.frontier.inbox(writer).fences.iter().map(move |fence| FenceStatus {
+            self.frontier.inbox(writer).promises.fences.iter().map(move |fence| FenceStatus {
                 writer: self.context.name(writer).to_owned(),
                 spans: fence.spans.len(),
                 age_ms: self.time.at(now).since(fence.start.tick).as_millis() as u64,
-                standing: fence.is_standing,
+                standing: fence.kind == FenceKind::Standing,
             })
         };
         self.frontier.inboxes.fencing().flat_map(of_writer).collect()

@@ -1,4 +1,5 @@
-//! A site's stream: its committed updates in position order, with its dealings in fences among them.
+//! A site's stream: its committed updates, in position order within each lane, and among them its notices about
+//! fences and lanes.
 //!
 //! Each log entry that has something to tell other sites makes one numbered [`Record`]. Only the writer keeps the
 //! stream. A holder takes a [`Packet`] only if it follows on from what the holder has, so any route is safe, and so is
@@ -9,9 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick};
+use tidemark_base::{
+    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Summary, Tick,
+};
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
+use crate::rules::Promises;
 use crate::site::FeedEnd;
 use crate::{Term, Version};
 
@@ -36,8 +40,33 @@ impl Lineage {
 pub(crate) struct Record {
     pub number: StreamNumber,
     pub items: Vec<Item>,
-    /// The writer commits nothing after this record at or before this tick.
-    pub mark: Tick,
+    /// They bind all that the writer commits after this record.
+    pub marks: Marks,
+}
+
+/// A writer's marks. They never go back, and none is above the next: `late <= summary <= early`. With one lane, all three
+/// are the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// It commits nothing more at or before this tick.
+    pub late: Tick,
+    /// It changes no summary of a late fragment at or before this tick, except behind a fence.
+    pub summary: Tick,
+    /// It writes no early fragment at or before this tick, except behind a fence.
+    pub early: Tick,
+}
+
+/// The terms on which a writer writes a fragment in its late lane. Every holder then goes by the late and summary marks
+/// for it, on a backedge too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LateFragment {
+    /// Names one stay in the late lane, in the holders' grants.
+    pub id: FenceId,
+    /// The writer does not write it before this tick.
+    pub from: Tick,
+    /// The holders on a backedge that have yet to grant a start. Nor does it write it before they all have.
+    pub missing: Sites,
+    pub summary: Option<Summary>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,9 +115,15 @@ pub(crate) enum Notice {
         fence: FenceId,
         spans: Arc<[Span]>,
         wanted: Tick,
-        is_standing: bool,
+        kind: FenceKind,
     },
-    /// The answer, in the holder's own stream.
+    /// Tells of a fence that needs no grant, because it starts above the writer's marks. No holder may move its start.
+    Announce {
+        fence: FenceId,
+        spans: Arc<[Span]>,
+        start: Tick,
+    },
+    /// The answer to `Ask` or `MoveToLate`, in the holder's own stream.
     Grant {
         fence: FenceId,
         start: Position,
@@ -101,6 +136,23 @@ pub(crate) enum Notice {
     Lift(FenceId),
     /// A new leader lifts all of its predecessors' fences.
     LiftAll,
+    /// Also changes the terms of a fragment that is late already.
+    MoveToLate {
+        fragment: Fragment,
+        late: LateFragment,
+    },
+    MoveToEarly(Fragment),
+}
+
+/// What a fence is for. It tells a holder how to wait, and does not bear on safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FenceKind {
+    /// For one transaction in the early lane.
+    Early,
+    /// For all of a fragment's writers in the early lane. It is postponed again and again.
+    Standing,
+    /// For transactions in the late lane.
+    Late,
 }
 
 /// Unique among one writer's fences, across failovers too.
@@ -120,7 +172,7 @@ pub(crate) struct Packet {
     pub destinations: Vec<Destination>,
     pub records: Vec<Record>,
     pub through: StreamNumber,
-    pub mark: Tick,
+    pub marks: Marks,
     /// The writer's next tide. Only a hint.
     pub tide: Tick,
 }
@@ -155,12 +207,48 @@ pub(crate) struct ReseedProgress {
 pub(crate) struct ReseedEnd {
     /// The reseed stands in for the stream up to this number.
     pub through: StreamNumber,
-    /// The writer's position there.
+    /// The writer's present there, and the position of its early lane.
     pub position: Position,
+    pub early_position: Position,
+    /// What it had promised this holder there.
+    pub promises: Promises,
     /// The writer may have collected versions that a read before this position would need.
     pub exact_from: Position,
     /// Where the writer's change feeds stood there.
-    pub feeds: Vec<(Fragment, FeedEnd)>,
+    pub feeds: Vec<(Fragment, Lane, FeedEnd)>,
+}
+
+impl Marks {
+    pub fn all(mark: Tick) -> Self {
+        Self { late: mark, summary: mark, early: mark }
+    }
+
+    pub fn raised_to(self, other: Self) -> Self {
+        let Self { late, summary, early } = other;
+        Self { late: self.late.max(late), summary: self.summary.max(summary), early: self.early.max(early) }
+    }
+
+    /// The tick at or before which the writer commits nothing more in `lane`.
+    pub fn of_lane(self, lane: Lane) -> Tick {
+        if lane == Lane::Late { self.late } else { self.early }
+    }
+}
+
+impl LateFragment {
+    /// The last tick at which the writer must not write if it changes these terms to `new`. Holders may have read the old
+    /// summary as far as its mark, and a narrower one would no longer protect them.
+    pub fn binds_through(&self, new: &Self, marks: Marks) -> Tick {
+        let is_kept = self.summary.as_ref().is_none_or(|old| new.summary.as_ref().is_some_and(|new| new.covers(old)));
+        #[cfg(debug_assertions)]
+        let is_kept = is_kept || crate::Mistake::NarrowSummaryAtOnce.is_planted();
+        if is_kept { self.from.previous() } else { self.from.previous().max(marks.summary) }
+    }
+}
+
+impl FenceKind {
+    pub fn lane(self) -> Lane {
+        if self == Self::Late { Lane::Late } else { Lane::Early }
+    }
 }
 
 impl Write {
@@ -208,7 +296,7 @@ impl Item {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Update(update) => update.bytes(),
-            Self::Notice { notice: Notice::Ask { spans, .. }, .. } => {
+            Self::Notice { notice: Notice::Ask { spans, .. } | Notice::Announce { spans, .. }, .. } => {
                 64 + spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
             }
             Self::Notice { .. } => 64,
@@ -221,10 +309,13 @@ impl Item {
     fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         match self {
             Self::Update(update) => update.is_from(writer, placement),
-            Self::Notice { notice: Notice::Ask { spans, .. }, .. } => {
+            Self::Notice { notice: Notice::Ask { spans, .. } | Notice::Announce { spans, .. }, .. } => {
                 spans.iter().all(|span| is_writable(&span.start, writer, placement))
             }
             Self::Piece { piece, .. } => may_be_staged(piece.fragment(), writer, placement),
+            Self::Notice { notice: Notice::MoveToLate { fragment, .. }, .. } => {
+                may_be_late(*fragment, writer, placement)
+            }
             Self::Notice { .. } | Self::Discard { .. } => true,
         }
     }
@@ -266,15 +357,21 @@ impl Update {
 impl ReseedChunk {
     /// Whether `writer` could have sent this.
     pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+        let is_possible = |promises: &Promises| {
+            let mut spans = promises.fences.iter().flat_map(|fence| fence.spans.iter());
+            spans.all(|span| is_writable(&span.start, writer, placement))
+                && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
+        };
         self.items.iter().all(|item| item.is_from(writer, placement))
-            && self.end.iter().flat_map(|end| &end.feeds).all(|(_, end)| end.count <= COUNT_MAX)
+            && self.end.iter().all(|end| is_possible(&end.promises))
+            && self.end.iter().flat_map(|end| &end.feeds).all(|(.., end)| end.count <= COUNT_MAX)
     }
 }
 
 impl Record {
     pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
         let items: Vec<_> = self.items.iter().filter_map(|item| item.part_for(sites, placement)).collect();
-        (!items.is_empty()).then_some(Self { number: self.number, items, mark: self.mark })
+        (!items.is_empty()).then_some(Self { number: self.number, items, marks: self.marks })
     }
 
     pub fn bytes(&self) -> usize {
@@ -298,6 +395,11 @@ impl Packet {
     }
 }
 
+/// Whether `writer` may move `fragment` to its late lane: it must be a user's table that `writer` writes.
+pub(crate) fn may_be_late(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
+    fragment.table.layout >= LayoutId::PRIVATE && is_writable(&fragment.prefix(), writer, placement)
+}
+
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
     key.len() >= Fragment::BYTES && placement.holding(writer, Fragment::of(key)).is_some_and(|held| held.is_writable())
 }
@@ -318,12 +420,20 @@ mod tests {
         let is_taken = |number, count| {
             let key = Fragment::SCHEMA.key(b"t");
             let writes = vec![Write { key, operation: Operation::Delete, number, value: Bytes::new() }];
-            let (position, feeds) = (Position::MIN, vec![(Fragment::SCHEMA, FeedEnd { count, ..FeedEnd::default() })]);
+            let (position, feeds) =
+                (Position::MIN, vec![(Fragment::SCHEMA, Lane::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
                 lineage: Lineage(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
-                end: Some(ReseedEnd { through: StreamNumber(1), position, exact_from: position, feeds }),
+                end: Some(ReseedEnd {
+                    through: StreamNumber(1),
+                    position,
+                    early_position: position,
+                    promises: Promises::default(),
+                    exact_from: position,
+                    feeds,
+                }),
             };
             chunk.is_from(SiteId(0), &placement)
         };
@@ -349,7 +459,7 @@ mod tests {
                 destinations: holders.iter().map(|&site| Destination { site, after: None }).collect(),
                 records: Vec::new(),
                 through: StreamNumber(0),
-                mark: Tick(0),
+                marks: Marks::default(),
                 tide: Tick(0),
             };
             packet.may_come_from(sender, &plan)

@@ -18,6 +18,14 @@ pub struct Tuning {
     pub mark_interval: Duration,
     /// ...and otherwise of about this. Every step is a log entry at every site.
     pub idle_mark_interval: Duration,
+    /// A busy site sends its late and summary marks about this often.
+    pub late_mark_interval: Duration,
+    /// What is allowed, beyond the link's delay, for a mark to be committed, sent and taken in.
+    pub late_slack: Duration,
+    /// The furthest that early clocks run ahead of the time, unless the plan itself needs more.
+    pub lead_max: Duration,
+    /// An early write is answered once the present is this far past it, so that other sites' late clocks are past it too.
+    pub answer_margin: Duration,
     /// The least time between two log entries.
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
@@ -113,6 +121,10 @@ impl Default for Tuning {
             wait_max: Duration::from_secs(2),
             mark_interval: Duration::from_millis(10),
             idle_mark_interval: Duration::from_millis(60),
+            late_mark_interval: Duration::from_millis(20),
+            late_slack: Duration::from_millis(20),
+            lead_max: Duration::from_millis(1200),
+            answer_margin: Duration::from_millis(2),
             entry_interval: Duration::from_millis(4),
             hold_max: Duration::from_millis(600),
             interest_max: Duration::from_secs(30),

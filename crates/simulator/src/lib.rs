@@ -57,7 +57,7 @@ pub use divergence::RowChange;
 pub use fault::{Fault, Return};
 pub use history::Read;
 pub use mix::Mix;
-pub use program::{Observation, Op, Place};
+pub use program::{Observation, Op, Place, counter_up_to};
 pub use rot::Harm;
 pub use runner::{Failure, Summary, run_seed, run_seeds};
 pub use simulation::{Report, Simulation};

@@ -42,6 +42,8 @@ pub(crate) enum Theme {
     Restarts,
     /// A few rows are written all the time, and read round every cycle, so that fences stand and clocks are held.
     HotRows,
+    /// Sites have two lanes, and most transactions suit them: they write one table, and read others' summaries.
+    Lanes,
     /// Disks misbehave in every way, while logs are kept so short that nodes need snapshots.
     Disks,
 }
@@ -76,7 +78,7 @@ impl Mix {
 
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
-        let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Outages, Theme::Restarts];
+        let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];
         let theme = Some(dice.pick(&others)).filter(|_| !Self::is_about_disks(seed)).unwrap_or(Theme::Disks);
         let plan = topology::draw(dice, theme);
         let sites = plan.placement.site_count();
@@ -98,6 +100,7 @@ impl Mix {
             Theme::Outages => mix.arrange_outages(dice),
             Theme::Restarts => mix.arrange_restarts(dice),
             Theme::Disks => mix.arrange_disks(dice),
+            Theme::Lanes => mix.habits.favour_lanes(dice),
             Theme::HotRows => mix.arrange_hot_rows(dice),
         }
         mix.tuning.compare_rows_per_second = dice.pick(&[0, 5000, 20_000]);

@@ -10,16 +10,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Access, Changes, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, Span, Stop, TableId,
-    Verdict,
+    Access, Changes, Detail, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, Span, Stop,
+    Summary, TableId, Verdict,
 };
 
-pub const RECEIPTS: TableId = TableId { layout: LayoutId::PRIVATE, serial: 0 };
+/// Receipts are kept as request ids are, so that writing one ties a transaction to neither lane.
+pub const RECEIPTS: TableId = TableId { layout: LayoutId::REQUESTS, serial: 0 };
 
 thread_local! {
     /// The time that [`Op::Stall`] has taken since this was last reset.
     pub(crate) static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
+
+pub const COUNTER_START: u8 = b'T';
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -58,6 +61,18 @@ pub enum Op {
         keys: u8,
     },
     Delete(Place, u8),
+    /// Adds to a row's counter, which is the first byte of its value, if the row exists. A put sets it to [`COUNTER_START`].
+    Add {
+        place: Place,
+        key: u8,
+        amount: i8,
+    },
+    /// Reads only the summary of one row, or with no key, of all.
+    Summarize {
+        place: Place,
+        key: Option<u8>,
+        summary: Summary,
+    },
     /// Writes the row only if it has this version.
     CompareAndSet {
         place: Place,
@@ -88,6 +103,7 @@ pub enum Op {
 pub enum Observation {
     Got { key: Bytes, row: Option<Seen> },
     Scanned { span: Span, backward: bool, limit: usize, rows: Vec<(Bytes, Seen)> },
+    Summarized { span: Span, summary: Summary, rows: Vec<(Bytes, Bytes)> },
     Put { key: Bytes, value: Bytes, version: u64 },
     Deleted { key: Bytes },
     PastVersion { key: Bytes, version: u64 },
@@ -127,6 +143,10 @@ impl Executor for Interpreter {
         }
         Ok(Verdict { commit: !program.fails(), answer })
     }
+
+    fn summarize(&self, value: &Bytes, summary: &Summary) -> Bytes {
+        summarize(value, summary)
+    }
 }
 
 impl Program {
@@ -156,6 +176,7 @@ impl Op {
             Self::Put { .. }
                 | Self::PutDerived { .. }
                 | Self::Delete(..)
+                | Self::Add { .. }
                 | Self::CompareAndSet { .. }
                 | Self::CreateOrDrop { .. }
         )
@@ -172,7 +193,7 @@ impl Observation {
             Self::Got { key, .. } | Self::Put { key, .. } | Self::Deleted { key } | Self::PastVersion { key, .. } => {
                 Fragment::of(key)
             }
-            Self::Scanned { span, .. } => span.fragment(),
+            Self::Scanned { span, .. } | Self::Summarized { span, .. } => span.fragment(),
             Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } => *fragment,
         }
     }
@@ -186,6 +207,21 @@ impl From<Row> for Seen {
     fn from(Row { value, version, position }: Row) -> Self {
         Self { value, version, position }
     }
+}
+
+/// A row has one column that a summary can name: its counter.
+pub fn summarize(value: &[u8], summary: &Summary) -> Bytes {
+    let keep = |(_, detail)| match detail {
+        Detail::Whole => value[0],
+        Detail::Clamped { low, high } => i64::from(value[0]).clamp(low, high) as u8,
+    };
+    summary.columns().map(keep).collect()
+}
+
+/// The summary that tells whether a counter is above its start, and by how much, up to `most`.
+pub fn counter_up_to(most: u8) -> Summary {
+    let low = i64::from(COUNTER_START);
+    Summary::from_iter([(0, Detail::Clamped { low, high: low + i64::from(most) })])
 }
 
 pub fn receipt_key(owner: OwnerId, id: u64) -> Bytes {
@@ -230,6 +266,8 @@ impl Run<'_> {
                 self.at(place, |run, fragment| run.put_row(fragment, ((run.digest >> 32) % u64::from(keys)) as u8, 0))
             }
             Op::Delete(place, key) => self.at(place, |run, fragment| run.delete(fragment.key(&[key]))),
+            Op::Add { place, key, amount } => self.at(place, |run, fragment| run.add(fragment.key(&[key]), amount)),
+            Op::Summarize { place, key, ref summary } => self.at(place, |run, it| run.summarize(it, key, summary)),
             Op::CompareAndSet { place, key, version } => {
                 self.at(place, |run, fragment| run.compare_and_set(fragment, key, version))
             }
@@ -302,6 +340,35 @@ impl Run<'_> {
         rows.iter().for_each(|(_, row)| self.absorb(row.version));
         let rows = rows.into_iter().map(|(key, row)| (key, row.into())).collect();
         self.transcript.push(Observation::Scanned { span, backward, limit, rows });
+        Ok(())
+    }
+
+    fn add(&mut self, key: Bytes, amount: i8) -> Result<(), Stop> {
+        let Some(value) = self.get(key.clone())? else { return Ok(()) };
+        let counter = value[0].saturating_add_signed(amount).clamp(COUNTER_START - 2, COUNTER_START + 6);
+        self.put(key, format!("{}{}", char::from(counter), self.id).into())
+    }
+
+    fn summarize(&mut self, fragment: Fragment, key: Option<u8>, summary: &Summary) -> Result<(), Stop> {
+        let span = key.map_or(fragment.span(), |key| Span::prefix(&fragment.key(&[key])));
+        let mut rows = Vec::new();
+        if key.is_some() {
+            rows.extend(self.access.get_summary(&span.start, summary)?.map(|row| (span.start.clone(), row)));
+        } else {
+            let mut rest = span.clone();
+            loop {
+                let page = self.access.scan_summaries(&rest, Direction::Forward, 7, summary)?;
+                let has_more = page.advance(&mut rest, Direction::Forward);
+                rows.extend(page.rows);
+                if !has_more {
+                    break;
+                }
+            }
+        }
+        // It may have been given whole rows.
+        let rows: Vec<_> = rows.into_iter().map(|(key, row)| (key, summarize(&row.value, summary))).collect();
+        rows.iter().for_each(|(_, value)| self.absorb(value.first().map_or(1, |&counter| counter.into())));
+        self.transcript.push(Observation::Summarized { span, summary: summary.clone(), rows });
         Ok(())
     }
 

@@ -69,6 +69,7 @@ pub(crate) enum Event {
         task: Task,
     },
     DrawWork,
+    DrawLanes,
     UsePlace(NodeId, Party, Vec<Bytes>),
     DrawFault,
     Fault(Fault),
@@ -116,6 +117,7 @@ impl Simulation {
             simulation.inject(Fault::Start(node, Return::Intact))?;
         }
         simulation.schedule(Duration::ZERO, Event::DrawWork);
+        simulation.schedule(Duration::from_millis(800), Event::DrawLanes);
         simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
         simulation.schedule(WATCH_INTERVAL, Event::Watch);
         Ok(simulation)
@@ -239,6 +241,10 @@ impl Simulation {
             Event::UsePlace(node, party, keys) => self.go_on_from_place(node, party, keys),
             Event::DrawFault => self.draw_fault(),
             Event::Fault(fault) => self.inject(fault),
+            Event::DrawLanes => {
+                self.draw_lanes();
+                Ok(())
+            }
             Event::Watch => self.watch(),
         }
     }

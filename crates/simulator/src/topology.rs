@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{FencePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
+use tidemark_base::{FencePolicy, LanePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
 use tidemark_plan::{Cluster, Effort, Goal, Nodes, Site, plan_with};
 
 use crate::dice::Dice;
@@ -14,8 +14,9 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
     let spec = draw_spec(dice, theme);
     let round_trips = draw_round_trips(dice, spec.sites.len());
     let settings = Settings {
-        leave_behind: dice.chance(0.85),
+        leave_behind: dice.chance(0.85) || theme == Theme::Lanes,
         fences: dice.pick(&[FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Own]),
+        lanes: dice.pick(&[LanePolicy::Auto, LanePolicy::On]),
     };
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);
@@ -47,14 +48,14 @@ fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
     let count = match dice.below(100) {
         _ if matches!(theme, Theme::Restarts | Theme::Disks) => 2,
         _ if theme == Theme::Outages => dice.within(3..=5),
-        _ if theme == Theme::HotRows => dice.within(2..=5),
+        _ if matches!(theme, Theme::HotRows | Theme::Lanes) => dice.within(2..=5),
         0..=79 => dice.within(2..=4),
         80..=96 => dice.within(5..=8),
         _ => dice.within(9..=20),
     };
     let sizes: &[u8] = match count {
         _ if matches!(theme, Theme::Restarts | Theme::Disks) => &[3, 3, 5],
-        _ if matches!(theme, Theme::Outages | Theme::HotRows) => &[1, 1, 1, 3],
+        _ if matches!(theme, Theme::Outages | Theme::HotRows | Theme::Lanes) => &[1, 1, 1, 3],
         9.. => &[1, 1, 1, 3],
         _ => dice.pick(&[&[1, 1, 3][..], &[3], &[1, 3, 3, 5]]),
     };

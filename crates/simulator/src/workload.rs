@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Position, SiteId, TableId};
-use tidemark_core::{Freshness, Input, Party, Ticket};
+use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Position, SiteId, Summary, TableId};
+use tidemark_core::{Freshness, Input, LateTables, Party, Ticket};
 
 use crate::check::Violation;
 use crate::clients::Terms;
 use crate::dice::Dice;
 use crate::machine::Task;
-use crate::program::{Op, Place};
+use crate::program::{Op, Place, counter_up_to};
 use crate::simulation::{Event, Simulation};
 
 /// The serial of the one table of each layout that always exists.
@@ -31,6 +31,12 @@ pub struct Habits {
     comparing: f64,
     queueing: f64,
     feeds: f64,
+    summaries: f64,
+    additions: f64,
+    /// The share of transactions that write only one table.
+    single_minded: f64,
+    /// The longest time between two choices of lanes. Zero for none.
+    choice_gap_max: Duration,
     ddl: f64,
     long: f64,
     bulk: f64,
@@ -49,6 +55,7 @@ pub struct Workload {
     pub holdings: Vec<Vec<(Fragment, Mode)>>,
     /// Each has one table that always exists, and one that DDL makes and drops. That one's name is the layout's number.
     pub layouts: Vec<LayoutId>,
+    late_tables: Vec<LayoutId>,
     programs_made: u64,
 }
 
@@ -76,12 +83,23 @@ impl Habits {
             loyal: dice.pick(&[0.1, 0.6]),
             queueing: dice.pick(&[0.0, 0.0, 0.1, 0.7]),
             comparing: dice.pick(&[0.0, 0.1, 0.4]),
+            summaries: dice.pick(&[0.0, 0.3, 0.8]),
+            additions: dice.pick(&[0.0, 0.3, 0.8]),
+            single_minded: dice.pick(&[0.0, 0.9]),
+            choice_gap_max: Duration::from_millis(dice.pick(&[0, 0, 0, 1500, 8000])),
         }
     }
 
     pub fn favour_hot_rows(&mut self, dice: &mut Dice) {
         (self.gap_max, self.read_only) = (Duration::from_millis(dice.pick(&[4, 10])), 0.2);
         (self.keys, self.burst) = (dice.pick(&[1, 3, 8]), 32);
+    }
+
+    pub fn favour_lanes(&mut self, dice: &mut Dice) {
+        (self.gap_max, self.read_only) = (Duration::from_millis(dice.pick(&[5, 15])), 0.3);
+        (self.summaries, self.additions) = (dice.pick(&[0.5, 0.9, 1.0]), dice.pick(&[0.5, 0.9]));
+        (self.single_minded, self.keys) = (dice.pick(&[0.8, 1.0]), dice.pick(&[1, 3, 8]));
+        self.choice_gap_max = Duration::from_millis(dice.pick(&[400, 2000, 10_000]));
     }
 
     /// One copy sends a reader back in time, and it then looks at many others.
@@ -99,7 +117,7 @@ impl Workload {
         };
         let mut layouts: Vec<_> = placement.holdings(SiteId(0)).map(|(layout, ..)| layout).collect();
         layouts.dedup();
-        Self { holdings: placement.sites().map(held).collect(), layouts, programs_made: 0 }
+        Self { holdings: placement.sites().map(held).collect(), layouts, late_tables: Vec::new(), programs_made: 0 }
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -150,6 +168,40 @@ impl Simulation {
         Ok(())
     }
 
+    /// Any site may propose any lanes, however little sense they make. Half the time only the summaries change.
+    pub(crate) fn draw_lanes(&mut self) {
+        if self.mix.habits.choice_gap_max.is_zero() || self.is_healed {
+            return;
+        }
+        let gap = self.dice.up_to(self.mix.habits.choice_gap_max);
+        self.schedule(gap, Event::DrawLanes);
+        let mut late = std::mem::take(&mut self.workload.late_tables);
+        if late.is_empty() || self.dice.chance(0.5) {
+            let share = self.dice.pick(&[0.0, 0.6, 0.6, 0.6, 1.0]);
+            late = self.dice.some(&self.workload.layouts, share);
+        }
+        self.workload.late_tables.clone_from(&late);
+        let table =
+            |layout| (TableId { layout, serial: FIXED_SERIAL }, self.dice.chance(0.85).then(|| self.draw_summary()));
+        let late = late.into_iter().map(table).collect();
+        let site = SiteId(self.dice.below(self.machines.len()) as u16);
+        self.choose_lanes(site, late);
+    }
+
+    /// Has the leader of `site`, if there is one, propose these tables for the late lanes.
+    pub fn choose_lanes(&mut self, site: SiteId, late: LateTables) {
+        if let Some(leader) = self.leader(site) {
+            self.assign(leader, Duration::ZERO, Task::Input(Input::ChooseLanes(late)));
+        }
+    }
+
+    fn draw_summary(&mut self) -> Summary {
+        match self.dice.pick(&[0, 1, 1, 1, 1, 3, 3]) {
+            0 => Summary::default(),
+            most => counter_up_to(most),
+        }
+    }
+
     fn draw_freshness(&mut self) -> Freshness {
         let share = self.mix.habits.demanding;
         let max_lag = self.dice.chance(share).then(|| Duration::from_millis(self.dice.pick(&[0, 100, 500, 3000])));
@@ -175,8 +227,10 @@ impl Simulation {
         if self.dice.chance(habits.ddl) {
             ops.push(create_or_drop(self.dice.pick(&self.workload.layouts)));
         }
+        let only = self.dice.chance(habits.single_minded).then(|| self.draw_place(site, Mode::is_writable));
         for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2, 2, 3, 7]) {
-            ops.push(self.draw_write(site));
+            let place = only.unwrap_or_else(|| self.draw_place(site, Mode::is_writable));
+            ops.push(self.draw_write(place));
         }
         if self.dice.chance(habits.bulk) {
             let place = self.draw_place(site, Mode::is_writable);
@@ -199,6 +253,10 @@ impl Simulation {
 
     fn draw_read(&mut self, site: SiteId, can_write: bool) -> Op {
         let place = self.draw_place(site, |mode| !can_write || mode != Mode::Report);
+        if self.dice.chance(self.mix.habits.summaries) {
+            let key = (!self.dice.chance(self.mix.habits.scans)).then(|| self.draw_key());
+            return Op::Summarize { place, key, summary: self.draw_summary() };
+        }
         if self.dice.chance(self.mix.habits.feeds / if can_write { 8.0 } else { 1.0 }) {
             let furthest = self.dice.pick(&[0, 10, 100]);
             return Op::Changes {
@@ -220,9 +278,10 @@ impl Simulation {
         }
     }
 
-    fn draw_write(&mut self, site: SiteId) -> Op {
-        let place = self.draw_place(site, Mode::is_writable);
-        if self.dice.chance(self.mix.habits.deletes) {
+    fn draw_write(&mut self, place: Place) -> Op {
+        if self.dice.chance(self.mix.habits.additions) {
+            Op::Add { place, key: self.draw_key(), amount: self.dice.pick(&[-2, -1, 1, 1, 2]) }
+        } else if self.dice.chance(self.mix.habits.deletes) {
             Op::Delete(place, self.draw_key())
         } else if self.dice.chance(self.mix.habits.comparing) {
             let highest = self.dice.pick(&[3, 10, 40]);

@@ -51,6 +51,41 @@ fn reusing_a_read_that_has_changed_is_caught() {
 }
 
 #[test]
+fn reading_a_row_by_its_summarys_mark_is_caught() {
+    check(Mistake::ReadRowBySummaryMark, WRONG_ANSWERS);
+}
+
+#[test]
+fn inserting_or_deleting_a_summarized_row_without_a_fence_is_caught() {
+    check(Mistake::ExistenceIsNoSummary, WRONG_ANSWERS);
+}
+
+#[test]
+fn an_early_read_of_the_sites_own_late_rows_is_caught() {
+    check(Mistake::EarlyLaneIgnoresLate, WRONG_ANSWERS);
+}
+
+#[test]
+fn writing_late_before_the_granted_start_is_caught() {
+    check(Mistake::LateBeforeGrantedStart, WRONG_ANSWERS);
+}
+
+#[test]
+fn narrowing_a_summary_at_once_is_caught() {
+    check(Mistake::NarrowSummaryAtOnce, WRONG_ANSWERS);
+}
+
+#[test]
+fn a_reseed_that_drops_announced_fences_is_caught() {
+    check(Mistake::ReseedDropsAnnouncedFences, WRONG_ANSWERS);
+}
+
+#[test]
+fn answering_an_early_write_before_the_present_has_passed_it_is_caught() {
+    check(Mistake::AnswerBeforePresent, &[Concern::Contract, Concern::Freshness]);
+}
+
+#[test]
 fn a_reseed_that_misses_the_writes_made_during_it_is_caught() {
     check(Mistake::ReseedSkipsStream, WRONG_ANSWERS);
 }

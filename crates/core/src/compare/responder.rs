@@ -9,6 +9,7 @@ use super::digest::{DigestJob, DigestResult, Task};
 use super::message::{Answer, CompareMessage, Digest, Question};
 use super::report::{ComparisonStatus, Mismatch, MismatchKind};
 use super::{Effect, NodeState};
+use crate::rules::Read;
 use crate::{DiskError, View};
 
 /// Waiting and running together. Each holder of this site's rows asks one question at a time for each owner.
@@ -135,7 +136,7 @@ fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
     let holding = view.context.holding(fragment).expect("the question was checked");
     view.is_installed_through(at)
         && view.frontier.complete_through(placement, holding, fragment) >= at
-        && view.frontier.limit(placement, holding, Keys::Span(&span.start, &span.end), at).is_none()
+        && view.frontier.limit(placement, holding, Read::whole(Keys::Span(&span.start, &span.end)), at).is_none()
 }
 
 /// Whoever says that this node is outvoted wants no answer.

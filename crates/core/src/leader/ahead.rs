@@ -11,7 +11,7 @@ use crate::piece::Manifest;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
 use crate::site::{Event, Frontier, SiteState, StageChange, Stages};
-use crate::stream::{Item, Notice, Sites, Update, Write};
+use crate::stream::{FenceId, Item, Notice, Sites, Update, Write};
 use crate::{LogIndex, Tuning};
 
 pub(super) struct Ahead {
@@ -21,6 +21,7 @@ pub(super) struct Ahead {
     /// What has been written since this was last taken, while any long transaction must know.
     pub written: Option<Written>,
     stages: Stages,
+    next_fence: FenceId,
     events: Vec<Event>,
     bytes: usize,
     /// Whether anyone is waiting on one of the events.
@@ -51,6 +52,7 @@ impl Ahead {
             changed: Changed::new(&state.frontier),
             written: None,
             stages: state.stages.clone(),
+            next_fence: FenceId { term: state.applied.term, serial: 0 },
             large_entries: VecDeque::new(),
             events: Vec::new(),
             bytes: 0,
@@ -105,7 +107,7 @@ impl Ahead {
         if crate::Mistake::KeepAbandonedPieces.is_planted() {
             return;
         }
-        let own = self.stages.of(self.frontier.position.site);
+        let own = self.stages.of(self.frontier.site());
         let discards: Vec<_> = own.map(|(stage, open)| Item::Discard { stage, fragments: open.fragments() }).collect();
         discards.into_iter().for_each(|discard| self.record(Event::Publish(discard)));
     }
@@ -118,6 +120,11 @@ impl Ahead {
     /// Lets the entry go without waiting for more to join it.
     pub fn hurry(&mut self) {
         self.sealed_at = Moment(0);
+    }
+
+    pub fn new_fence_id(&mut self) -> FenceId {
+        let next = FenceId { serial: self.next_fence.serial + 1, ..self.next_fence };
+        std::mem::replace(&mut self.next_fence, next)
     }
 
     pub fn give_notice(&mut self, to: Sites, notice: Notice) {
@@ -164,7 +171,7 @@ impl Ahead {
 
     fn note_stages(&mut self, event: &Event) {
         let mut changes = Vec::new();
-        self.stages.apply(self.frontier.position.site, event, &mut changes);
+        self.stages.apply(self.frontier.site(), event, &mut changes);
         for change in changes {
             if let StageChange::Committed { stage, position, is_reseeded } = change {
                 let update = Arc::new(LargeUpdate::new(position, !is_reseeded, stage.pieces));

@@ -1,4 +1,4 @@
-//! Decides where a site's clock should stand.
+//! Decides where a site's early clock, which may be its only one, should stand.
 //!
 //! A site with nothing upstream follows the network's time. Any other follows the lowest mark from upstream, so that
 //! its lazy copies are complete at its present. [`Following`] decides when to go on without a site that has stalled.
@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Tick};
+use tidemark_base::{Lane, Moment, SiteId, Tick};
 
 use super::contacts::Contacts;
 use super::following::Following;
@@ -30,10 +30,9 @@ pub(super) struct Clock {
 
 impl Clock {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
-        let marks =
-            context.placement().upstream(context.site).into_iter().map(|site| (site, frontier.inbox(site).mark));
+        let marks = context.placement().upstream(context.site).into_iter().map(|site| (site, mark_of(frontier, site)));
         let lag = context.plan.lag(context.site) + context.tuning.mark_interval;
-        let upstream = Following::new(context.clone(), now, frontier.clock(), lag, marks);
+        let upstream = Following::new(context.clone(), now, frontier.clock(Lane::Early), lag, marks);
         Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX }
     }
 
@@ -46,7 +45,7 @@ impl Clock {
         frontier: &Frontier,
         contacts: &Contacts,
     ) -> Tick {
-        self.upstream.watch(now, time.at(now), frontier.clock(), contacts, |site| frontier.inbox(site).mark);
+        self.upstream.watch(now, time.at(now), frontier.clock(Lane::Early), contacts, |site| mark_of(frontier, site));
         self.slip = self.slip.saturating_sub(now.since(std::mem::replace(&mut self.checked_at, now)) / 16);
         let free = self.free_lag().map(|lag| self.steps_around(time.at(now) - lag, timetable).0);
         let target = self.upstream.lowest_mark().into_iter().chain(free).min().unwrap_or_default();
@@ -91,4 +90,9 @@ impl Clock {
         let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
         (self.past(last), self.past(next))
     }
+}
+
+/// A site with one lane reads all of an upstream site's rows by this clock, the late ones too.
+fn mark_of(frontier: &Frontier, site: SiteId) -> Tick {
+    frontier.promises(site).marks.of_lane(if frontier.has_late_lane() { Lane::Early } else { Lane::Late })
 }

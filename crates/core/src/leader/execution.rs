@@ -13,6 +13,7 @@ use super::long::{LongRuns, Next};
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
 use crate::context::Context;
+use crate::rules::Read;
 use crate::run::{Discipline, Ran, Run};
 use crate::site::Limit;
 use crate::{Budget, DiskError, Term, View};
@@ -76,14 +77,15 @@ impl Execution {
         limit: Option<Limit>,
     ) -> Result<Ran, DiskError> {
         let Ahead { frontier, overlay, changed, .. } = ahead;
-        let memo = match std::mem::take(&mut transaction.last_run).resume(frontier.next_position(), changed) {
+        let at = frontier.next_position(transaction.lane);
+        let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed) {
             Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),
             Resumed::Again(memo) => memo,
         };
         let budget = Budget { units: self.context.tuning.serial_units_max, interrupted: &|| false };
-        let mut run = Run::new(view, frontier, Some(overlay), Discipline::Serial, now, budget).with_memo(memo);
+        let mut run = Run::new(view, frontier, Some(overlay), (Discipline::Serial, at), now, budget).with_memo(memo);
         if let Some((_, keys)) = transaction.joining() {
-            keys.iter().for_each(|key| run.reads.push(Keys::One(key)));
+            keys.iter().for_each(|key| run.reads.push(Read::whole(Keys::One(key))));
         }
         run.execute(&transaction.program)
     }

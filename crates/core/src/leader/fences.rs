@@ -1,4 +1,4 @@
-//! Decides which fences this site asks for, and when it postpones and lifts them. All of this is policy: whether a write
+//! Decides which fences this site asks for in its early lane, and when it postpones and lifts them. All of this is policy: whether a write
 //! may commit is for [`write_rule`] to say.
 //!
 //! A write to quiet data asks for a fence on its own rows, and lifts it when it is done. A contended fragment has a
@@ -10,23 +10,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidemark_base::{FencePolicy, Fragment, Moment, Position, SiteId, Span, Tick};
+use tidemark_base::{FencePolicy, Fragment, Lane, Moment, Position, SiteId, Span, Tick};
 
 use super::ahead::Ahead;
 use super::contacts::Contacts;
 use super::contention::Contention;
 use super::needs::Needs;
 use super::waiting::{Blocker, Waiting};
+use crate::Status;
 use crate::context::Context;
 use crate::rules::{Covered, HeldFence, write_rule};
-use crate::stream::{FenceId, Notice, Sites};
-use crate::{Status, Term};
+use crate::stream::{FenceId, FenceKind, Notice, Sites};
 
 pub(super) struct Fences {
     context: Arc<Context>,
-    next: FenceId,
     /// The next tide.
-    tide: Tick,
+    pub tide: Tick,
     asked: BTreeMap<FenceId, Asked>,
     standing: BTreeMap<Fragment, FenceId>,
     /// The fragments whose standing fences have been needed beside a contended one's since the last tide.
@@ -68,11 +67,10 @@ impl Claim {
 }
 
 impl Fences {
-    pub fn new(context: Arc<Context>, term: Term, tide: Tick) -> Self {
+    pub fn new(context: Arc<Context>, tide: Tick) -> Self {
         Self {
             contention: Contention::new(2 * context.plan.longest_trip()),
             context,
-            next: FenceId { term, serial: 0 },
             tide,
             asked: BTreeMap::new(),
             standing: BTreeMap::new(),
@@ -105,7 +103,12 @@ impl Fences {
         }
         let ids = claim.own.iter().chain(claim.shared.iter().map(|fragment| &self.standing[fragment]));
         let held: SmallVec<[_; 4]> = ids.map(|fence| &self.asked[fence].held).collect();
-        let covered = write_rule(needs.keys_with_peers(&self.context), &held, ahead.frontier.next_position());
+        let covered = write_rule(
+            &ahead.frontier.own,
+            &held,
+            needs.writes(&self.context),
+            ahead.frontier.next_position(Lane::Early),
+        );
         Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
     }
 
@@ -119,7 +122,7 @@ impl Fences {
         ahead: &mut Ahead,
         waiting: &mut Waiting,
     ) -> Option<Blocker> {
-        let at = ahead.frontier.next_position();
+        let at = ahead.frontier.next_position(Lane::Early);
         claim.shared.clear();
         if needs.fragments.is_empty() {
             return None;
@@ -157,14 +160,15 @@ impl Fences {
             return blockers.max();
         }
         let spans = needs.spans(claim.wrong_guesses);
-        let fence = self.next;
+        let fence = ahead.new_fence_id();
         if policy == FencePolicy::Adaptive {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }
             self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
         }
-        claim.own = Some(self.ask(spans.into(), needs.peers.clone(), None, ahead));
+        self.ask(fence, spans.into(), needs.peers.clone(), None, ahead);
+        claim.own = Some(fence);
         self.blocker(fence, at)
     }
 
@@ -191,11 +195,6 @@ impl Fences {
         }
     }
 
-    /// The peers that have yet to grant `fence`.
-    pub fn missing_peers(&self, fence: FenceId) -> impl Iterator<Item = SiteId> {
-        self.asked.get(&fence).into_iter().flat_map(|asked| asked.held.missing.iter().copied())
-    }
-
     pub fn note_grant(
         &mut self,
         holder: SiteId,
@@ -211,7 +210,7 @@ impl Fences {
             waiting.wake(Blocker::Grants(fence));
             // A peer that is behind the others would keep its readers waiting, or even hold its clock for them, for a
             // write that cannot happen until that clock has moved.
-            if asked.earliest < asked.held.start && asked.held.start > ahead.frontier.next_position() {
+            if asked.earliest < asked.held.start && asked.held.start > ahead.frontier.next_position(Lane::Early) {
                 asked.postpone(fence, asked.held.start.tick, ahead);
             }
         }
@@ -223,7 +222,7 @@ impl Fences {
         let Some(fence) = claim.own else { return };
         let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
         if asked.earliest.tick < obstacle.tick {
-            asked.postpone(fence, ahead.frontier.clock(), ahead);
+            asked.postpone(fence, ahead.frontier.clock(Lane::Early), ahead);
         }
     }
 
@@ -248,6 +247,7 @@ impl Fences {
         self.contention.fade(now);
         let is_useless = |this: &Self, fragment, asked: &Asked| {
             asked.held.peers.iter().any(|&peer| contacts.is_silent(now, peer))
+                || ahead.frontier.own.late.contains_key(&fragment)
                 || asked.held.missing.is_empty()
                     && this.contention.is_quiet(fragment)
                     && !this.wanted.contains(&fragment)
@@ -300,7 +300,8 @@ impl Fences {
         }
         let peers: Sites = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
         let wanted = next_use(self.tide, ahead, may_stay_open(contacts, fragment, &peers));
-        let fence = self.ask([fragment.span()].into(), peers, Some(wanted), ahead);
+        let fence = ahead.new_fence_id();
+        self.ask(fence, [fragment.span()].into(), peers, Some(wanted), ahead);
         self.standing.insert(fragment, fence);
         fence
     }
@@ -315,19 +316,23 @@ impl Fences {
     }
 
     /// With a tick to start from, it asks for a standing fence.
-    fn ask(&mut self, spans: Arc<[Span]>, peers: Sites, standing_from: Option<Tick>, ahead: &mut Ahead) -> FenceId {
-        let fence = self.next;
-        self.next.serial += 1;
+    fn ask(
+        &mut self,
+        fence: FenceId,
+        spans: Arc<[Span]>,
+        peers: Sites,
+        standing_from: Option<Tick>,
+        ahead: &mut Ahead,
+    ) {
         let ask = Notice::Ask {
             fence,
             spans: spans.clone(),
             wanted: standing_from.unwrap_or_default(),
-            is_standing: standing_from.is_some(),
+            kind: if standing_from.is_some() { FenceKind::Standing } else { FenceKind::Early },
         };
         ahead.give_notice(peers.clone(), ask);
         let held = HeldFence { spans, missing: peers.clone(), peers, start: Position::MIN };
         self.asked.insert(fence, Asked { held, earliest: Position::MAX, is_open: false });
-        fence
     }
 
     fn lift(&mut self, fence: FenceId, ahead: &mut Ahead) -> Option<Asked> {
@@ -344,7 +349,7 @@ impl Asked {
     }
 
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
-        let start = Position::start_of(until, ahead.frontier.position.site);
+        let start = Position::start_of(until, ahead.frontier.site());
         (self.held.start, self.earliest) = (self.held.start.max(start), self.earliest.max(start));
         #[cfg(debug_assertions)]
         let until = crate::mistake::overstate(until);
@@ -359,5 +364,5 @@ fn may_stay_open(contacts: &Contacts, fragment: Fragment, peers: &[SiteId]) -> b
 
 /// When a standing fence should next be used.
 fn next_use(tide: Tick, ahead: &Ahead, is_open: bool) -> Tick {
-    if is_open { ahead.frontier.clock() } else { tide }
+    if is_open { ahead.frontier.clock(Lane::Early) } else { tide }
 }

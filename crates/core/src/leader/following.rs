@@ -66,6 +66,10 @@ impl Following {
         followed.min_by_key(|(_, followed)| followed.mark).map(|(&site, _)| site)
     }
 
+    pub fn followed(&self) -> impl Iterator<Item = SiteId> {
+        self.sites.iter().filter(|(_, followed)| !followed.is_left_behind).map(|(&site, _)| site)
+    }
+
     pub fn left_behind(&self) -> impl Iterator<Item = SiteId> {
         self.sites.iter().filter(|(_, followed)| followed.is_left_behind).map(|(&site, _)| site)
     }
@@ -93,6 +97,10 @@ impl Following {
     /// wait until that is known, or they would commit on copies of any age.
     pub fn is_in_doubt(&self) -> bool {
         self.woke_at.is_some()
+    }
+
+    pub fn end_doubt(&mut self) {
+        self.woke_at = None;
     }
 
     /// This node has not been running for the last `away`, so it cannot blame anyone for that time.

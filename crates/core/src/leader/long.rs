@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position, Stop};
+use tidemark_base::{Lane, Moment, Position, Stop};
 
 use super::ahead::{Ahead, Written};
 use super::transaction::Transaction;
@@ -144,9 +144,10 @@ impl LongRuns {
     ) -> Next {
         self.follow_writes(ahead);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
-        let at = ahead.frontier.next_position();
+        let at = ahead.frontier.next_position(transaction.lane);
         if let Stage::Prepared(ran, _) = &mut long.stage {
-            match ran.take().filter(|ran| ran.newest_seen < at) {
+            // What it saw above the present, the late clock will soon pass.
+            match ran.take().filter(|ran| ran.newest_seen < ahead.frontier.next_position(Lane::Early)) {
                 Some(mut ran) => {
                     ran.limit = ran.reads.limit(&self.context, &ahead.frontier, at);
                     return Next::Judge(ran);
@@ -179,6 +180,7 @@ impl LongRuns {
             view: view.clone(),
             frontier: ahead.frontier.clone(),
             overlay: is_alone.then(|| ahead.overlay.clone()),
+            lane: transaction.lane,
             deadline,
             is_cancelled: long.is_cancelled.clone(),
         }));

@@ -7,6 +7,7 @@
 mod admission;
 mod ahead;
 mod clock;
+mod clocks;
 mod contacts;
 mod contention;
 mod execution;
@@ -15,6 +16,7 @@ mod following;
 mod intake;
 mod interest;
 mod last_run;
+mod late;
 mod long;
 mod needs;
 mod pacing;
@@ -38,22 +40,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, NodeId, Position, SiteId, Tick};
+use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Tick};
 use tidemark_consensus::Incarnation;
 
 use self::ahead::Ahead;
 use self::clock::Clock;
+use self::clocks::Clocks;
 use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
 use self::pacing::Installer;
 use self::recognition::Recognition;
 use self::scheduler::{Environment, Scheduler};
 use self::sender::Sender;
-use self::tides::Tides;
 pub(crate) use self::timetable::News as TimetableNews;
 use crate::aside::Done;
 use crate::context::Context;
-use crate::message::{GatewayMessage, Origin, Ping};
+use crate::message::{GatewayMessage, LaneChoice, LateTables, Origin, Ping};
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 use crate::site::{Event, SiteState, Tidy};
@@ -64,8 +66,7 @@ pub(crate) struct Leader {
     context: Arc<Context>,
     term: Term,
     ahead: Ahead,
-    clock: Clock,
-    tides: Tides,
+    clocks: Clocks,
     contacts: Contacts,
     recognition: Recognition,
     sender: Sender,
@@ -96,7 +97,7 @@ pub(crate) struct Surroundings<'a> {
 }
 
 impl Leader {
-    pub fn new(context: Arc<Context>, now: Moment, state: &SiteState, lineage: Lineage) -> Self {
+    pub fn new(context: Arc<Context>, now: Moment, time: Tick, state: &SiteState, lineage: Lineage) -> Self {
         let term = state.applied.term;
         let mut ahead = Ahead::new(state);
         if state.frontier.lineage.is_none() {
@@ -104,20 +105,19 @@ impl Leader {
         }
         let fenced: Sites =
             state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();
-        if !fenced.is_empty() {
+        if !fenced.is_empty() || !state.frontier.own.fences.is_empty() {
             ahead.give_notice(fenced, Notice::LiftAll);
         }
         ahead.discard_abandoned_pieces();
-        let tides = Tides::new(&context, ahead.frontier.clock());
+        let clocks = Clocks::new(context.clone(), now, time, &ahead.frontier);
         Self {
             term,
-            clock: Clock::new(context.clone(), now, &ahead.frontier),
             recognition: Recognition::new(context.clone(), now, &ahead.frontier),
             ahead,
             contacts: Contacts::new(context.clone(), term, now),
             sender: Sender::new(context.clone(), term),
-            scheduler: Scheduler::new(context.clone(), term, tides.next),
-            tides,
+            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next),
+            clocks,
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
@@ -140,7 +140,7 @@ impl Leader {
     /// This node has not been running for the last `away`.
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.contacts.excuse_silence(now, away);
-        self.clock.excuse_silence(now, away);
+        self.clocks.excuse_silence(now, away);
     }
 
     /// Proposes to admit a member's run, or returns the entry that already has.
@@ -207,9 +207,14 @@ impl Leader {
             self.recognition.note_impostor(from.site);
             return Ok(());
         }
-        if self.tides.timetable.hear(around.time.at(around.now), &ping.timetable) {
+        if self.clocks.tides.timetable.hear(self.clocks.early_time(around.time).at(around.now), &ping.timetable) {
             self.contacts.ping_all_soon(around.now);
         }
+        // A choice from far in the future could never be replaced.
+        if ping.lanes.made.tick <= around.time.at(around.now) + self.context.tuning.window {
+            self.adopt(around.now, &ping.lanes);
+        }
+        self.scheduler.note_ping();
         if let Some(progress) =
             self.contacts.hear(around.now, around.time.wall(around.now), from, ping)
             // An emptied site says why it waits. The progress of its lost stream would only make it stop.
@@ -218,6 +223,12 @@ impl Leader {
             self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
         }
         Ok(())
+    }
+
+    /// Makes `late` the choice of lanes, here and soon at every site.
+    pub fn choose_lanes(&mut self, around: &Surroundings, late: LateTables) {
+        let tick = around.time.at(around.now).max(self.ahead.frontier.choice.made.tick.next());
+        self.adopt(around.now, &LaneChoice { made: Position::start_of(tick, self.context.site), late: late.into() });
     }
 
     pub fn handle_aside(&mut self, around: &mut Surroundings, result: AsideResult) -> Result<(), DiskError> {
@@ -247,9 +258,14 @@ impl Leader {
             let until = now + 2 * self.context.tuning.heartbeat;
             self.recognition.awaited().for_each(|site| self.contacts.need_until(now, site, until));
             // Upstream sites are not late for a clock that has not started.
-            self.clock = Clock::new(self.context.clone(), now, &self.ahead.frontier);
+            self.clocks.early = Clock::new(self.context.clone(), now, &self.ahead.frontier);
         } else {
+            // New transactions should run at the present, so the late clock moves first. It may then have stops to make.
+            self.with_scheduler(around, Scheduler::advance_late);
             self.run_and_advance(around)?;
+            while self.with_scheduler(around, Scheduler::advance_late) {
+                self.with_scheduler(around, Scheduler::run)?;
+            }
         }
         let replica = around.replica;
         let is_staging = self.with_scheduler(around, |scheduler, env| scheduler.stage(env, replica));
@@ -260,7 +276,11 @@ impl Leader {
         let entry = self.ahead.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !around.is_congested;
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
-        let clock_at = self.clock.wake_at(now, around.time, &self.tides.timetable);
+        let early_at =
+            self.clocks.early.wake_at(now, self.clocks.early_time(around.time), &self.clocks.tides.timetable);
+        let late_at =
+            self.clocks.late.as_ref().map(|late| late.wake_at(now, around.time, self.scheduler.first_late_tick()));
+        let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
         self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(clock_at);
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
@@ -299,12 +319,12 @@ impl Leader {
             self.beat_at = around.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(around.now, &around.replica.state);
         }
-        self.contacts.ping(around, &self.ahead.frontier, self.tides.timetable.news(), is_beat);
+        self.contacts.ping(around, &self.ahead.frontier, self.clocks.tides.timetable.news(), is_beat);
         for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
             self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, holder));
         }
         self.sender.settle_doubt(around.replica.state.applied.index, self.ahead.next_index())?;
-        let has_more = self.sender.send(around, &self.contacts, &self.tides, is_beat)?;
+        let has_more = self.sender.send(around, &self.contacts, &self.clocks, is_beat)?;
         self.wake_at =
             self.wake_at.min(if has_more { around.now + self.context.tuning.entry_interval } else { self.beat_at });
         Ok(())
@@ -321,50 +341,78 @@ impl Leader {
 
     pub fn describe(&self, now: Moment, time: Tick, replica: &Replica, status: &mut Status) {
         status.streams = self.sender.describe(now, &self.contacts, &replica.state.outbox);
-        status.left_behind = self.clock.upstream.left_behind().map(|site| self.context.name(site).to_owned()).collect();
         status.clock_offsets = self.contacts.clock_offsets(now);
+        let left_behind =
+            [Lane::Early, Lane::Late].into_iter().flat_map(|lane| self.clocks.following(lane).left_behind());
+        status.left_behind =
+            left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(status);
-        self.tides.describe(time, &mut status.tides);
+        self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
+        let (frontier, lanes) = (&self.ahead.frontier, &mut status.lanes);
+        (lanes.has_late_lane, lanes.lead_ms) =
+            (frontier.has_late_lane(), self.clocks.lead.current().as_millis() as u64);
+        lanes.late_tables = frontier.own.late.iter().map(|(it, late)| (it.table, late.summary.is_some())).collect();
+        lanes.late_tables.dedup_by_key(|(table, _)| *table);
     }
 
-    /// Moves the clock as far as it may go, stopping at each tide, and runs what can run at each stop.
+    fn adopt(&mut self, now: Moment, choice: &LaneChoice) {
+        if choice.made > self.ahead.frontier.choice.made {
+            self.ahead.record(Event::Choose(choice.clone()));
+            self.contacts.ping_all_soon(now);
+        }
+    }
+
+    /// Moves the early clock as far as it may go, stopping at each tide, and runs what can run at each stop.
     fn run_and_advance(&mut self, around: &mut Surroundings) -> Result<(), DiskError> {
-        let mut target =
-            self.clock.target(around.now, around.time, &self.tides.timetable, &self.ahead.frontier, &self.contacts);
+        let (now, time) = (around.now, self.clocks.early_time(around.time));
+        let Clocks { early, tides, .. } = &mut self.clocks;
+        let mut target = early.target(now, time, &tides.timetable, &self.ahead.frontier, &self.contacts);
         loop {
             self.with_scheduler(around, Scheduler::run)?;
             if self.scheduler.take_starvation_warning() {
-                self.tides.note_pressure(around.now);
+                self.clocks.tides.note_pressure(now);
             }
-            if !self.scheduler.lets_clock_move(around.now, &self.ahead.frontier, target, self.tides.next) {
+            let (clock, tide) = (self.ahead.frontier.clock(Lane::Early), self.clocks.tides.next);
+            if !self.scheduler.lets_clock_move(now, &self.ahead.frontier, target, tide) {
                 return Ok(());
             }
-            if self.ahead.frontier.clock() == self.tides.next {
-                let is_pressed = self.tides.is_pressed(around.now);
-                let wants_hold = self.scheduler.holds_tide(|site| is_pressed && !self.contacts.is_too_slow(site));
-                if wants_hold && self.tides.may_hold(around.now) {
-                    return Ok(());
-                }
-                let time = around.time.at(around.now);
-                let skipped = self.tides.skip_after_hold(around.now, time, &self.ahead.frontier);
-                target = skipped.and_then(|tick| self.clock.resume_from(time, tick)).unwrap_or(target);
-                // Whoever has waited since before the last tide is rare, and can afford to read again.
-                self.ahead.changed.forget_through(Position::start_of(self.tides.last, self.context.site));
-                self.tides.turn(around.now, time, target);
-                self.scheduler.turn_tide(around.now, self.tides.next, &self.contacts, &mut self.ahead);
-                self.ahead.hurry();
+            if clock == tide {
+                let Some(resumed) = self.turn_tide(now, time.at(now), target) else { return Ok(()) };
+                target = resumed;
             }
-            let step = target.min(self.tides.next);
-            if step <= self.ahead.frontier.clock() {
+            let step = target.min(self.clocks.tides.next);
+            if step <= clock {
                 return Ok(());
             }
-            self.ahead.record(Event::Advance(step));
+            let event = self.clocks.advance_early(now, step, &self.ahead.frontier);
+            self.ahead.record(event);
             self.scheduler.note_clock(step);
             // The sites below are waiting for the mark, and at a tide, those above for the postponements.
-            if step < self.tides.next {
+            if step < self.clocks.tides.next {
                 self.ahead.hurry();
             }
         }
+    }
+
+    /// Lets the early clock leave the tide that it is at, and returns its new target, unless it should be held there.
+    fn turn_tide(&mut self, now: Moment, time: Tick, target: Tick) -> Option<Tick> {
+        let Clocks { early, tides, .. } = &mut self.clocks;
+        let is_pressed = tides.is_pressed(now);
+        if self.scheduler.holds_tide(|site| is_pressed && !self.contacts.is_too_slow(site)) && tides.may_hold(now) {
+            if is_pressed && self.scheduler.waits_for_late_fence() {
+                tides.timetable.cap_lead(time);
+            }
+            return None;
+        }
+        let skipped = tides.skip_after_hold(now, time, &self.ahead.frontier);
+        let target = skipped.and_then(|tick| early.resume_from(time, tick)).unwrap_or(target);
+        // Whoever has waited for more than a period is rare, and can afford to read again.
+        let long_ago = self.ahead.frontier.present().tick - tides.next.since(tides.last);
+        self.ahead.changed.forget_through(Position::start_of(long_ago, self.context.site));
+        tides.turn(now, time, target);
+        self.scheduler.turn_tide(now, tides.next, &self.contacts, &mut self.ahead);
+        self.ahead.hurry();
+        Some(target)
     }
 
     /// A client that has changed the schema expects to find the change at every site next.
@@ -409,7 +457,7 @@ impl Leader {
             is_disk_full: around.is_disk_full,
             ahead: &mut self.ahead,
             contacts: &mut self.contacts,
-            clock: &self.clock,
+            clocks: &mut self.clocks,
             sender: &self.sender,
             outputs: around.outputs,
         };

@@ -1,27 +1,31 @@
-//! The part of a transaction's writes that has eager peers, and so needs fences.
+//! The part of a transaction's writes that needs fences.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, SiteId, Span};
 
 use crate::context::Context;
+use crate::rules::Written;
 use crate::stream::Sites;
 
 /// A transaction that writes more rows than this fences ranges instead.
 const ROW_SPANS_MAX: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Needs {
-    /// Rising.
+pub(in crate::leader) struct Needs {
+    /// Every fragment that it writes, with or without a fence.
+    pub all_fragments: SmallVec<[Fragment; 4]>,
+    /// The keys that need one, rising, and their fragments.
     pub keys: Vec<Bytes>,
     /// In place of the keys of a large update: one range in each fragment.
-    ranges: Vec<Span>,
+    pub ranges: Vec<Span>,
     pub fragments: SmallVec<[Fragment; 4]>,
+    /// The holders that must grant it.
     pub peers: Sites,
 }
 
 impl Needs {
-    /// `keys` must be rising, and `ranges` in later fragments than they are.
+    /// For the early lane, where the writes that need a fence are those with eager peers. `keys` must be rising, and `ranges` in later fragments than they are.
     pub fn of<'a>(context: &Context, keys: impl Iterator<Item = &'a Bytes>, ranges: &[Span]) -> Self {
         let mut needs = Self::default();
         for key in keys {
@@ -35,15 +39,24 @@ impl Needs {
         needs
     }
 
-    /// All that is written.
+    pub fn is_empty(&self) -> bool {
+        self.fragments.is_empty()
+    }
+
+    /// All that needs a fence.
     pub fn written(&self) -> impl Iterator<Item = Keys<'_>> {
         let ranges = self.ranges.iter().map(|range| Keys::Span(&range.start, &range.end));
         self.keys.iter().map(|key| Keys::One(key)).chain(ranges)
     }
 
-    /// The same, each with its eager peers.
-    pub fn keys_with_peers<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (Keys<'a>, &'a [SiteId])> {
-        self.written().map(|keys| (keys, eager_peers(context, keys.fragment())))
+    /// All the writes, as the write rule takes them.
+    pub fn writes<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Written<'a>> {
+        self.all_fragments.iter().map(|&fragment| {
+            let first = self.keys.partition_point(|key| Fragment::of(key) < fragment);
+            let end = self.keys.partition_point(|key| Fragment::of(key) <= fragment);
+            let range = self.ranges.iter().find(|range| range.fragment() == fragment);
+            Written { fragment, eager_peers: eager_peers(context, fragment), keys: &self.keys[first..end], range }
+        })
     }
 
     pub fn changes_schema(&self) -> bool {
@@ -70,6 +83,9 @@ impl Needs {
 
     /// Says whether `fragment` has eager peers.
     fn note_fragment(&mut self, context: &Context, fragment: Fragment) -> bool {
+        if self.all_fragments.last() != Some(&fragment) {
+            self.all_fragments.push(fragment);
+        }
         if self.fragments.last() != Some(&fragment) {
             let peers = eager_peers(context, fragment);
             if peers.is_empty() {

@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Position, SiteId};
+use tidemark_base::{Lane, SiteId};
 
 use super::{Leader, Surroundings};
 use crate::message::Body;
 use crate::site::Event;
-use crate::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites, Update};
+use crate::stream::{Destination, FenceKind, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites, Update};
 
 impl Leader {
     pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
@@ -33,7 +33,8 @@ impl Leader {
         if after > inbox.received {
             return self.contacts.note_gap(writer, packet.sent);
         }
-        let has_news = packet.through > inbox.received || packet.mark > inbox.mark;
+        let has_news =
+            packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
         let is_too_much = self.must_drop(around, packet.records.iter().flat_map(|record| &record.items));
         if !has_news || is_too_much {
             return;
@@ -50,9 +51,14 @@ impl Leader {
                 self.scheduler.note_notice(&mut self.ahead, writer, notice);
             }
         }
-        let Packet { lineage, through, mark, tide, .. } = packet;
-        self.tides.note_announcement(writer, mark, tide);
-        self.ahead.record(Event::Receive { writer, lineage, items, through, mark });
+        let Packet { lineage, through, marks, tide, .. } = packet;
+        self.clocks.tides.note_announcement(writer, marks.early, tide);
+        if let Some(late) =
+            self.clocks.late.as_mut().filter(|_| items.iter().any(|item| matches!(item, Item::Update(_))))
+        {
+            late.note_activity(around.now);
+        }
+        self.ahead.record(Event::Receive { writer, lineage, items, through, marks });
         self.scheduler.note_mark(writer);
     }
 
@@ -74,9 +80,8 @@ impl Leader {
             return;
         }
         // A version that came before must not come again: a deletion that hid it may since have been collected.
-        let had_through = inbox.last_update.max(Position::end_of(inbox.mark));
         let unless_had = |item| match item {
-            Item::Update(Update { position, manifest, .. }) if position <= had_through => {
+            Item::Update(Update { position, manifest, .. }) if inbox.has_had(position) => {
                 manifest.map(|manifest| Item::Discard { stage: manifest.stage, fragments: Vec::new() })
             }
             item => Some(item),
@@ -86,6 +91,7 @@ impl Leader {
         let is_last = chunk.end.is_some();
         self.ahead.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);
+        self.scheduler.note_mark(writer);
         if is_last {
             // Any grant in the part of its stream that the reseed stands in for will never come.
             self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, writer));
@@ -103,19 +109,27 @@ impl Leader {
 
     /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.
     fn fit_to_tides(&mut self, around: &Surroundings, writer: SiteId, notice: &mut Notice) {
-        let (now, time) = (around.now, around.time.at(around.now));
+        let (now, time) = (around.now, self.clocks.early_time(around.time).at(around.now));
         match notice {
+            // The late clock can reach a start only once the early clock has passed it, so that must not be at a tide.
+            Notice::Ask { wanted, kind: FenceKind::Late, .. } => {
+                *wanted = self.ahead.frontier.clock(Lane::Early).next().max(*wanted);
+            }
             _ if writer < self.context.site => {}
-            Notice::Ask { wanted, .. } if self.tides.is_pressed(now) => *wanted = self.tides.next.max(*wanted),
-            Notice::Ask { is_standing: false, spans, .. } if !spans.iter().any(|span| span.fragment().is_schema()) => {
-                let is_news = self.tides.timetable.be_brisk(time, time + self.context.tuning.window);
+            Notice::Ask { wanted, .. } if self.clocks.tides.is_pressed(now) => {
+                *wanted = self.clocks.tides.next.max(*wanted)
+            }
+            Notice::Ask { kind: FenceKind::Early, spans, .. }
+                if !spans.iter().any(|span| span.fragment().is_schema()) =>
+            {
+                let is_news = self.clocks.tides.timetable.be_brisk(time, time + self.context.tuning.window);
                 if is_news {
                     self.contacts.ping_all_soon(now);
                 }
             }
             Notice::Postpone { fence: id, .. } | Notice::Lift(id) if !self.contacts.is_too_slow(writer) => {
-                if let Some(fence) = self.ahead.frontier.inbox(writer).fences.iter().find(|fence| fence.id == *id) {
-                    self.tides.note_turn_taken(now, fence.start.tick);
+                if let Some(fence) = self.ahead.frontier.promises(writer).fence(*id) {
+                    self.clocks.tides.note_turn_taken(now, fence.start.tick);
                 }
             }
             _ => {}

@@ -32,7 +32,7 @@ pub(super) struct Recognition {
 
 impl Recognition {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
-        let is_new = frontier.clock() == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
+        let is_new = frontier.present().tick == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
         #[cfg(debug_assertions)]
         let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
         let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();

@@ -1,10 +1,9 @@
 //! Tells which waits cannot succeed, and which site is to blame for that.
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Lane, Moment, SiteId, Tick};
 
-use super::clock::Clock;
+use super::clocks::Clocks;
 use super::contacts::Contacts;
-use super::fences::Fences;
 use super::sender::Sender;
 use super::transaction::{State, Transaction};
 use super::waiting::Blocker;
@@ -15,9 +14,9 @@ pub(super) struct Outlook<'a> {
     pub site: SiteId,
     pub now: Moment,
     pub time: Tick,
-    /// Where the site's own clock stands.
+    /// The tick of the site's present.
     pub tick: Tick,
-    pub clock: &'a Clock,
+    pub clocks: &'a Clocks,
     pub contacts: &'a Contacts,
     pub sender: &'a Sender,
 }
@@ -29,20 +28,20 @@ impl Outlook<'_> {
         if let Some(refusal) = self.lost_among(&transaction.peers, transaction.arrived) {
             return Some(refusal);
         }
-        if let Some(site) = self.clock.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
+        if let Some(site) = self.clocks.early.upstream.stopped_by(self.now).filter(|_| !transaction.peers.is_empty()) {
             return Some(self.behind(site));
         }
         let limit = transaction.limit?;
-        let has_stalled = match limit.fence {
-            Some(_) => self.contacts.is_silent(self.now, limit.writer),
-            None => self.clock.upstream.has_given_up_on(self.now, self.time, limit.writer),
-        };
+        // No clock follows a fence or a late mark, so for those it is the link that tells.
+        let is_followed = limit.fence.is_none() && limit.lane == Lane::Early;
+        let has_stalled = !is_followed && self.contacts.is_silent(self.now, limit.writer)
+            || limit.fence.is_none() && self.clocks.has_given_up_on(self.now, self.time, limit.writer);
         has_stalled.then(|| limit.refusal(self.time))
     }
 
     /// The refusal for a transaction whose time is up. One that is running in the background stops by itself, and
     /// staging is work, not a wait for another site.
-    pub fn overdue(&self, transaction: &Transaction, fences: &Fences) -> Option<Refusal> {
+    pub fn overdue(&self, transaction: &Transaction) -> Option<Refusal> {
         if self.now < transaction.deadline {
             return None;
         }
@@ -51,15 +50,27 @@ impl Outlook<'_> {
             _ if transaction.has_timeout => None,
             State::Waiting(Blocker::Staging(_)) => return None,
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
-            State::Waiting(Blocker::Grants(fence)) => {
+            State::Waiting(Blocker::Grants(_) | Blocker::Ping) => {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
-                fences.missing_peers(*fence).find(is_unheard).map(Refusal::Unreachable)
+                transaction.peers.iter().copied().find(is_unheard).map(Refusal::Unreachable)
             }
-            State::Waiting(Blocker::Mark(_) | Blocker::Lift(..)) => transaction.limit.map(|it| it.refusal(self.time)),
-            State::Waiting(Blocker::Clock(_)) => Some(self.behind(self.clock.upstream.slowest().unwrap_or(self.site))),
+            State::Waiting(Blocker::Mark(_) | Blocker::Lift(..) | Blocker::LateLift(_)) => {
+                transaction.limit.map(|it| it.refusal(self.time))
+            }
+            State::Waiting(Blocker::Clock(_) | Blocker::LateClock(_)) => {
+                let slowest = self.clocks.following(transaction.lane).slowest();
+                let for_turn = transaction.limit.map(|limit| limit.refusal(self.time));
+                for_turn.or(Some(self.behind(slowest.unwrap_or(self.site))))
+            }
             _ => None,
         };
         Some(blamed.unwrap_or(Refusal::TimedOut))
+    }
+
+    /// The refusal for an early transaction whose answer the present is too far behind to give in time.
+    pub fn too_late(&self, transaction: &Transaction) -> Refusal {
+        let slowest = self.clocks.following(Lane::Late).slowest().unwrap_or(self.site);
+        if transaction.has_timeout { Refusal::TimedOut } else { self.behind(slowest) }
     }
 
     /// The refusal, if any of `peers` has been out of reach at some time after `since`.

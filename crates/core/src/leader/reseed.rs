@@ -17,7 +17,7 @@
 mod scan;
 mod window;
 
-use tidemark_base::{Fragment, Position, SiteId};
+use tidemark_base::{Fragment, Lane, Position, SiteId};
 
 use self::scan::Scan;
 use self::window::Window;
@@ -167,7 +167,7 @@ impl Pass {
             if crate::Mistake::ReseedSkipsStream.is_planted() {
                 continue;
             }
-            // Notices are left out: the end of a reseed lifts every fence, and the holder asks again for its own.
+            // Notices are left out: the end of a reseed says what they came to, and the holder asks again for its fences.
             for item in record.items.iter().filter(|item| !matches!(item, Item::Notice { .. })) {
                 self.add_part(context, item, holder, state);
             }
@@ -184,9 +184,11 @@ impl Pass {
             let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
             let end = ReseedEnd {
                 through: self.followed,
-                position: state.frontier.position,
+                position: state.frontier.present(),
+                early_position: state.frontier.position(Lane::Early),
+                promises: state.frontier.own.concerning(is_held),
                 exact_from: state.history.retention.horizon,
-                feeds: state.feed.ends_of(context.site).filter(|&(fragment, _)| is_held(fragment)).collect(),
+                feeds: state.feed.ends_of(context.site).filter(|&(fragment, ..)| is_held(fragment)).collect(),
             };
             self.end = Some((end.through, end.position));
             self.close_chunk(state, Some(end));

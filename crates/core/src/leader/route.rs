@@ -2,6 +2,9 @@
 //!
 //! The holder reports the latest packet that reached it through the relays. If that grows old, a relay is slow or lost,
 //! and the stream goes around them. Empty packets still test the relays, and the stream returns once they keep time.
+//!
+//! The planner uses relays wherever they delay no early clock. But readers wait for late marks, which no clock follows. So
+//! a stream with late fragments keeps its relays only if they take no longer than the network's longest link.
 
 use std::time::Duration;
 
@@ -10,8 +13,10 @@ use tidemark_base::{Moment, SiteId};
 use crate::context::Context;
 
 pub(super) struct Route {
-    /// The first relay, if the plan has any.
+    /// The first relay, if the plan has any and they are fit for the stream.
     pub relay: Option<SiteId>,
+    /// The same for a stream without and with late fragments.
+    relay_by_lanes: [Option<SiteId>; 2],
     /// The oldest that the holder's report should be.
     allowance: Duration,
     /// How long the relays must keep time before they are trusted again.
@@ -27,13 +32,26 @@ impl Route {
         let circuit: Vec<_> =
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
+        let is_quick = travel - context.plan.round_trip(holder, context.site) / 2 <= context.plan.longest_link();
+        let relay = relays.first().copied();
         Self {
-            relay: relays.first().copied(),
+            relay,
+            relay_by_lanes: [relay, relay.filter(|_| is_quick)],
             allowance: travel + 6 * context.tuning.heartbeat,
             probation: 2 * context.tuning.stall,
             relayed: now,
             late_at: None,
         }
+    }
+
+    /// Returns whether that changes the way, so that what is under way must go again.
+    pub fn suit(&mut self, now: Moment, has_late_fragments: bool) -> bool {
+        let relay = self.relay_by_lanes[usize::from(has_late_fragments)];
+        let is_new = std::mem::replace(&mut self.relay, relay) != relay;
+        if is_new {
+            (self.relayed, self.late_at) = (now, None);
+        }
+        is_new
     }
 
     pub fn is_bypassing(&self) -> bool {

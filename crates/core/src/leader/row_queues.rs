@@ -16,12 +16,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Keys, Moment, Position, Tick};
+use tidemark_base::{Fragment, Keys, Lane, Moment, Position, Tick};
 
 use super::fences::Claim;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
+use crate::rules::Read;
 use crate::run::Reads;
 use crate::site::Frontier;
 use crate::{Party, Queueing, Tuning};
@@ -123,7 +124,7 @@ impl RowQueues {
         let claim = std::mem::take(&mut transaction.claim);
         place.expires = now + self.context.tuning.place_max;
         let mut rows = Reads::default();
-        place.keys.iter().for_each(|key| rows.push(Keys::One(key)));
+        place.keys.iter().for_each(|key| rows.push(Read::whole(Keys::One(key))));
         let lease = Lease { claim, rows, until: now + self.context.tuning.shelter_max };
         // The claim of an earlier lease is lifted when the transaction ends.
         transaction.claim = self.leases.insert(party, lease).map(|earlier| earlier.claim).unwrap_or_default();
@@ -156,13 +157,16 @@ impl RowQueues {
         let at = Position::start_of(step, self.context.site);
         let would_lose = |lease: &Lease| {
             is_at_tide && lease.claim.is_sharing()
-                || lease.rows.limit(&self.context, frontier, at).is_some_and(|limit| limit.fence.is_some())
+                || lease
+                    .rows
+                    .limit(&self.context, frontier, at)
+                    .is_some_and(|limit| limit.fence.is_some() && limit.lane == Lane::Early)
         };
         if !self.leases.values().any(would_lose) {
             return false;
         }
-        self.held.take_if(|(tick, _)| *tick != frontier.clock());
-        now.since(self.held.get_or_insert((frontier.clock(), now)).1) < self.context.tuning.shelter_max
+        self.held.take_if(|(tick, _)| *tick != frontier.clock(Lane::Early));
+        now.since(self.held.get_or_insert((frontier.clock(Lane::Early), now)).1) < self.context.tuning.shelter_max
     }
 
     /// When a lease, or a hold on the clock, next ends.

@@ -8,15 +8,21 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Moment, Position, SiteId, Stop, Tick};
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Span, Stop, Tick};
 
 use super::admission::Admission;
 use super::ahead::Ahead;
-use super::clock::Clock;
+use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::execution::Execution;
 use super::fences::Fences;
 use super::last_run::LastRun;
+use super::late::fences::LateFences;
+use super::late::needs::LateNeeds;
+use super::late::phases::Phases;
+use super::late::terms::Terms;
+use super::late::turns::Turns;
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::{Stager, transfer_time};
@@ -36,8 +42,8 @@ use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::{Event, Frontier, Limit};
-use crate::stream::Notice;
-use crate::{DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term, View};
+use crate::stream::{FenceKind, Notice, Sites};
+use crate::{DiskError, Finished, LaneStatus, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -47,8 +53,12 @@ pub(super) struct Scheduler {
     execution: Execution,
     stager: Stager,
     fences: Fences,
+    late_fences: LateFences,
+    terms: Terms,
+    turns: Turns,
     row_queues: RowQueues,
     tide_demand: TideDemand,
+    commits: LaneStatus,
     sweep_at: Moment,
     /// The positions of the changes to the schema that the leader has not been told of.
     schema_changes: Vec<Position>,
@@ -63,7 +73,7 @@ pub(super) struct Environment<'a> {
     pub is_disk_full: bool,
     pub ahead: &'a mut Ahead,
     pub contacts: &'a mut Contacts,
-    pub clock: &'a Clock,
+    pub clocks: &'a mut Clocks,
     pub sender: &'a Sender,
     pub outputs: &'a mut Vec<Output>,
 }
@@ -72,6 +82,8 @@ pub(super) struct Environment<'a> {
 enum Decision {
     Wait(Blocker),
     RunInBackground,
+    /// It has changed lanes, and runs again at once.
+    Again,
     End(Outcome),
 }
 
@@ -83,7 +95,11 @@ impl Scheduler {
             prefetch: Prefetch::new(term),
             execution: Execution::new(context.clone(), term),
             stager: Stager::new(context.clone(), term),
-            fences: Fences::new(context.clone(), term, tide),
+            fences: Fences::new(context.clone(), tide),
+            late_fences: LateFences::new(context.clone()),
+            terms: Terms::new(context.clone()),
+            turns: Turns::new(Phases::new(&context)),
+            commits: LaneStatus::default(),
             row_queues: RowQueues::new(context.clone()),
             tide_demand: TideDemand::default(),
             sweep_at: Moment(0),
@@ -95,6 +111,8 @@ impl Scheduler {
     pub fn describe(&self, status: &mut Status) {
         (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
         self.fences.describe(status);
+        status.fences_asked += self.late_fences.len();
+        status.lanes = self.commits.clone();
     }
 
     pub fn has_work(&self) -> bool {
@@ -124,6 +142,7 @@ impl Scheduler {
         if let Some(outcome) = refusal.map(Outcome::Refused) {
             return env.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
         }
+        env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
         let is_prefetched =
             env.view.store.is_waiting_for_disk() || self.admission.is_busy(open) || self.context.tuning.always_warms;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
@@ -143,9 +162,9 @@ impl Scheduler {
     pub fn give_up_on(&mut self, env: &mut Environment, peer: SiteId) {
         self.end_leases(Moment::MAX, env.ahead);
         self.fences.lift_standing_at(peer, env.ahead, &mut self.transactions.waiting);
-        self.refuse_where(env, |fences, _, transaction| {
-            let needs_peer = transaction.peers.contains(&peer) || fences.is_at(&transaction.claim, peer);
-            needs_peer.then_some(Refusal::Unreachable(peer))
+        self.refuse_where(env, |this, _, it| {
+            let has_fence = this.fences.is_at(&it.claim, peer) || this.late_fences.is_at(&it.late_claim, peer);
+            (has_fence || it.peers.contains(&peer)).then_some(Refusal::Unreachable(peer))
         });
     }
 
@@ -173,6 +192,10 @@ impl Scheduler {
         self.transactions.waiting.wake(Blocker::Mark(writer));
     }
 
+    pub fn note_ping(&mut self) {
+        self.transactions.waiting.wake(Blocker::Ping);
+    }
+
     pub fn note_lift_all(&mut self, writer: SiteId) {
         self.transactions.waiting.wake_lifts(writer);
     }
@@ -180,9 +203,20 @@ impl Scheduler {
     pub fn note_notice(&mut self, ahead: &mut Ahead, from: SiteId, notice: &Notice) {
         let waiting = &mut self.transactions.waiting;
         match *notice {
-            Notice::Ask { .. } => {}
-            Notice::Grant { fence, start } => self.fences.note_grant(from, fence, start, ahead, waiting),
-            Notice::Lift(fence) | Notice::Postpone { fence, .. } => waiting.wake(Blocker::Lift(from, fence)),
+            Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) => {}
+            // Early transactions that read the fragment must now leave their lane.
+            Notice::MoveToLate { .. } => waiting.wake_lifts(from),
+            Notice::Grant { fence, start } => {
+                self.fences.note_grant(from, fence, start, ahead, waiting);
+                self.late_fences.note_grant(from, fence, start, ahead, waiting);
+                if ahead.frontier.has_late_lane() {
+                    waiting.wake(Blocker::Grants(fence));
+                }
+            }
+            Notice::Lift(fence) | Notice::Postpone { fence, .. } => {
+                waiting.wake(Blocker::Lift(from, fence));
+                waiting.wake(Blocker::LateLift(from));
+            }
             Notice::LiftAll => waiting.wake_lifts(from),
         }
     }
@@ -202,7 +236,9 @@ impl Scheduler {
         };
         // The run saw the copies as they were when it began. What it now waits for may have come meanwhile.
         let awaited = match &decision {
-            Decision::Wait(blocker @ (Blocker::Mark(_) | Blocker::Lift(..))) => Some(blocker.clone()),
+            Decision::Wait(blocker @ (Blocker::Mark(_) | Blocker::Lift(..) | Blocker::LateLift(_))) => {
+                Some(blocker.clone())
+            }
             _ => None,
         };
         self.carry_out(env, taken, decision);
@@ -215,6 +251,7 @@ impl Scheduler {
         env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunAside));
         self.execution.begin_poll(env.ahead);
         self.end_leases(env.now, env.ahead);
+        self.follow_choice(env);
         if env.now >= self.sweep_at {
             self.sweep(env);
         }
@@ -260,9 +297,36 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Whether the clock may move toward `target`, with the next tide at `tide`.
+    /// Moves the late clock one step, if it should move, and says whether it did.
+    pub fn advance_late(&mut self, env: &mut Environment) -> bool {
+        let wanted = if self.has_work() { Tick(0) } else { self.first_late_tick() };
+        let Some(late) = env.clocks.late.as_mut().filter(|_| !self.execution.long.has_site()) else { return false };
+        let before = env.ahead.frontier.clock(Lane::Late);
+        let Some(event) = late.advance(env.now, env.time, &env.ahead.frontier, &self.turns, wanted) else {
+            return false;
+        };
+        env.ahead.record(event);
+        let clock = env.ahead.frontier.clock(Lane::Late);
+        self.transactions.waiting.wake_late_clock(clock);
+        // Other sites are waiting at their stops to hear that this one has got to its own.
+        if late.phases.last_stop(clock) > before {
+            env.ahead.hurry();
+        }
+        true
+    }
+
+    /// The earliest tick that any transaction is waiting for the late clock to reach.
+    pub fn first_late_tick(&self) -> Tick {
+        self.transactions.waiting.first_late_tick()
+    }
+
+    pub fn waits_for_late_fence(&self) -> bool {
+        self.transactions.waiting.fencing_late().next().is_some()
+    }
+
+    /// Whether the early clock may move toward `target`, with the next tide at `tide`.
     pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
-        let is_at_tide = frontier.clock() == tide;
+        let is_at_tide = frontier.clock(Lane::Early) == tide;
         let step = if is_at_tide { target } else { target.min(tide) };
         !self.execution.long.has_site() && !self.row_queues.holds_clock(now, frontier, step, is_at_tide)
     }
@@ -283,6 +347,22 @@ impl Scheduler {
         self.fences.turn_tide(now, next, contacts, ahead, &mut self.transactions.waiting);
     }
 
+    /// Brings the lanes in line with the choice that the sites have made.
+    fn follow_choice(&mut self, env: &mut Environment) {
+        let wants_late_lane = self.terms.wants_late_lane(&env.ahead.frontier);
+        env.clocks.watch(env.now, env.time, wants_late_lane, &env.ahead.frontier, env.contacts);
+        // A run that has the site to itself must commit at the position, and on the terms, that it began with.
+        if self.execution.long.has_site() {
+            return;
+        }
+        let has_new_terms = self.terms.review(env.now, env.ahead);
+        let join = env.clocks.join_lanes(env.time, &env.ahead.frontier);
+        if has_new_terms || join.is_some() {
+            self.transactions.waiting.wake_all();
+        }
+        join.into_iter().for_each(|event| env.ahead.record(event));
+    }
+
     fn may_run_more(&self, env: &Environment) -> bool {
         let is_log_behind = env.is_congested || env.ahead.is_full(&self.context.tuning);
         self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
@@ -295,16 +375,20 @@ impl Scheduler {
         id: TransactionId,
         it: &mut Transaction,
     ) -> Result<Decision, DiskError> {
-        let at = env.ahead.frontier.next_position();
+        if !env.ahead.frontier.has_late_lane() {
+            it.lane = Lane::Early;
+        }
+        let at = env.ahead.frontier.next_position(it.lane);
         self.execution.note_look();
         it.limit = None;
-        if at.tick < env.clock.floor {
-            return Ok(Decision::Wait(Blocker::Clock(at.tick.next())));
+        if at.tick < env.clocks.floor(it.lane) {
+            return Ok(Decision::Wait(Blocker::clock(it.lane, at.tick.next())));
         }
         if at <= it.floor {
-            return Ok(Decision::Wait(Blocker::Clock(it.floor.tick.next())));
+            return Ok(Decision::Wait(Blocker::clock(it.lane, it.floor.tick.next())));
         }
-        if let Some(blocker) = self.row_queues.join(env.now, at.tick, it, &mut self.transactions.waiting) {
+        let early_clock = env.ahead.frontier.clock(Lane::Early);
+        if let Some(blocker) = self.row_queues.join(env.now, early_clock, it, &mut self.transactions.waiting) {
             // It holds no fence while others are ahead of it.
             if matches!(blocker, Blocker::RowQueue(_)) {
                 self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
@@ -312,20 +396,13 @@ impl Scheduler {
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
-        if let Some(blocker) = self.fences.own_blocker(&it.claim, at) {
-            return Ok(Decision::Wait(blocker));
-        }
-        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
-        if self.execution.long.contains(id)
-            && let Some(blocker) = self.fences.shared_blocker(&it.claim, at)
-        {
-            return Ok(Decision::Wait(blocker));
-        }
         let limit = it.last_run.reads.limit(&self.context, &env.ahead.frontier, at);
-        if let Some(limit) = limit
-            && (it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit))
-        {
-            return Ok(self.wait_for_copy(env, it, limit));
+        let known = match it.lane {
+            Lane::Early => self.known_early_wait(env, id, it, limit),
+            Lane::Late => self.known_late_wait(it, at, limit),
+        };
+        if let Some(decision) = known {
+            return Ok(decision);
         }
         Ok(match self.execution.run(env.now, env.view, env.ahead, (id, it), limit)? {
             Next::Judge(ran) => self.judge(env, id, it, *ran),
@@ -340,46 +417,165 @@ impl Scheduler {
         })
     }
 
-    /// Commits a run made at the site's next position, if both rules allow it.
+    fn known_early_wait(
+        &mut self,
+        env: &mut Environment,
+        id: TransactionId,
+        it: &mut Transaction,
+        limit: Option<Limit>,
+    ) -> Option<Decision> {
+        let at = env.ahead.frontier.next_position(Lane::Early);
+        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
+        let shared = || self.fences.shared_blocker(&it.claim, at).filter(|_| self.execution.long.contains(id));
+        if let Some(blocker) = self.fences.own_blocker(&it.claim, at).or_else(shared) {
+            return Some(Decision::Wait(blocker));
+        }
+        let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.ahead.frontier.has_late_lane())?;
+        let has_nothing_to_ask = it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit);
+        has_nothing_to_ask.then(|| self.wait_for_copy(env, it, limit))
+    }
+
+    fn known_late_wait(&self, it: &mut Transaction, at: Position, limit: Option<Limit>) -> Option<Decision> {
+        if let Some(limit) = limit.filter(|_| it.turn == Some(at.tick)) {
+            it.note_limit(limit);
+            return Some(Decision::Wait(Blocker::Mark(limit.writer)));
+        }
+        self.late_fences.blocker(&it.late_claim, at).map(Decision::Wait)
+    }
+
+    /// Commits a run made at the next position of its lane, if both rules allow it.
     fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, mut ran: Ran) -> Decision {
-        let ranges = ran.packed.as_ref().map_or(&[][..], |packed| &packed.spans);
+        if ran.result == Err(Stop::OutOfTime) {
+            return Decision::End(Outcome::Refused(Refusal::TimedOut));
+        }
+        // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
+        // itself is lost if it must wait for them, so that one is staged last.
+        if ran.packed.is_some() && ran.limit.is_none() && self.execution.long.is_prepared(id) {
+            let peers = Needs::of(&self.context, ran.writes.keys(), ran.ranges()).peers;
+            if let Err(refused) = Self::check_peers(env, it, &peers, None) {
+                return refused;
+            }
+            if !self.is_staged(env.now, id, it, &mut ran) {
+                return self.wait_for_staging(id, ran);
+            }
+        }
+        let verdict = match it.lane {
+            Lane::Early => self.judge_early(env, it, &ran),
+            Lane::Late => self.judge_late(env, it, &ran),
+        };
+        let present = env.ahead.frontier.present().tick;
+        let decision = match verdict {
+            // It has seen a version that was committed in the early lane, above where it stands.
+            Ok(covered) if ran.newest_seen >= covered.position() => {
+                Decision::Wait(Blocker::clock(it.lane, ran.newest_seen.tick.next()))
+            }
+            // Nothing can refuse it once it has committed, so its answer must not have to wait far past its deadline.
+            Ok(covered)
+                if env.now + covered.position().tick.since(present)
+                    > it.deadline + self.context.tuning.wait_max / 2
+                    && covered.position().tick > present =>
+            {
+                Decision::End(Outcome::Refused(env.outlook().too_late(it)))
+            }
+            Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
+            Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
+            Ok(covered) => return Decision::End(self.commit(env, (id, it), ran, covered)),
+            Err(decision) => decision,
+        };
+        // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
+        let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
+        it.last_run = self.execution.long.keep(id, ran).filter(|_| is_of_use).map(LastRun::new).unwrap_or_default();
+        decision
+    }
+
+    fn judge_early(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran) -> Result<Covered, Decision> {
+        let ranges = ran.ranges();
         let needs = match it.joining() {
             Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
             _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
-        if *it.state() == (State::Running { is_first: true }) || ran.limit.is_some() {
+        let frontier = &env.ahead.frontier;
+        let writes_late = needs.all_fragments.iter().any(|fragment| frontier.own.late.contains_key(fragment));
+        if frontier.has_late_lane() && (writes_late || ran.limit.is_some() && self.reads_late(frontier, ran)) {
+            self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+            (it.lane, it.has_left_early, it.claim) = (Lane::Late, true, Default::default());
+            return Err(Decision::Again);
+        }
+        if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {
             ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
         }
-        it.peers.clone_from(&needs.peers);
-        needs.peers.iter().for_each(|&peer| env.contacts.need(env.now, peer));
-        it.limit = ran.limit;
-        if let Some(refusal) = env.outlook().hopeless(it) {
-            return Decision::End(Outcome::Refused(refusal));
+        Self::check_peers(env, it, &needs.peers, ran.limit)?;
+        if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
+            return Err(self.wait_for_copy(env, it, limit));
         }
-        // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
-        // itself is lost if it must wait for them, so that one is staged last.
-        if ran.limit.is_none() && self.execution.long.is_prepared(id) && !self.is_staged(env.now, id, it, &mut ran) {
-            return self.wait_for_staging(id, ran);
+        let waiting = &mut self.transactions.waiting;
+        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting);
+        let covered = covered.map_err(Decision::Wait)?;
+        ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit)))
+    }
+
+    fn judge_late(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran) -> Result<Covered, Decision> {
+        let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
+        if let Some((_, keys)) = it.joining().filter(|_| written.is_empty()) {
+            written.extend(keys.iter().map(|key| Fragment::of(key)));
+            written.dedup();
         }
-        let decision = match ran.limit {
-            Some(limit) if self.must_give_way(limit) => self.wait_for_copy(env, it, limit),
-            limit => {
-                let waiting = &mut self.transactions.waiting;
-                match (self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting), limit) {
-                    (Err(blocker), _) => Decision::Wait(blocker),
-                    (Ok(_), Some(limit)) => self.wait_for_copy(env, it, limit),
-                    (Ok(_), None) if !env.outlook().has_heard_from_peers(it) => {
-                        Decision::Wait(Blocker::Clock(env.ahead.frontier.clock().next()))
-                    }
-                    (Ok(_), None) if !self.is_staged(env.now, id, it, &mut ran) => {
-                        return self.wait_for_staging(id, ran);
-                    }
-                    (Ok(covered), None) => return Decision::End(self.commit(env, (id, it), ran, covered)),
-                }
-            }
+        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.ahead));
+        let (frontier, tide) = (&env.ahead.frontier, self.fences.tide);
+        let (needs, at) =
+            (LateNeeds::of(&self.context, &frontier.own, &written, ran), frontier.next_position(Lane::Late));
+        if needs.writes_early && !needs.writes_late && !it.has_left_early && !self.reads_late(frontier, ran) {
+            self.late_fences.release(&mut it.late_claim, env.ahead, &mut self.transactions.waiting);
+            it.lane = Lane::Early;
+            return Err(Decision::Again);
+        }
+        self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+        Self::check_peers(env, it, &needs.eager_peers, ran.limit)?;
+        // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
+        if let Some(id) = needs.ungranted {
+            return Err(Decision::Wait(Blocker::Grants(id)));
+        }
+        // Most fences are lifted before another comes. So a transaction without one of its own first just waits for that.
+        let may_just_wait = |limit: &Limit| {
+            let is_first_fence = limit.fence.is_some() && it.waited_for.is_empty() && needs.fenced.is_empty();
+            is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer)
         };
-        it.last_run = self.execution.long.keep(id, ran).map(LastRun::new).unwrap_or_default();
-        decision
+        let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
+            let partners: Sites =
+                ran.reads.late_limits(&self.context, &env.ahead.frontier, at).map(|it| it.writer).collect();
+            let from =
+                self.late_fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
+            self.turns.assign(env.time, &mut it.turn, from, &partners)
+        });
+        let waiting = &mut self.transactions.waiting;
+        self.late_fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.ahead, waiting);
+        if it.late_claim.has_fence() {
+            needs.holders.iter().for_each(|&holder| it.note_waited_for(holder));
+        }
+        if let Some(limit) = ran.limit {
+            it.note_limit(limit);
+            let ahead = turn.filter(|&stop| stop > at.tick);
+            return Err(Decision::Wait(ahead.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
+        }
+        self.late_fences.cover(&it.late_claim, &needs, at, env.ahead).map_err(Decision::Wait)
+    }
+
+    /// Whether the run has read rows that are in a late lane, here or at another site.
+    fn reads_late(&self, frontier: &Frontier, ran: &Ran) -> bool {
+        ran.reads.late_limits(&self.context, frontier, frontier.next_position(Lane::Early)).any(Limit::is_late_mark)
+    }
+
+    /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.
+    fn check_peers(
+        env: &mut Environment,
+        it: &mut Transaction,
+        peers: &Sites,
+        limit: Option<Limit>,
+    ) -> Result<(), Decision> {
+        peers.iter().for_each(|&peer| env.contacts.need(env.now, peer));
+        it.peers.clone_from(peers);
+        it.limit = limit;
+        env.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))
     }
 
     /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.
@@ -406,7 +602,6 @@ impl Scheduler {
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
         let verdict = match ran.result {
             Ok(verdict) => verdict,
-            Err(Stop::OutOfTime) => return Outcome::Refused(Refusal::TimedOut),
             Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
@@ -422,9 +617,20 @@ impl Scheduler {
             env.ahead.hurry();
         }
         let mut waited_for = std::mem::take(&mut it.waited_for);
-        waited_for.extend(&it.peers);
+        if it.lane == Lane::Early {
+            waited_for.extend(&it.peers);
+        }
+        waited_for.retain(|&site| site != self.context.site);
         waited_for.sort();
         waited_for.dedup();
+        self.commits.turns_taken += u64::from(it.turn.is_some());
+        let late = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early);
+        *match late.map(|late| late.note_early_commit(position.tick)) {
+            Some(()) => &mut self.commits.early_commits,
+            None if it.late_claim.has_fence() => &mut self.commits.fenced_commits,
+            None if waited_for.is_empty() => &mut self.commits.local_commits,
+            None => &mut self.commits.waiting_commits,
+        } += 1;
         Outcome::Finished(Finished { answer: verdict.answer, position, lag: it.began.since(position.tick), waited_for })
     }
 
@@ -436,23 +642,28 @@ impl Scheduler {
         if let Some(fence) = limit.fence {
             // However long it waits, the fence's writer must go on hearing that someone is waiting.
             env.contacts.note_read(env.now, limit.fragment);
-            let is_standing = env.ahead.frontier.inbox(limit.writer).is_standing(fence);
+            let is_standing =
+                env.ahead.frontier.promises(limit.writer).fence(fence).is_some_and(|it| it.kind == FenceKind::Standing);
             self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
         }
-        it.limit = Some(limit);
-        if !it.waited_for.contains(&limit.writer) {
-            it.waited_for.push(limit.writer);
-        }
-        Decision::Wait(limit.fence.map_or(Blocker::Mark(limit.writer), |fence| Blocker::Lift(limit.writer, fence)))
+        it.note_limit(limit);
+        Decision::Wait(match limit.fence {
+            None => Blocker::Mark(limit.writer),
+            Some(_) if limit.lane == Lane::Late => Blocker::LateLift(limit.writer),
+            Some(fence) => Blocker::Lift(limit.writer, fence),
+        })
     }
 
-    /// Only a change to the schema puts a fence at a site below. Whoever meets one must hold no fence while it waits.
+    /// An early transaction that holds a fence may wait only for early fences of sites lower in the order. Any other is a
+    /// change to the schema or a late fence, whose owner may in turn be waiting for this one's.
     fn must_give_way(&self, limit: Limit) -> bool {
-        limit.fence.is_some() && limit.writer < self.context.site
+        limit.fence.is_some() && (limit.writer < self.context.site || limit.lane == Lane::Late)
     }
 
-    fn carry_out(&mut self, env: &mut Environment, taken: Taken, decision: Decision) {
+    fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
+        let is_again = matches!(decision, Decision::Again);
         let state = match decision {
+            Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
             Decision::RunInBackground => State::InBackground,
             Decision::End(outcome) => {
@@ -465,12 +676,21 @@ impl Scheduler {
             }
         };
         self.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
+        // The late clock waits for a transaction only while other sites' rows are all that it lacks.
+        if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Early {
+            self.turns.leave(&mut taken.transaction.turn);
+        }
         self.transactions.put_back(taken.id, taken.transaction, state);
+        if is_again {
+            self.transactions.waiting.wake_clock(Tick(0));
+        }
     }
 
     fn forget(&mut self, ahead: &mut Ahead, Taken { id, mut transaction, blocker }: Taken) -> Origin {
         let waiting = &mut self.transactions.waiting;
         self.fences.release(&mut transaction.claim, ahead, waiting);
+        self.late_fences.release(&mut transaction.late_claim, ahead, waiting);
+        self.turns.leave(&mut transaction.turn);
         if let Some(Queueing::Join(party, _) | Queueing::Leave(party)) = transaction.queueing {
             self.row_queues.leave(party, waiting);
         }
@@ -486,22 +706,18 @@ impl Scheduler {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
         self.transactions.waiting.wake(Blocker::Room);
-        self.refuse_where(env, |fences, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it, fences)));
+        self.refuse_where(env, |_, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it)));
         let (outlook, open) = (env.outlook(), &self.transactions);
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.
-        if env.clock.upstream.stopped_by(env.now).is_some() {
+        if env.clocks.early.upstream.stopped_by(env.now).is_some() {
             self.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
         }
     }
 
-    fn refuse_where(
-        &mut self,
-        env: &mut Environment,
-        why: impl Fn(&Fences, &Outlook, &Transaction) -> Option<Refusal>,
-    ) {
+    fn refuse_where(&mut self, env: &mut Environment, why: impl Fn(&Self, &Outlook, &Transaction) -> Option<Refusal>) {
         let outlook = env.outlook();
-        let refused = self.transactions.iter().filter_map(|(id, it)| Some((id, why(&self.fences, &outlook, it)?)));
+        let refused = self.transactions.iter().filter_map(|(id, it)| Some((id, why(self, &outlook, it)?)));
         for (id, refusal) in refused.collect::<Vec<_>>() {
             let taken = self.transactions.take(id).expect("it was just listed");
             self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
@@ -517,8 +733,8 @@ impl Scheduler {
 
 impl Environment<'_> {
     fn outlook(&self) -> Outlook<'_> {
-        let Self { now, time, clock, sender, .. } = *self;
-        let (site, tick) = (self.view.site(), self.ahead.frontier.clock());
-        Outlook { site, now, time, tick, clock, contacts: self.contacts, sender }
+        let Self { now, time, sender, .. } = *self;
+        let (site, tick) = (self.view.site(), self.ahead.frontier.present().tick);
+        Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
     }
 }

@@ -9,18 +9,18 @@ mod recent;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Fragment, Moment, SiteId, Tick};
 
 use self::cursor::Cursor;
 pub(super) use self::recent::Recent;
 use super::Surroundings;
+use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
-use super::tides::Tides;
 use crate::context::Context;
 use crate::message::{Body, Progress};
 use crate::site::Outbox;
-use crate::stream::{Destination, Item, Packet, Record, StreamNumber};
+use crate::stream::{Destination, Item, Marks, Packet, Record, StreamNumber};
 use crate::{DiskError, LogIndex, StreamStatus, Term};
 
 pub(super) struct Sender {
@@ -109,16 +109,26 @@ impl Sender {
         &mut self,
         around: &mut Surroundings,
         contacts: &Contacts,
-        tides: &Tides,
+        clocks: &Clocks,
         is_beat: bool,
     ) -> Result<bool, DiskError> {
-        self.tide = tides.next;
+        self.tide = clocks.tides.next;
         let (now, state, tuning) = (around.now, &around.replica.state, &self.context.tuning);
+        let own = &state.frontier.own;
+        let last_step = clocks.late.as_ref().map_or(Tick(0), |late| late.phases.step_around(own.marks.late, false).0);
         let mut has_more = false;
         // By where they stand, the next hop, and whether there is room for records.
         let mut groups: BTreeMap<(StreamNumber, SiteId, bool), Vec<SiteId>> = BTreeMap::new();
         let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for (&holder, cursor) in self.cursors.iter_mut().filter(|(holder, _)| contacts.is_active(now, **holder)) {
+            if is_beat {
+                let is_held = |fragment: &Fragment| self.context.placement().holding(holder, *fragment).is_some();
+                cursor.holds_late = own.late.keys().any(is_held);
+                if cursor.route.suit(now, cursor.holds_late) && cursor.reseed.is_none() {
+                    cursor.rewind(now, &state.outbox);
+                    continue;
+                }
+            }
             if is_beat && cursor.route.review(now) && cursor.reseed.is_none() {
                 tracing::info!(holder = self.context.name(holder), "the relays are late; sending direct");
                 cursor.rewind(now, &state.outbox);
@@ -135,7 +145,7 @@ impl Sender {
             let has_records = addressed > cursor.sent;
             cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
             let has_room = cursor.has_room(tuning);
-            let is_due = has_room && cursor.has_news(has_records, state.frontier.mark(), tides.last, tuning);
+            let is_due = has_room && cursor.has_news(has_records, own.marks, (clocks.tides.last, last_step), tuning);
             if is_due || is_beat && cursor.is_quiet(now, tuning) {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
             }
@@ -160,7 +170,8 @@ impl Sender {
         let describe = |holder| {
             let cursor = self.cursors.get(&holder);
             let bypassing = cursor.is_some_and(|cursor| cursor.route.is_bypassing());
-            let relays = self.context.plan.relays(self.context.site, holder).iter().filter(|_| !bypassing);
+            let relays = self.context.plan.relays(self.context.site, holder).iter();
+            let relays = relays.filter(|_| cursor.is_none_or(|cursor| cursor.route.first_hop(holder) != holder));
             let kept = outbox.holders.get(&holder).cloned().unwrap_or_default();
             StreamStatus {
                 holder: self.context.name(holder).to_owned(),
@@ -191,11 +202,11 @@ impl Sender {
         if has_room {
             for record in self.recent.read(&*around.replica.view.store, sent, state.outbox.last, bytes_max)? {
                 packet.records.extend(record.part_for(holders, self.context.placement()));
-                (packet.through, packet.mark) = (record.number, record.mark);
+                (packet.through, packet.marks) = (record.number, record.marks);
             }
         }
         if packet.through == state.outbox.last {
-            packet.mark = state.frontier.mark();
+            packet.marks = state.frontier.own.marks;
         }
         let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
@@ -214,7 +225,7 @@ impl Sender {
             destinations: Vec::new(),
             records: Vec::new(),
             through,
-            mark: Tick(0),
+            marks: Marks::default(),
             tide: self.tide,
         })
     }

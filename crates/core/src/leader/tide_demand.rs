@@ -29,11 +29,13 @@ impl TideDemand {
     }
 
     /// Whether the tide, which the clock has reached, should not turn yet. It waits for the transactions that could run
-    /// now, and for those that wait on a fence of a site below `site` for which `is_awaited` holds.
+    /// now, and for those that wait on a late fence, or on any fence of a site below `site`, if `is_awaited` holds for its
+    /// writer.
     pub fn holds(&mut self, transactions: &Transactions, site: SiteId, is_awaited: impl Fn(SiteId) -> bool) -> bool {
         // Latecomers are not waited for, or a busy site would never move on.
         let latecomers = *self.latecomers.get_or_insert(transactions.next_id());
-        transactions.has_runnable(latecomers) || transactions.waiting.fencing_from_below(site).any(is_awaited)
+        let mut fencing = transactions.waiting.fencing_from_below(site).chain(transactions.waiting.fencing_late());
+        transactions.has_runnable(latecomers) || fencing.any(is_awaited)
     }
 
     /// A transaction that has been here for `waited` must wait for another site's fence.

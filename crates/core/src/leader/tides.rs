@@ -21,6 +21,7 @@ use super::timetable::Timetable;
 use crate::TideStatus;
 use crate::context::Context;
 use crate::site::Frontier;
+use crate::stream::FenceKind;
 
 /// How many of an upstream site's tides are remembered while this site is behind it.
 const ANNOUNCED_MAX: usize = 256;
@@ -109,7 +110,11 @@ impl Tides {
     pub fn skip_after_hold(&self, now: Moment, time: Tick, frontier: &Frontier) -> Option<Tick> {
         self.reached_at.filter(|&reached_at| now.since(reached_at) > self.work_allowance())?;
         // Writers may have skipped a tide for the sake of another free clock, which is then a little ahead of this one.
-        let fences = frontier.inboxes.iter().flat_map(|inbox| inbox.fences.iter()).filter(|fence| fence.is_standing);
+        let fences = frontier
+            .inboxes
+            .iter()
+            .flat_map(|inbox| inbox.promises.fences.iter())
+            .filter(|fence| fence.kind == FenceKind::Standing);
         let awaited = fences.map(|fence| fence.start.tick).min().unwrap_or_default();
         Some(self.timetable.tide_at_or_before(time).max(awaited.min(time)).max(self.next))
     }

@@ -37,6 +37,10 @@ pub(super) struct Timetable {
 pub(crate) struct News {
     /// By epoch: the longest round that any site expects.
     rounds: BTreeMap<u64, Duration>,
+    /// By epoch: the longest lead that any site needs.
+    leads: BTreeMap<u64, Duration>,
+    /// Until when some early clock may be waiting for a late one. A longer lead would only make it wait longer.
+    lead_capped_until: Tick,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
     brisk_until: Tick,
 }
@@ -67,10 +71,15 @@ impl Timetable {
     pub fn hear(&mut self, time: Tick, news: &News) -> bool {
         let current = time.0 / self.epoch;
         // News from further off is wrong, and every site would repeat it: it would crowd out the true, or never expire.
-        for (&epoch, &round) in news.rounds.range(current.saturating_sub(1)..current + EPOCHS_KEPT - 1) {
-            self.expect(epoch, round);
+        for (known, heard) in [(&mut self.news.rounds, &news.rounds), (&mut self.news.leads, &news.leads)] {
+            for (&epoch, &span) in heard.range(current.saturating_sub(1)..current + EPOCHS_KEPT - 1) {
+                expect(known, epoch, span);
+            }
         }
-        self.be_brisk(time, Some(news.brisk_until).filter(|&until| until <= time + self.brisk_max).unwrap_or_default())
+        let plausible = |until: Tick| if until <= time + self.brisk_max { until } else { Tick(0) };
+        let (capped_until, brisk_until) = (plausible(news.lead_capped_until), plausible(news.brisk_until));
+        self.news.lead_capped_until = self.news.lead_capped_until.max(capped_until);
+        self.be_brisk(time, brisk_until)
     }
 
     /// Returns whether clocks were not brisk before.
@@ -82,7 +91,23 @@ impl Timetable {
 
     /// This site's rounds take `round`. It goes into the first epoch that all sites can still hear of.
     pub fn note_round(&mut self, time: Tick, round: Duration) {
-        self.expect((time + self.notice).0 / self.epoch + 1, round);
+        expect(&mut self.news.rounds, (time + self.notice).0 / self.epoch + 1, round);
+    }
+
+    /// This site would need a lead of `needed`, where there is one of `current`.
+    pub fn note_lead(&mut self, time: Tick, needed: Duration, current: Duration) {
+        let needed = if time < self.news.lead_capped_until { needed.min(current) } else { needed };
+        expect(&mut self.news.leads, time.0 / self.epoch + 1, needed);
+    }
+
+    /// This site's early clock is waiting for a late fence.
+    pub fn cap_lead(&mut self, time: Tick) {
+        self.news.lead_capped_until = self.news.lead_capped_until.max(time + self.brisk_max / 4);
+    }
+
+    /// The longest lead that any site has needed in the last epoch or in this one.
+    pub fn lead(&self, at: Tick) -> Duration {
+        self.news.leads.range(at.0 / self.epoch..).map(|(_, &lead)| lead).max().unwrap_or_default()
     }
 
     pub fn period(&self, at: Tick) -> Duration {
@@ -104,14 +129,6 @@ impl Timetable {
         self.around(tick, periods * ((self.epoch / periods + step / 2) / step).max(1))
     }
 
-    fn expect(&mut self, epoch: u64, round: Duration) {
-        let longest = self.news.rounds.entry(epoch).or_default();
-        *longest = round.max(*longest);
-        while self.news.rounds.len() as u64 > EPOCHS_KEPT {
-            self.news.rounds.pop_first();
-        }
-    }
-
     fn periods(&self, at: Tick) -> u64 {
         let round = self.news.rounds.get(&(at.0 / self.epoch)).map_or(0, |round| round.as_micros());
         // With no news there is one period less than the plan allows, for the time that transactions take.
@@ -126,6 +143,14 @@ impl Timetable {
         let part = offset * parts / self.epoch;
         let end = |part: u64| Tick(start.saturating_add((part * self.epoch).div_ceil(parts)));
         (end(part), end(part + 1))
+    }
+}
+
+fn expect(by_epoch: &mut BTreeMap<u64, Duration>, epoch: u64, span: Duration) {
+    let longest = by_epoch.entry(epoch).or_default();
+    *longest = span.max(*longest);
+    while by_epoch.len() as u64 > EPOCHS_KEPT {
+        by_epoch.pop_first();
     }
 }
 
@@ -146,10 +171,16 @@ mod tests {
             brisk_max: 10 * second,
             news: News::default(),
         };
-        timetable.hear(time, &News { rounds: [(50, second / 5)].into(), brisk_until: Tick(0) });
+        timetable.hear(time, &News { rounds: [(50, second / 5)].into(), ..News::default() });
         let steps = timetable.steps_around(time);
-        timetable
-            .hear(time, &News { rounds: (53..60).map(|epoch| (epoch, second)).collect(), brisk_until: Tick(u64::MAX) });
+        timetable.hear(
+            time,
+            &News {
+                rounds: (53..60).map(|epoch| (epoch, second)).collect(),
+                brisk_until: Tick(u64::MAX),
+                ..News::default()
+            },
+        );
         assert_eq!((timetable.period(time), timetable.steps_around(time)), (second / 5, steps));
     }
 }

@@ -12,10 +12,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_base::{Lane, Moment, Position, SiteId, Tick};
 
 use super::fences::Claim;
 use super::last_run::LastRun;
+use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::message::{Forwarded, Origin};
 use crate::site::Limit;
@@ -34,7 +35,16 @@ pub(super) struct Transaction {
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
     pub queueing: Option<Queueing>,
+    /// The lane that it runs in, while the site has two.
+    pub lane: Lane,
+    /// Whether it has had to leave the early lane, so that it must not go back.
+    pub has_left_early: bool,
+    /// Whether its reads have been counted as interest in other sites' early rows.
+    pub has_shown_interest: bool,
     pub claim: Claim,
+    pub late_claim: LateClaim,
+    /// The stop at which the late clock will wait for it.
+    pub turn: Option<Tick>,
     pub last_run: LastRun,
     /// The eager peers that its last run needed: a guess at what the next will.
     pub peers: Sites,
@@ -51,7 +61,7 @@ pub(super) enum State {
     /// It has not run yet, and is in line to.
     Queued,
     /// The scheduler is looking at it now.
-    Running { is_first: bool },
+    Running,
     /// It runs again when the blocker is gone.
     Waiting(Blocker),
     /// It is running on another thread.
@@ -70,7 +80,12 @@ impl Transaction {
             deadline: now + patience,
             has_timeout: request.timeout.is_some(),
             queueing: request.queueing,
+            lane: Lane::Late,
+            has_left_early: false,
+            has_shown_interest: false,
             claim: Claim::default(),
+            late_claim: LateClaim::default(),
+            turn: None,
             last_run: LastRun::default(),
             peers: Sites::new(),
             limit: None,
@@ -89,9 +104,8 @@ impl Transaction {
         let is_allowed = matches!(
             (&self.state, &next),
             (Prefetching, Queued)
-                | (Queued, Running { is_first: true })
-                | (Waiting(_) | InBackground, Running { is_first: false })
-                | (Running { .. }, Waiting(_) | InBackground)
+                | (Queued | Waiting(_) | InBackground, Running)
+                | (Running, Waiting(_) | InBackground)
         );
         assert!(is_allowed, "a transaction cannot go from {:?} to {next:?}", self.state);
         std::mem::replace(&mut self.state, next)
@@ -101,6 +115,18 @@ impl Transaction {
     pub fn extend_deadline(&mut self, span: Duration) {
         if !self.has_timeout {
             self.deadline = self.deadline + span;
+        }
+    }
+
+    /// It must wait for this incomplete copy.
+    pub fn note_limit(&mut self, limit: Limit) {
+        self.limit = Some(limit);
+        self.note_waited_for(limit.writer);
+    }
+
+    pub fn note_waited_for(&mut self, site: SiteId) {
+        if !self.waited_for.contains(&site) {
+            self.waited_for.push(site);
         }
     }
 

@@ -74,8 +74,7 @@ impl Transactions {
 
     pub fn take_to_run(&mut self, id: TransactionId) -> Option<Taken> {
         let mut taken = self.take(id)?;
-        let is_first = *taken.transaction.state() == State::Queued;
-        taken.transaction.enter(State::Running { is_first });
+        taken.transaction.enter(State::Running);
         Some(taken)
     }
 

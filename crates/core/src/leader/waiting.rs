@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use bytes::Bytes;
-use tidemark_base::{SiteId, Tick};
+use tidemark_base::{Lane, SiteId, Tick};
 
 use crate::Party;
 use crate::stream::FenceId;
@@ -20,12 +20,18 @@ impl TransactionId {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Blocker {
-    /// The site's clock reaching a tick. It is first, so that all that are due form a range.
+    /// The site's early clock reaching a tick.
     Clock(Tick),
+    /// The same for its late clock.
+    LateClock(Tick),
     /// Anything more from a writer whose copy is behind.
     Mark(SiteId),
     /// The lift or postponement of a fence that a writer has here.
     Lift(SiteId, FenceId),
+    /// The same for any of a writer's late fences, which may be this site's own. Only early transactions wait so.
+    LateLift(SiteId),
+    /// An answer to a ping, as proof that an eager peer is still there.
+    Ping,
     /// The last grant of a fence that this site has asked for.
     Grants(FenceId),
     /// Another transaction of this site, which is writing the same row.
@@ -36,6 +42,12 @@ pub(super) enum Blocker {
     Room,
     /// The last of this transaction's pieces entering the log.
     Staging(TransactionId),
+}
+
+impl Blocker {
+    pub fn clock(lane: Lane, tick: Tick) -> Self {
+        if lane == Lane::Late { Self::LateClock(tick) } else { Self::Clock(tick) }
+    }
 }
 
 #[derive(Default)]
@@ -67,7 +79,31 @@ impl Waiting {
         self.wake_range(..=(Blocker::Clock(tick), TransactionId::MAX), usize::MAX);
     }
 
+    pub fn wake_late_clock(&mut self, tick: Tick) {
+        let first = (Blocker::LateClock(Tick(0)), TransactionId(0));
+        self.wake_range(first..=(Blocker::LateClock(tick), TransactionId::MAX), usize::MAX);
+    }
+
+    pub fn wake_all(&mut self) {
+        self.wake_range(.., usize::MAX);
+    }
+
+    /// The earliest tick that any transaction is waiting for the late clock to reach.
+    pub fn first_late_tick(&self) -> Tick {
+        match self.blocked.range((Blocker::LateClock(Tick(0)), TransactionId(0))..).next() {
+            Some((Blocker::LateClock(tick), _)) => *tick,
+            _ => Tick::MAX,
+        }
+    }
+
+    /// The sites whose late fences any early transaction is waiting on.
+    pub fn fencing_late(&self) -> impl Iterator<Item = SiteId> {
+        let waiters = self.blocked.range((Blocker::LateLift(SiteId(0)), TransactionId(0))..);
+        waiters.map_while(|(blocker, _)| if let Blocker::LateLift(writer) = blocker { Some(*writer) } else { None })
+    }
+
     pub fn wake_lifts(&mut self, writer: SiteId) {
+        self.wake(Blocker::LateLift(writer));
         let fence = |serial| FenceId { term: crate::Term(serial), serial };
         let (first, last) = (Blocker::Lift(writer, fence(0)), Blocker::Lift(writer, fence(u64::MAX)));
         self.wake_range((first, TransactionId(0))..=(last, TransactionId::MAX), usize::MAX);

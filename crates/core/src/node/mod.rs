@@ -26,8 +26,8 @@ use crate::site::{Event, PieceRecords};
 use crate::storage::Storage;
 use crate::stream::Lineage;
 use crate::{
-    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Outcome, Output, Part, Refusal,
-    Setup, Status, Store, Term, Ticket, TideStatus, WriteKind,
+    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Refusal, Setup,
+    Status, Store, Term, TideStatus, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -108,6 +108,7 @@ impl Node {
                 self.consensus.handle_disconnect(now, node.member)
             }
             Input::Disconnected(_) => {}
+            Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, around| leader.choose_lanes(around, late))),
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
             }
@@ -228,6 +229,7 @@ impl Node {
             fences_asked: 0,
             transactions_shed: 0,
             tides: TideStatus::default(),
+            lanes: Default::default(),
         };
         if let Some(leader) = &self.leader {
             leader.describe(now, self.time.at(now), &self.replica, &mut status);
@@ -272,7 +274,7 @@ impl Node {
         let state = &self.replica.state;
         self.consensus.is_caught_up(state.applied.index)
             && self.storage.is_whole(state.applied.index)
-            && state.frontier.clock() > Tick(0)
+            && state.frontier.present().tick > Tick(0)
     }
 
     fn is_congested(&self) -> bool {
@@ -282,7 +284,7 @@ impl Node {
     }
 
     fn apply(&mut self, now: Moment, outputs: &mut Vec<Output>) -> Result<(), DiskError> {
-        let (mut batch, mut outcomes) = (Batch::default(), Vec::new());
+        let mut batch = Batch::default();
         for LogEntry { id, data } in self.entries_to_apply() {
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
                 Some(events) => events,
@@ -294,7 +296,7 @@ impl Node {
                 if let Event::Found(lineage) = event {
                     self.consensus.identify(LogId(lineage.0))?;
                 }
-                self.observe(now, id, event, &mut outcomes);
+                self.observe(now, id, event);
             }
             let record = self.replica.apply(id, events, &mut batch);
             if let Some((leader, record)) = self.leader.as_mut().zip(record) {
@@ -307,6 +309,7 @@ impl Node {
                 retention.settled = retention.settled.min(leader.oldest_overlaid());
             }
             let view = self.replica.seal(&mut batch, self.time);
+            let outcomes = self.gateway.take_answers(now, view.position());
             self.storage.has_unreleased |= !outcomes.is_empty();
             outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
         }
@@ -314,17 +317,17 @@ impl Node {
     }
 
     /// Acts on what a committed event means to this node in particular.
-    fn observe(&mut self, now: Moment, id: EntryId, event: &Event, outcomes: &mut Vec<(Ticket, Outcome)>) {
+    fn observe(&mut self, now: Moment, id: EntryId, event: &Event) {
         match event {
             Event::Conclude { origin, outcome, changes_schema }
                 if origin.incarnation == self.consensus.incarnation() =>
             {
-                outcomes.extend(self.gateway.conclude(now, origin.sequence, outcome, *changes_schema));
+                self.gateway.conclude(now, origin.sequence, outcome, *changes_schema);
             }
             Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
-            Event::Spread(position) => self.gateway.note_spread(*position, outcomes),
+            Event::Spread(position) => self.gateway.note_spread(*position),
             &Event::Admit { member, incarnation } => {
                 if let Some(leader) = &mut self.leader {
                     leader.note_admitted(member, incarnation, id);

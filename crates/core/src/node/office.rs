@@ -22,14 +22,15 @@ impl Node {
             // It lost its office with its store, and nobody has taken over while that was rebuilt.
             return self.consensus.step_down(now);
         }
-        let clock = self.replica.state.frontier.clock();
+        let clock = self.replica.state.frontier.present().tick;
         if self.time.is_in_doubt(now, clock) && self.context.placement().site_count() > 1 {
             return;
         }
         tracing::info!(term = applied.term.0, "leading");
         self.office_term = applied.term;
         self.time.lead(now, clock);
-        self.leader = Some(Leader::new(self.context.clone(), now, &self.replica.state, self.lineage));
+        self.leader =
+            Some(Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.lineage));
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());
         }
@@ -62,7 +63,8 @@ impl Node {
             return leader.advice();
         }
         let frontier = &self.replica.state.frontier;
-        let is_waiting = frontier.clock() == Tick(0) && self.consensus.is_caught_up(self.replica.state.applied.index);
+        let is_waiting =
+            frontier.present().tick == Tick(0) && self.consensus.is_caught_up(self.replica.state.applied.index);
         is_waiting.then(|| "the site has no data, and waits for the other sites; its leader says for which".into())
     }
 

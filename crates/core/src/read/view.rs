@@ -36,9 +36,9 @@ impl View {
         self.context.site
     }
 
-    /// The site's position, as far as this node's log shows it.
+    /// The site's present, as far as this node's log shows it.
     pub fn position(&self) -> Position {
-        self.frontier.position
+        self.frontier.present()
     }
 
     /// Whether the store alone has every version at or before `position` that this view has.

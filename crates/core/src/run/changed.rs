@@ -2,14 +2,14 @@
 //!
 //! A run at position p sees the versions that the leader has recorded so far and that are at or before p. A later run
 //! sees more in two ways: versions recorded since, and versions that were already here but were ahead of the clock. So
-//! each written key is noted with the later of its version's position and the site's own at that time. If that is
+//! each written key is noted with the later of its version's position and that of the site's early lane at that time. If that is
 //! before p, the run at p saw the write.
 //!
 //! It may wrongly say that keys have changed, which costs a read. It never wrongly says that they have not.
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{Fragment, Keys, Position};
+use tidemark_base::{Fragment, Keys, Lane, Position};
 
 use crate::site::{Event, Frontier};
 
@@ -51,7 +51,7 @@ impl Changed {
 
     /// Takes in an event, before `frontier` does.
     pub fn note(&mut self, event: &Event, frontier: &Frontier) {
-        let present = frontier.next_position();
+        let present = frontier.next_position(Lane::Early);
         for update in event.updates() {
             let changed = update.position.max(present);
             self.ceiling = self.ceiling.max(changed);
@@ -72,7 +72,7 @@ impl Changed {
         if let Event::Reseed { chunk, .. } = event
             && let Some(end) = &chunk.end
         {
-            self.forget_through(self.ceiling.max(end.position).max(present));
+            self.forget_through(self.ceiling.max(end.early_position).max(present));
         }
     }
 
@@ -99,7 +99,7 @@ mod tests {
     use tidemark_base::{LayoutId, Operation, OwnerId, SiteId, TableId, Tick};
 
     use super::*;
-    use crate::stream::{Item, Lineage, StreamNumber, Update, Write};
+    use crate::stream::{Item, Lineage, Marks, StreamNumber, Update, Write};
 
     #[test]
     fn a_write_counts_if_it_came_late_or_was_ahead_of_the_clock() {
@@ -108,7 +108,7 @@ mod tests {
         site.receive(&early, 5);
         site.receive(&ahead, 15);
         site.take(Event::Advance(Tick(10)));
-        let ran_at = site.frontier.next_position();
+        let ran_at = site.frontier.next_position(Lane::Early);
         site.receive(&late, 7);
         assert_eq!(
             [&early, &ahead, &late].map(|key| site.changed.is_any_since(Keys::One(key), ran_at)),
@@ -122,7 +122,7 @@ mod tests {
             let bound = |last: u8| key(&[start, &[last]].concat());
             let mut site = Site::new();
             site.take(Event::Advance(Tick(10)));
-            let ran_at = site.frontier.next_position();
+            let ran_at = site.frontier.next_position(Lane::Early);
             assert!(!site.changed.is_any_since(Keys::Span(&bound(1), &bound(3)), ran_at));
             site.receive(&bound(2), 7);
             assert!(site.changed.is_any_since(Keys::Span(&bound(1), &bound(3)), ran_at));
@@ -134,7 +134,7 @@ mod tests {
         let mut site = Site::new();
         site.receive(&key(b"ahead"), 15);
         site.take(Event::Advance(Tick(10)));
-        let ran_at = site.frontier.next_position();
+        let ran_at = site.frontier.next_position(Lane::Early);
         assert!(Changed::new(&site.frontier).is_any_since(Keys::One(&key(b"ahead")), ran_at));
         site.changed.forget_through(Position::end_of(Tick(20)));
         assert!(site.changed.is_any_since(Keys::One(&key(b"ahead")), ran_at));
@@ -161,7 +161,13 @@ mod tests {
             let write = Write { key: key.clone(), operation: Operation::Insert, number: 1, value: Bytes::new() };
             let update = Update::whole(Position::start_of(Tick(tick), writer), vec![write]);
             let items = vec![Item::Update(update)];
-            self.take(Event::Receive { writer, lineage: Lineage(1), items, through: StreamNumber(1), mark: Tick(0) });
+            self.take(Event::Receive {
+                writer,
+                lineage: Lineage(1),
+                items,
+                through: StreamNumber(1),
+                marks: Marks::default(),
+            });
         }
     }
 

@@ -4,24 +4,31 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, Keys, Mode, Operation, Position, Reservation, Row, SiteId, Span};
+use tidemark_base::{
+    Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, SiteId, Span, Summary,
+};
 
 use super::rows::merge_by_key;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
+use crate::rules::Read;
 use crate::site::{Frontier, Limit};
 use crate::stream::Write;
 
 /// What a written row takes in a [`WriteSet`] beyond its own bytes, as measured.
 const PENDING_ROW_BYTES: usize = 240;
 
+/// How many different summaries one run's reads may name.
+const SUMMARIES_MAX: usize = 32;
+
 /// A list of reads, packed so that noting one does not allocate.
 #[derive(Default)]
 pub(crate) struct Reads {
     bytes: Vec<u8>,
-    /// The lengths of each read's start and end. One key has no end.
-    lengths: Vec<(u32, u32)>,
+    /// The lengths of each read's start and end, and its place in `summaries`. One key has no end.
+    lengths: Vec<(u32, u32, Option<u8>)>,
+    summaries: Vec<Summary>,
     feeds: Vec<FeedRead>,
     /// Once the list is condensed: for each fragment read, a span that has all the reads.
     hulls: Vec<Span>,
@@ -37,7 +44,16 @@ struct FeedRead {
 }
 
 impl Reads {
-    pub fn push(&mut self, keys: Keys) {
+    pub fn push(&mut self, Read { keys, summary }: Read) {
+        // Past the limit, a read counts as one of whole rows.
+        let summary = summary.and_then(|summary| {
+            let known = self.summaries.iter().position(|known| known == summary);
+            if known.is_none() && self.summaries.len() < SUMMARIES_MAX {
+                self.summaries.push(summary.clone());
+                return Some(self.summaries.len() as u8 - 1);
+            }
+            known.map(|place| place as u8)
+        });
         let (start, end) = match keys {
             Keys::One(key) => (key, &[][..]),
             Keys::Span(start, end) => (start, end),
@@ -48,7 +64,7 @@ impl Reads {
         }
         self.bytes.extend_from_slice(start);
         self.bytes.extend_from_slice(end);
-        self.lengths.push((start.len() as u32, end.len() as u32));
+        self.lengths.push((start.len() as u32, end.len() as u32, summary));
     }
 
     /// Notes that the change feed of `fragment` was read from a store that had got as far as `stored`. The read of the
@@ -60,59 +76,94 @@ impl Reads {
         }
     }
 
-    /// The first of these reads that the read rule forbids at `at`.
+    /// The lowest obstacle to the first of these reads that the read rule forbids at `at`.
     pub fn limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
-        let limit = |keys: Keys| {
-            let holding = context.holding(keys.fragment()).filter(|holding| holding.mode != Mode::Own)?;
-            frontier.limit(context.placement(), holding, keys, at)
-        };
-        let is_allowed = |hull: &Span| limit(Keys::Span(&hull.start, &hull.end)).is_none();
-        let are_all_allowed = !self.hulls.is_empty() && self.hulls.iter().all(is_allowed);
-        let of_rows = if are_all_allowed { None } else { self.iter().find_map(limit) };
+        let limit = |(read, holding)| frontier.limit(context.placement(), holding, read, at);
+        let of_rows = self.to_check(context, frontier, at).find_map(limit);
         of_rows.or_else(|| {
-            let read =
-                self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)?;
-            Some(Limit { through: frontier.position, writer: read.writer, fence: None, fragment: read.fragment })
+            let FeedRead { fragment, writer, .. } =
+                *self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)?;
+            Some(Limit { through: frontier.present(), writer, fence: None, lane: Lane::Early, fragment })
         })
     }
 
-    /// Makes a long list quick to check again and again. The reads of the site's own rows go, since the read rule always
-    /// allows them. No more may be pushed.
+    /// Every obstacle in a writer's late lane that these reads meet at `at`.
+    pub fn late_limits<'a>(
+        &'a self,
+        context: &'a Context,
+        frontier: &'a Frontier,
+        at: Position,
+    ) -> impl Iterator<Item = Limit> {
+        let reads = self.to_check(context, frontier, at);
+        let limits = reads.flat_map(move |(read, holding)| frontier.limits(context.placement(), holding, read, at));
+        limits.filter(|limit| limit.lane == Lane::Late)
+    }
+
+    /// Those that the read rule might forbid. Up to the present, a site has all of its own rows. And a long run's reads
+    /// need not be looked at one by one if their hulls pass.
+    fn to_check<'a>(
+        &'a self,
+        context: &'a Context,
+        frontier: &Frontier,
+        at: Position,
+    ) -> impl Iterator<Item = (Read<'a>, &'a Holding)> + use<'a> {
+        let is_ahead = at.tick > frontier.present().tick;
+        let with_holding = move |read: Read<'a>| {
+            let holding = context.holding(read.keys.fragment())?;
+            (is_ahead || holding.mode != Mode::Own).then_some((read, holding))
+        };
+        let mut hulls =
+            self.hulls.iter().filter_map(|hull| with_holding(Read::whole(Keys::Span(&hull.start, &hull.end))));
+        let is_needed = self.hulls.is_empty()
+            || hulls.any(|(read, holding)| frontier.limit(context.placement(), holding, read, at).is_some());
+        self.iter().take_while(move |_| is_needed).filter_map(with_holding)
+    }
+
+    /// Makes a long list quick to check again and again. Of the site's own rows only the hulls are kept, since the read rule
+    /// seldom forbids those. No more may be pushed.
     pub fn condense(&mut self, context: &Context) {
+        let is_own = |fragment| context.holding(fragment).is_none_or(|holding| holding.mode == Mode::Own);
         let mut kept = Self { feeds: std::mem::take(&mut self.feeds), ..Self::default() };
         let mut hulls: BTreeMap<Fragment, (&[u8], &[u8])> = BTreeMap::new();
-        for keys in self.iter().filter(|keys| context.holding(keys.fragment()).is_some_and(|it| it.mode != Mode::Own)) {
-            kept.push(keys);
-            let (first, last) = match keys {
+        for read in self.iter() {
+            if !is_own(read.keys.fragment()) {
+                kept.push(read);
+            }
+            let (first, last) = match read.keys {
                 Keys::One(key) => (key, key),
                 Keys::Span(start, end) => (start, end),
             };
-            let hull = hulls.entry(keys.fragment()).or_insert((first, last));
+            let hull = hulls.entry(read.keys.fragment()).or_insert((first, last));
             *hull = (hull.0.min(first), hull.1.max(last));
         }
         let span =
             |(first, last): (&[u8], &[u8])| Span { start: first.to_vec().into(), end: [last, &[0]].concat().into() };
-        kept.hulls = hulls.into_values().map(span).collect();
-        *self = kept;
+        let hulls: Vec<_> = hulls.into_values().map(span).collect();
+        for hull in hulls.iter().filter(|hull| is_own(hull.fragment())) {
+            kept.push(Read::whole(Keys::Span(&hull.start, &hull.end)));
+        }
+        *self = Self { hulls, ..kept };
     }
 
     /// With their [`ReadIndex`].
     pub fn memory_to_validate(&self) -> usize {
-        2 * self.bytes.len() + self.lengths.len() * (size_of::<(u32, u32)>() + size_of::<[Range<usize>; 2]>())
+        2 * self.bytes.len()
+            + self.lengths.len() * (size_of::<(u32, u32, Option<u8>)>() + size_of::<[Range<usize>; 2]>())
     }
 
     pub fn fragments(&self) -> impl Iterator<Item = Fragment> {
-        let listed = self.iter().take_while(|_| self.hulls.is_empty()).map(Keys::fragment);
+        let listed = self.iter().take_while(|_| self.hulls.is_empty()).map(|read| read.keys.fragment());
         listed.chain(self.hulls.iter().map(Span::fragment))
     }
 
-    fn iter(&self) -> impl Iterator<Item = Keys<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = Read<'_>> {
         let mut rest = &self.bytes[..];
-        self.lengths.iter().map(move |&(start, end)| {
+        self.lengths.iter().map(move |&(start, end, summary)| {
             let (read, after) = rest.split_at((start + end) as usize);
             rest = after;
             let (start, end) = read.split_at(start as usize);
-            if end.is_empty() { Keys::One(start) } else { Keys::Span(start, end) }
+            let keys = if end.is_empty() { Keys::One(start) } else { Keys::Span(start, end) };
+            Read { keys, summary: summary.map(|place| &self.summaries[usize::from(place)]) }
         })
     }
 }
@@ -132,7 +183,7 @@ impl ReadIndex {
             bytes.len() - part.len()..bytes.len()
         };
         let mut spans = Vec::with_capacity(reads.lengths.len());
-        spans.extend(reads.iter().map(|keys| match keys {
+        spans.extend(reads.iter().map(|read| match read.keys {
             Keys::One(key) => {
                 let start = add(key);
                 [start.clone(), start.start..add(&[0]).end]
@@ -217,6 +268,12 @@ impl WriteSet {
     /// Rising.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.rows.keys()
+    }
+
+    /// Its writes to `fragment`, by rising key: whether the row existed before, and its value afterwards.
+    pub fn within(&self, fragment: Fragment) -> impl Iterator<Item = (&Bytes, bool, Option<&Bytes>)> {
+        let Span { start, end } = fragment.span();
+        self.rows.range(start..end).map(|(key, pending)| (key, pending.before.is_some(), pending.value.as_ref()))
     }
 
     /// Each once, however many rows it has.

@@ -11,11 +11,12 @@ mod memo;
 mod overlay;
 mod packed;
 mod rows;
+mod summary_changes;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, Mode, Moment, OwnerId, Page, Placement, Position,
-    Row, SiteId, Span, Stop, TableId, Verdict, Workload,
+    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LayoutId, Mode, Moment, OwnerId, Page, Placement,
+    Position, Row, SiteId, Span, Stop, Summary, TableId, Verdict, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -25,8 +26,10 @@ use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::packed::Packed;
 use self::rows::Rows;
+pub(crate) use self::summary_changes::SummaryChanges;
 use crate::context::Context;
 use crate::read::{Pin, View};
+use crate::rules::Read;
 use crate::site::{FeedRequest, Frontier, Limit, UnstoredChanges, read_feed};
 use crate::{DiskError, Version};
 
@@ -53,7 +56,7 @@ pub struct Budget<'a> {
 pub(crate) enum Discipline {
     /// At each read. Where a copy is not complete, the run's position moves back to where it is.
     Snapshot,
-    /// Afterwards, from a note of the reads of other writers' rows. The run goes on past an incomplete copy, since
+    /// Afterwards, from a note of every read. The run goes on past an incomplete copy, since
     /// what it then writes is a good guess at the fences that it will need.
     Serial,
     /// Afterwards, from a note of every read, which must also not have changed meanwhile.
@@ -105,6 +108,7 @@ pub(crate) struct Ran {
     pub writes: WriteSet,
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,
+    pub summary_changes: SummaryChanges,
     pub reads: Reads,
     pub memo: Option<Memo>,
     pub newest_seen: Position,
@@ -117,18 +121,17 @@ impl<'a> Run<'a> {
     pub fn on_snapshot(view: &'a View, now: Moment, at: Position, workload: Workload, budget: Budget<'a>) -> Self {
         Self {
             can_write: false,
-            at,
             workload,
-            ..Self::new(view, &view.frontier, None, Discipline::Snapshot, now, budget)
+            ..Self::new(view, &view.frontier, None, (Discipline::Snapshot, at), now, budget)
         }
     }
 
-    /// A run at the site's next position. `overlay` has what `frontier` has seen and `view` has not.
+    /// A run at `at`, which for an optimistic one is [`Position::MAX`]. `overlay` has what `frontier` has seen and `view` has not.
     pub fn new(
         view: &'a View,
         frontier: &'a Frontier,
         overlay: Option<&'a Overlay>,
-        discipline: Discipline,
+        (discipline, at): (Discipline, Position),
         now: Moment,
         budget: Budget<'a>,
     ) -> Self {
@@ -149,7 +152,7 @@ impl<'a> Run<'a> {
             budget,
             can_write: true,
             report_copy_read: None,
-            at: if discipline == Discipline::Optimistic { Position::MAX } else { frontier.next_position() },
+            at,
             writes: WriteSet::default(),
             reads: Reads::default(),
             memo: None,
@@ -179,10 +182,15 @@ impl<'a> Run<'a> {
         if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
             self.writes = WriteSet::default();
         }
+        let stored = |key: &[u8]| match &mut self.memo {
+            Some(memo) => memo.get(key, || self.rows.get(key, self.at)),
+            None => self.rows.get(key, self.at),
+        };
+        let summary_changes = SummaryChanges::find(&*context.executor, &self.frontier.own, &self.writes, stored)?;
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
-        Ok(Ran { result, writes, packed: None, reads, memo, newest_seen, limit, spent })
+        Ok(Ran { result, writes, packed: None, summary_changes, reads, memo, newest_seen, limit, spent })
     }
 
     /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows
@@ -198,13 +206,13 @@ impl<'a> Run<'a> {
         Ok(holding)
     }
 
-    /// Notes that `keys` were read, and keeps the read rule for them.
-    fn note_read(&mut self, holding: &Holding, keys: Keys) -> Result<(), Stop> {
+    /// Notes a read, and keeps the read rule for it.
+    fn note_read(&mut self, holding: &Holding, read: Read) -> Result<(), Stop> {
         match self.discipline {
-            Discipline::Snapshot | Discipline::Serial if holding.mode == Mode::Own => {}
-            Discipline::Serial | Discipline::Optimistic => self.reads.push(keys),
+            Discipline::Snapshot if holding.mode == Mode::Own => {}
+            Discipline::Serial | Discipline::Optimistic => self.reads.push(read),
             Discipline::Snapshot => {
-                if let Some(limit) = self.frontier.limit(self.rows.placement, holding, keys, self.at) {
+                if let Some(limit) = self.frontier.limit(self.rows.placement, holding, read, self.at) {
                     return self.move_back(limit);
                 }
             }
@@ -229,21 +237,71 @@ impl<'a> Run<'a> {
         Some(Row { value: version.value?, version: version.number, position: version.position })
     }
 
-    /// The row as others have left it.
-    fn committed(&mut self, holding: &Holding, key: &[u8]) -> Result<Option<Row>, Stop> {
-        self.spend(if Fragment::of(key).is_schema() { 1 } else { GET_UNITS })?;
+    /// The row as others have left it, or else its summary.
+    fn committed(&mut self, holding: &Holding, key: &[u8], summary: Option<&Summary>) -> Result<Option<Row>, Stop> {
+        let fragment = Fragment::of(key);
+        self.spend(if fragment.is_schema() { 1 } else { GET_UNITS })?;
         // The check goes first, since it may move the position at no cost.
-        self.note_read(holding, Keys::One(key))?;
-        let read = || self.rows.get(key, self.at);
+        self.note_read(holding, Read { keys: Keys::One(key), summary })?;
+        // The first try at a request may have committed in the early lane, above the position of its repeat. The leader
+        // then runs the repeat again once its clock has passed what this found.
+        let is_request_id = fragment.table.layout == LayoutId::REQUESTS && self.discipline != Discipline::Snapshot;
+        let read = || self.rows.get(key, if is_request_id { Position::MAX } else { self.at });
         let version = match &mut self.memo {
-            Some(memo) if !Fragment::of(key).is_schema() => memo.get(key, read),
+            Some(memo) if !fragment.is_schema() => memo.get(key, read),
             _ => read(),
         };
         let version = version.map_err(|error| self.fail(error))?;
         let row = version.and_then(|version| self.note_version(key, version));
         self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;
-        self.writes.note_read(key, row.as_ref().map(|row| row.version));
-        Ok(row)
+        if summary.is_none() {
+            self.writes.note_read(key, row.as_ref().map(|row| row.version));
+        }
+        Ok(row.map(|row| self.cut_down(row, summary)))
+    }
+
+    /// The executor is given no more of a row than it said that it needs, so it cannot come to depend on more.
+    fn cut_down(&self, row: Row, summary: Option<&Summary>) -> Row {
+        let Some(summary) = summary else { return row };
+        Row { value: self.view.context.executor.summarize(&row.value, summary), version: 0, position: row.position }
+    }
+
+    fn get_part(&mut self, key: &[u8], summary: Option<&Summary>) -> Result<Option<Row>, Stop> {
+        let holding = self.readable(Fragment::of(key))?;
+        match self.writes.get(key) {
+            Some(own) => self.spend(1).map(|()| own),
+            None => self.committed(holding, key, summary.filter(|_| holding.mode != Mode::Own)),
+        }
+    }
+
+    fn scan_part(&mut self, mut rest: Scan, summary: Option<&Summary>) -> Result<Page<(Bytes, Row)>, Stop> {
+        let holding = self.readable(rest.span.fragment())?;
+        let (Scan { direction, limit, .. }, summary) = (&rest, summary.filter(|_| holding.mode != Mode::Own));
+        let (direction, limit, mut rows, mut bytes) = (*direction, *limit, Vec::new(), 0);
+        // Deletions may hide any number of rows, so it takes the store's versions in steps and accounts for each.
+        while rest.limit > 0 && !rest.span.is_empty() {
+            let step = self.committed_page(&rest)?;
+            self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
+            let committed = step.versions.into_iter().filter_map(|(key, version)| {
+                let row = self.note_version(&key, version)?;
+                Some((key, self.cut_down(row, summary)))
+            });
+            let committed = committed.collect();
+            self.note_read(holding, Read { keys: Keys::Span(&step.covered.start, &step.covered.end), summary })?;
+            for (key, row) in self.writes.merge(committed, &step.covered, direction) {
+                bytes += key.len() + row.value.len();
+                rows.push((key, row));
+                if rows.len() == limit || bytes >= self.rows.tuning.page_bytes {
+                    return Ok(Page { rows, is_full: true });
+                }
+            }
+            rest.limit = limit - rows.len();
+            match direction {
+                Direction::Forward => rest.span.start = step.covered.end,
+                Direction::Backward => rest.span.end = step.covered.start,
+            }
+        }
+        Ok(Page { rows, is_full: false })
     }
 
     fn committed_page(&mut self, scan: &Scan) -> Result<rows::Page, Stop> {
@@ -276,7 +334,7 @@ impl<'a> Run<'a> {
         }
         let before = match self.writes.version_before(&key) {
             Some(known) => known,
-            None => self.committed(holding, &key)?.map(|row| row.version),
+            None => self.committed(holding, &key, None)?.map(|row| row.version),
         };
         self.spend(SCANNED_ROW_UNITS + (value.as_ref().map_or(0, Bytes::len) / 256) as u32)?;
         let number = before.map_or_else(|| self.frontier.first_version_number(fragment), |number| number + 1);
@@ -328,40 +386,25 @@ impl Access for Run<'_> {
     }
 
     fn get(&mut self, key: &[u8]) -> Result<Option<Row>, Stop> {
-        let holding = self.readable(Fragment::of(key))?;
-        match self.writes.get(key) {
-            Some(own) => self.spend(1).map(|()| own),
-            None => self.committed(holding, key),
-        }
+        self.get_part(key, None)
+    }
+
+    fn get_summary(&mut self, key: &[u8], summary: &Summary) -> Result<Option<Row>, Stop> {
+        self.get_part(key, Some(summary))
     }
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
-        let holding = self.readable(span.fragment())?;
-        let (mut rows, mut bytes, mut rest) = (Vec::new(), 0, Scan { span: span.clone(), direction, limit });
-        // Deletions may hide any number of rows, so it takes the store's versions in steps and accounts for each.
-        while rest.limit > 0 && !rest.span.is_empty() {
-            let step = self.committed_page(&rest)?;
-            self.spend(GET_UNITS + SCANNED_ROW_UNITS * step.versions.len() as u32 + units_to_read(step.bytes))?;
-            let committed = step.versions.into_iter().filter_map(|(key, version)| {
-                let row = self.note_version(&key, version)?;
-                Some((key, row))
-            });
-            let committed = committed.collect();
-            self.note_read(holding, Keys::Span(&step.covered.start, &step.covered.end))?;
-            for (key, row) in self.writes.merge(committed, &step.covered, direction) {
-                bytes += key.len() + row.value.len();
-                rows.push((key, row));
-                if rows.len() == limit || bytes >= self.rows.tuning.page_bytes {
-                    return Ok(Page { rows, is_full: true });
-                }
-            }
-            rest.limit = limit - rows.len();
-            match direction {
-                Direction::Forward => rest.span.start = step.covered.end,
-                Direction::Backward => rest.span.end = step.covered.start,
-            }
-        }
-        Ok(Page { rows, is_full: false })
+        self.scan_part(Scan { span: span.clone(), direction, limit }, None)
+    }
+
+    fn scan_summaries(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        summary: &Summary,
+    ) -> Result<Page<(Bytes, Row)>, Stop> {
+        self.scan_part(Scan { span: span.clone(), direction, limit }, Some(summary))
     }
 
     /// The read rule is not needed for this. A version that is here, at or before this run's position, is in the serial
@@ -403,7 +446,7 @@ impl Access for Run<'_> {
     /// feed complete through this run's position, and an optimistic run conflicts with every write that it missed.
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         let (holding, span) = (self.readable(fragment)?, fragment.span());
-        self.note_read(holding, Keys::Span(&span.start, &span.end))?;
+        self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
         let (store, writers) = (self.rows.store, self.rows.placement.writers(fragment.owner));
         if self.discipline != Discipline::Snapshot {
             writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));

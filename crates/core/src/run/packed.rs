@@ -29,6 +29,11 @@ impl Ran {
         self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes > tuning.piece_bytes
     }
 
+    /// For each fragment whose writes have been packed, the least span that has them all.
+    pub fn ranges(&self) -> &[Span] {
+        self.packed.as_ref().map_or(&[], |packed| &packed.spans)
+    }
+
     /// Moves all its writes but those to the schema, and most of a long answer, into [`Self::packed`].
     pub fn pack(&mut self, piece_bytes: usize) {
         let Ok(verdict) = &mut self.result else { return };

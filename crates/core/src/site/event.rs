@@ -9,8 +9,8 @@ use tidemark_consensus::Incarnation;
 
 use super::KeptCopy;
 use crate::Outcome;
-use crate::message::Origin;
-use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
+use crate::message::{LaneChoice, Origin};
+use crate::stream::{Item, Lineage, Marks, ReseedChunk, StreamNumber, Update};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Event {
@@ -21,8 +21,19 @@ pub(crate) enum Event {
         member: u8,
         incarnation: Incarnation,
     },
-    /// The site's clock moves forward.
+    /// The site's early clock, which may be its only one, moves forward.
     Advance(Tick),
+    /// The late clock or the summary mark moves forward, or both do.
+    AdvanceLate {
+        clock: Tick,
+        summary: Tick,
+    },
+    /// The site gets a late lane. That stays at the present, while the early clock moves forward to this tick.
+    SplitLanes(Tick),
+    /// The late lane, which has no fragments or fences left, ends. The early clock is the present again.
+    JoinLanes,
+    /// The site learns of a newer choice of lanes. That binds it to nothing: only its notices do.
+    Choose(LaneChoice),
     /// The site commits an update, or gives notice of a fence. Whatever of it concerns other sites joins the stream.
     Publish(Item),
     /// What became of a request. It is in the same entry as the request's update, so whoever sees neither knows that
@@ -40,7 +51,7 @@ pub(crate) enum Event {
         lineage: Lineage,
         items: Vec<Item>,
         through: StreamNumber,
-        mark: Tick,
+        marks: Marks,
     },
     Reseed {
         writer: SiteId,

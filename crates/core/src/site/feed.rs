@@ -1,6 +1,6 @@
 //! Keeps the change feed. [`super::feed_reader`] reads it.
 //!
-//! Each writer's changes to a fragment are counted and kept apart, in the order that they arrive, which is position
+//! The changes that each lane of each writer makes to a fragment are counted and kept apart, in the order that they arrive, which is position
 //! order. A change's `seq` is how many changes by all writers are at or before it. That is worked out when the feed is
 //! read, as far as the fragment is complete, so it is the same at every copy and costs a write almost nothing.
 //!
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, LayoutId, Position, SiteId, Span};
+use tidemark_base::{Fragment, Lane, LayoutId, Position, SiteId, Span};
 
 use super::Tidy;
 use crate::RecordWrite;
@@ -27,8 +27,8 @@ const PAGE_BYTES_MAX: usize = 32 << 10;
 /// The feed is trimmed in this many steps.
 const SEGMENTS: u32 = 8;
 
-/// One writer's changes to one fragment.
-pub(super) type Strand = (Fragment, SiteId);
+/// The changes that one lane of one writer makes to one fragment.
+pub(super) type Strand = (Fragment, SiteId, Lane);
 
 /// How many changes a strand has up to some point, and where the last of them is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,11 +78,14 @@ impl Feed {
             for write in &update.writes {
                 let fragment = Fragment::of(&write.key);
                 if has_feed(fragment) {
-                    strands.entry((fragment, update.position.site)).or_default().push((update.position, write));
+                    strands
+                        .entry((fragment, update.position.site, update.position.lane()))
+                        .or_default()
+                        .push((update.position, write));
                 }
             }
             for summary in update.staged().iter().filter(|summary| has_feed(summary.fragment)) {
-                let strand = (summary.fragment, update.position.site);
+                let strand = (summary.fragment, update.position.site, update.position.lane());
                 self.extend(strand, &strands.remove(&strand).unwrap_or_default(), writes);
                 self.reserve(strand, update.position, summary.row_count.into(), writes);
             }
@@ -96,7 +99,7 @@ impl Feed {
     pub fn fill(&mut self, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
         let fragment = Fragment::of(&changes[0].key);
         let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
-        let (strand, filled) = ((fragment, position.site), left.start + changes.len() as u64);
+        let (strand, filled) = ((fragment, position.site, position.lane()), left.start + changes.len() as u64);
         if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
             let changes: Vec<_> = changes.iter().map(|write| (position, write)).collect();
             self.put_pages(strand, left.start, &changes, writes);
@@ -107,8 +110,8 @@ impl Feed {
     }
 
     /// Where the strands of `writer` stand.
-    pub fn ends_of(&self, writer: SiteId) -> impl Iterator<Item = (Fragment, FeedEnd)> {
-        self.ends.iter().filter(move |(strand, _)| strand.1 == writer).map(|(strand, end)| (strand.0, *end))
+    pub fn ends_of(&self, writer: SiteId) -> impl Iterator<Item = (Fragment, Lane, FeedEnd)> {
+        self.ends.iter().filter(move |(strand, _)| strand.1 == writer).map(|(strand, end)| (strand.0, strand.2, *end))
     }
 
     /// After a reseed, a strand goes on from `end`, and the changes before it cannot be had here.
@@ -243,6 +246,6 @@ pub(super) fn gone_key(strand: Strand) -> Bytes {
     strand_key(b'g', strand).into()
 }
 
-fn strand_key(kind: u8, (fragment, writer): Strand) -> Vec<u8> {
-    [&[kind][..], &fragment.prefix(), &writer.0.to_be_bytes()].concat()
+fn strand_key(kind: u8, (fragment, writer, lane): Strand) -> Vec<u8> {
+    [&[kind][..], &fragment.prefix(), &writer.0.to_be_bytes(), &[lane as u8]].concat()
 }

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Change, Changes, Direction, Fragment, Position, SiteId, Stop, Tick};
+use tidemark_base::{Change, Changes, Direction, Fragment, Lane, Position, SiteId, Stop, Tick};
 
 use super::feed::{self, FeedEnd, Page, Strand};
 use crate::codec::decode;
@@ -40,7 +40,7 @@ pub(crate) struct FeedRequest<'a> {
 /// The changes to one fragment that the leader has proposed, and does not know to be in the store.
 pub(crate) struct UnstoredChanges {
     fragment: Fragment,
-    /// By writer, and then in the feed's order.
+    /// By writer and lane, and then in the feed's order.
     changes: Vec<(Position, Write)>,
 }
 
@@ -75,7 +75,7 @@ struct Cursor<'a> {
 impl UnstoredChanges {
     /// `changes` must be in key order, which is also their order within a transaction.
     pub fn new(fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
-        changes.sort_by_key(|(position, _)| (position.site, *position));
+        changes.sort_by_key(|(position, _)| (position.site, position.lane(), *position));
         Self { fragment, changes }
     }
 
@@ -83,8 +83,11 @@ impl UnstoredChanges {
         self.fragment
     }
 
-    fn of_writer_after(&self, writer: SiteId, after: Position) -> &[(Position, Write)] {
-        let end_of = |last| self.changes.partition_point(|(position, _)| (position.site, *position) <= (writer, last));
+    fn of_strand_after(&self, (_, writer, lane): Strand, after: Position) -> &[(Position, Write)] {
+        let end_of = |last| {
+            self.changes
+                .partition_point(|(position, _)| (position.site, position.lane(), *position) <= (writer, lane, last))
+        };
         &self.changes[end_of(after)..end_of(Position::MAX)]
     }
 }
@@ -112,14 +115,14 @@ pub(crate) fn read_feed(
 impl<'a> Reader<'a> {
     fn open(&self) -> Result<Vec<Cursor<'a>>, DiskError> {
         let FeedRequest { writers, unstored, .. } = *self.request;
-        let open = |&writer: &SiteId| {
-            let strand = (unstored.fragment, writer);
+        let open = |strand: Strand| {
             let gone = self.store.record(&feed::gone_key(strand))?;
             let gone = gone.map_or(Ok(FeedEnd::default()), |bytes| decode(&bytes))?;
-            let unstored = unstored.of_writer_after(writer, gone.position);
+            let unstored = unstored.of_strand_after(strand, gone.position);
             Ok(Cursor { strand, gone, unstored, page: Cow::Borrowed(&[]), count_before: 0, index: 0 })
         };
-        writers.iter().map(open).collect()
+        let strands = |&writer: &SiteId| [Lane::Early, Lane::Late].map(|lane| (unstored.fragment, writer, lane));
+        writers.iter().flat_map(strands).map(open).collect()
     }
 
     fn read(&mut self, cursors: &mut [Cursor<'a>]) -> Result<Changes, Failure> {

@@ -1,4 +1,4 @@
-//! How far a site has got: its own position, and for each other writer the mark and the open fences.
+//! How far a site has got: the position of each of its lanes, what it has promised, and what each other writer has.
 //!
 //! This is all that the read rule needs, and [`Frontier::limit`] applies it. Every member has one for the
 //! committed log; the leader has a second that runs ahead, through the entries that it has proposed.
@@ -8,22 +8,28 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, Keys, Operation, Placement, Position, SiteId, TableId, Tick};
+use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Position, SiteId, TableId, Tick};
 
 use super::Event;
 use super::inboxes::Inboxes;
-use crate::rules::{Fence, Obstacle, read_rule};
-use crate::stream::{FenceId, Item, Lineage, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
+use super::notices::{Holder, take_grant, take_own_notice};
+use crate::message::LaneChoice;
+use crate::rules::{Obstacle, Promises, Read, read_rule};
+use crate::stream::{FenceId, Item, Lineage, Marks, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
 use crate::{Refusal, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Frontier {
-    /// That of the last commit, or the start of the clock's tick if none has happened in it.
-    pub position: Position,
+    /// The position of the early lane's last commit, or the start of its clock's tick if none has happened in it.
+    early: Position,
+    /// The same for the late lane, if the site has one. Its tick is below the early lane's.
+    late: Option<Position>,
+    pub own: Promises,
+    pub choice: LaneChoice,
     pub lineage: Option<Lineage>,
     pub inboxes: Inboxes,
-    /// How many open fences cover part of the schema. Nearly always none, and every transaction reads it.
-    schema_fences: usize,
+    /// The writers with a fence on part of the schema. Nearly always there are none, and every transaction reads it.
+    fencing_schema: Vec<SiteId>,
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
     deleted: Arc<BTreeMap<Fragment, u64>>,
     /// Every version of every row of the schema, oldest first. The store has them too.
@@ -36,10 +42,9 @@ pub(crate) struct Frontier {
 pub(crate) struct Inbox {
     pub lineage: Option<Lineage>,
     pub received: StreamNumber,
-    /// All that the writer will ever commit at or before this tick is here.
-    pub mark: Tick,
-    pub last_update: Position,
-    pub fences: Arc<Vec<Fence>>,
+    pub promises: Promises,
+    /// By lane: the position of the last update that has come.
+    last_update: [Position; 2],
     /// A reseed brings rows without their history, so no read may run strictly between these two positions.
     pub gap: Option<(Position, Position)>,
     /// Nor before this, which is where the gaps that no longer matter ended.
@@ -59,38 +64,62 @@ pub(crate) struct Limit {
     pub writer: SiteId,
     /// The fence in the way, if it is not the writer's mark.
     pub fence: Option<FenceId>,
+    /// The writer's lane that must move on.
+    pub lane: Lane,
     pub fragment: Fragment,
 }
 
 impl Frontier {
     pub fn new(site: SiteId, site_count: usize) -> Self {
         Self {
-            position: Position::start_of(Tick(0), site),
+            early: Position::start_of(Tick(0), site),
+            late: None,
+            own: Promises::default(),
+            choice: LaneChoice::default(),
             lineage: None,
             inboxes: Inboxes::new(site_count),
-            schema_fences: 0,
+            fencing_schema: Vec::new(),
             deleted: Arc::default(),
             schema: Arc::default(),
         }
     }
 
-    pub fn clock(&self) -> Tick {
-        self.position.tick
+    pub fn site(&self) -> SiteId {
+        self.early.site
     }
 
-    /// The site may still commit in its current tick, so it can vouch only for the one before.
-    pub fn mark(&self) -> Tick {
-        self.clock().previous()
+    pub fn has_late_lane(&self) -> bool {
+        self.late.is_some()
     }
 
-    /// Where the site's next transaction stands.
-    pub fn next_position(&self) -> Position {
-        Position { counter: self.position.counter.checked_add(1).expect("the clock moves first"), ..self.position }
+    /// The site commits nothing more at or before this position. Readers go no further, and no answer is given for a
+    /// commit above it. It is the late lane's position, or the only lane's.
+    pub fn present(&self) -> Position {
+        self.position(Lane::Late)
+    }
+
+    /// With one lane, this is the same for both.
+    pub fn position(&self, lane: Lane) -> Position {
+        self.late.filter(|_| lane == Lane::Late).unwrap_or(self.early)
+    }
+
+    pub fn clock(&self, lane: Lane) -> Tick {
+        self.position(lane).tick
+    }
+
+    /// Where the next transaction in `lane` stands.
+    pub fn next_position(&self, lane: Lane) -> Position {
+        self.position(lane).next()
     }
 
     /// No version that has come is later than this, except from a reseed that is still under way.
     pub fn newest_version(&self) -> Position {
-        self.inboxes.iter().map(|inbox| inbox.last_update).fold(self.position, Position::max)
+        self.inboxes.iter().flat_map(|inbox| inbox.last_update).fold(self.early, Position::max)
+    }
+
+    /// What `writer` has promised this site. It may be the site itself.
+    pub fn promises(&self, writer: SiteId) -> &Promises {
+        if writer == self.site() { &self.own } else { &self.inbox(writer).promises }
     }
 
     pub fn inbox(&self, writer: SiteId) -> &Inbox {
@@ -101,39 +130,43 @@ impl Frontier {
         self.deleted.get(&fragment).unwrap_or(&0) + 1
     }
 
-    /// Applies the read rule: `None` if this site's copy of `keys` is complete through `at`, or else the lowest obstacle.
-    /// `at` must be no later than the site's next position.
-    pub fn limit(&self, placement: &Placement, holding: &Holding, keys: Keys, at: Position) -> Option<Limit> {
-        let fragment = keys.fragment();
-        let mut lowest: Option<Limit> = None;
-        let mut check = |writer: SiteId| {
-            let inbox = self.inbox(writer);
-            let mark = holding.marked_writers.contains(&writer).then_some(inbox.mark);
-            let fences = &inbox.fences[..];
-            #[cfg(debug_assertions)]
-            let fences = if crate::Mistake::IgnoreFence.is_planted() { &[] } else { fences };
-            // The schema's history is never collected, so a reseed brings all of it.
-            let gap = inbox.exact_before(at).filter(|_| !fragment.is_schema());
-            let gap = gap.map(|through| Obstacle { through, fence: None });
-            for Obstacle { through, fence } in gap.into_iter().chain(read_rule(mark, fences, keys, at)) {
-                if through < lowest.map_or(at, |limit| limit.through) {
-                    lowest = Some(Limit { through, writer, fence, fragment });
-                }
-            }
-        };
-        if !fragment.is_schema() {
-            placement.writers(fragment.owner).iter().copied().for_each(&mut check);
-        } else if self.schema_fences > 0 {
-            placement.sites().for_each(&mut check);
-        }
-        lowest
+    /// Applies the read rule: `None` if this site's copy is complete through `at` for `read`, or else the lowest obstacle.
+    /// `at` must be no later than the early lane's next position.
+    pub fn limit(&self, placement: &Placement, holding: &Holding, read: Read, at: Position) -> Option<Limit> {
+        self.limits(placement, holding, read, at).min_by_key(|limit| limit.through)
     }
 
-    /// The newest position through which all of `fragment` is complete.
+    /// The same, but with the obstacles of every writer that has one.
+    pub fn limits<'a>(
+        &'a self,
+        placement: &'a Placement,
+        holding: &'a Holding,
+        read: Read<'a>,
+        at: Position,
+    ) -> impl Iterator<Item = Limit> {
+        let fragment = read.keys.fragment();
+        let writers = if fragment.is_schema() { &self.fencing_schema } else { placement.writers(fragment.owner) };
+        // To the early lane, the site's late lane is another writer. Up to the present, the site has all of its own.
+        let is_ahead = self.late.is_some_and(|late| at.tick > late.tick);
+        #[cfg(debug_assertions)]
+        let is_ahead = is_ahead && !crate::Mistake::EarlyLaneIgnoresLate.is_planted();
+        writers.iter().filter(move |&&writer| is_ahead || writer != self.site()).flat_map(move |&writer| {
+            // The schema's history is never collected, so a reseed brings all of it.
+            let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at && !fragment.is_schema());
+            let gap = gap.map(|through| Obstacle { through, fence: None, lane: Lane::Early });
+            let obstacle = read_rule(self.promises(writer), holding.marked_writers.contains(&writer), read, at);
+            #[cfg(debug_assertions)]
+            let obstacle = obstacle.filter(|it| it.fence.is_none() || !crate::Mistake::IgnoreFence.is_planted());
+            let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
+            gap.into_iter().chain(obstacle).map(limit)
+        })
+    }
+
+    /// The newest position, up to the present, through which all of `fragment` is complete.
     pub fn complete_through(&self, placement: &Placement, holding: &Holding, fragment: Fragment) -> Position {
         let span = fragment.span();
-        let mut at = self.position;
-        while let Some(limit) = self.limit(placement, holding, Keys::Span(&span.start, &span.end), at) {
+        let mut at = self.present();
+        while let Some(limit) = self.limit(placement, holding, Read::whole(Keys::Span(&span.start, &span.end)), at) {
             at = limit.through;
         }
         at
@@ -155,24 +188,36 @@ impl Frontier {
     pub fn apply(&mut self, event: &Event, grants: &mut Vec<Item>) {
         match event {
             Event::Found(lineage) => self.lineage = self.lineage.or(Some(*lineage)),
-            Event::Advance(tick) => {
-                assert!(*tick > self.clock(), "a site's clock never goes back");
-                self.position = Position::start_of(*tick, self.position.site);
+            Event::Advance(tick) => self.advance(*tick),
+            Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary),
+            Event::SplitLanes(tick) => {
+                assert!(self.late.is_none(), "a site has two lanes at most");
+                self.late = Some(Position::start_of_lane(self.early.tick, self.site(), Lane::Late));
+                self.advance(*tick);
             }
-            Event::Publish(Item::Update(update)) => {
-                assert_eq!(update.position, self.next_position(), "a site commits in position order");
-                self.position = update.position;
+            Event::JoinLanes => {
+                assert!(self.own.late.is_empty() && self.own.fences.is_empty(), "the late lane ends only when unused");
+                (self.late, self.own.marks) = (None, Marks::all(self.own.marks.early));
             }
-            Event::Receive { writer, lineage, items, through, mark } => {
+            Event::Choose(choice) => self.choice = choice.clone(),
+            Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
+            Event::Publish(Item::Notice { notice, .. }) => {
+                take_own_notice(self.early.site, &mut self.own, notice);
+                self.note_fences_changed(self.site());
+            }
+            Event::Receive { writer, lineage, items, through, marks } => {
                 for item in items {
                     self.receive(*writer, item, grants);
+                }
+                if items.iter().any(|item| matches!(item, Item::Notice { .. })) {
+                    self.note_fences_changed(*writer);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.lineage = Some(*lineage);
                 inbox.received = inbox.received.max(*through);
-                inbox.mark = inbox.mark.max(*mark);
+                inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
             }
-            Event::Reseed { writer, chunk, is_marked } => self.reseed(*writer, chunk, *is_marked),
+            Event::Reseed { writer, chunk, is_marked } => self.reseed(*writer, chunk, *is_marked, grants),
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
@@ -189,42 +234,54 @@ impl Frontier {
         Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
     }
 
+    /// A site may still commit in its clock's tick, so its mark is the tick before.
+    fn advance(&mut self, tick: Tick) {
+        assert!(tick > self.early.tick, "a site's clock never goes back");
+        self.early = Position::start_of(tick, self.site());
+        let mark = tick.previous();
+        self.own.marks = if self.late.is_some() { Marks { early: mark, ..self.own.marks } } else { Marks::all(mark) };
+    }
+
+    fn advance_late(&mut self, clock: Tick, summary: Tick) {
+        let (late, marks) = (self.late.as_mut().expect("only a late lane has a late clock"), &mut self.own.marks);
+        assert!(clock >= late.tick && summary >= marks.summary, "neither a clock nor a mark ever goes back");
+        assert!(clock <= marks.early && summary <= marks.early, "the late lane stays below the early one");
+        if clock > late.tick {
+            *late = Position::start_of_lane(clock, late.site, Lane::Late);
+        }
+        (marks.late, marks.summary) = (clock.previous(), summary.max(clock.previous()));
+    }
+
+    fn note_own_commit(&mut self, position: Position) {
+        let lane = self.late.as_mut().filter(|_| position.lane() == Lane::Late).unwrap_or(&mut self.early);
+        assert_eq!(position, lane.next(), "each lane commits in position order");
+        *lane = position;
+    }
+
     fn receive(&mut self, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
+        let inbox = self.inboxes.get_mut(writer);
         match item {
-            Item::Update(update) => self.inboxes.get_mut(writer).last_update = update.position,
-            Item::Notice { notice: Notice::Ask { fence, spans, wanted, is_standing }, .. } => {
-                // The start is above every position that this site has used, or can still use in this tick.
-                let soonest = if writer > self.position.site { self.clock() } else { self.clock().next() };
-                let start = Position::start_of(soonest.max(*wanted), writer);
-                assert!(start > self.position, "a fence starts above all that its holder may have read");
-                let fence = Fence { id: *fence, start, spans: spans.clone(), is_standing: *is_standing };
-                self.schema_fences += usize::from(fence.covers_schema());
-                grants.push(Item::Notice {
-                    to: [writer].into_iter().collect(),
-                    notice: Notice::Grant { fence: fence.id, start },
-                });
-                Arc::make_mut(&mut self.inboxes.get_mut(writer).fences).push(fence);
+            Item::Update(update) => inbox.last_update[update.position.lane() as usize] = update.position,
+            Item::Notice { notice: Notice::Grant { fence, start }, .. } => {
+                take_grant(&mut self.own, writer, *fence, start.tick);
             }
-            Item::Notice { notice: Notice::Postpone { fence: id, until }, .. } => {
-                let fences = Arc::make_mut(&mut self.inboxes.get_mut(writer).fences);
-                if let Some(fence) = fences.iter_mut().find(|fence| fence.id == *id) {
-                    fence.start = fence.start.max(Position::start_of(*until, writer));
-                }
+            Item::Notice { notice, .. } => {
+                Holder { position: self.early, grants }.take_notice(writer, &mut inbox.promises, notice);
             }
-            Item::Notice { notice: Notice::Lift(id), .. } => self.lift(writer, |fence| fence.id == *id),
-            Item::Notice { notice: Notice::LiftAll, .. } => self.lift(writer, |_| true),
-            // Only the leader that asked has any use for a grant.
-            Item::Notice { notice: Notice::Grant { .. }, .. } => {}
             Item::Piece { .. } | Item::Discard { .. } => {}
         }
     }
 
-    fn lift(&mut self, writer: SiteId, is_lifted: impl Fn(&Fence) -> bool) {
-        let lifted = Arc::make_mut(&mut self.inboxes.get_mut(writer).fences).extract_if(.., |fence| is_lifted(fence));
-        self.schema_fences -= lifted.filter(Fence::covers_schema).count();
+    fn note_fences_changed(&mut self, writer: SiteId) {
+        let mut spans = self.promises(writer).fences.iter().flat_map(|fence| fence.spans.iter());
+        match (spans.any(|span| span.fragment().is_schema()), self.fencing_schema.binary_search(&writer)) {
+            (true, Err(place)) => self.fencing_schema.insert(place, writer),
+            (false, Ok(place)) => drop(self.fencing_schema.remove(place)),
+            _ => {}
+        }
     }
 
-    fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool) {
+    fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool, grants: &mut Vec<Item>) {
         let inbox = self.inboxes.get_mut(writer);
         inbox.lineage = Some(chunk.lineage);
         inbox.reseed = Some(chunk.progress);
@@ -232,14 +289,13 @@ impl Frontier {
         let Some(end) = &chunk.end else { return };
         inbox.reseed = None;
         inbox.received = inbox.received.max(end.through);
-        inbox.last_update = end.position;
+        inbox.last_update = [end.early_position, end.position];
         // The gap starts where this writer has been stopping reads, since only that snapshot has been kept for them.
-        let first_fence = inbox.fences.iter().map(|fence| fence.start).min();
-        let stop = if is_marked { Some(Position::end_of(inbox.mark)) } else { first_fence };
+        let stop = inbox.promises.stops(is_marked).min();
         let gap = inbox.gap.or(stop.map(|from| (from, from)));
         inbox.gap = gap.map(|(from, to)| (from, to.max(end.exact_from)));
-        // The writer gave up its fences here when the reseed began, and all that it wrote under them has now come.
-        self.lift(writer, |_| true);
+        Holder { position: self.early, grants }.take_all(writer, &mut inbox.promises, &end.promises);
+        self.note_fences_changed(writer);
     }
 
     fn note_writes(&mut self, update: &Update) {
@@ -261,9 +317,12 @@ impl Frontier {
 }
 
 impl Inbox {
-    pub fn is_standing(&self, id: FenceId) -> bool {
-        self.fences.iter().any(|fence| fence.id == id && fence.is_standing)
+    /// Whether the writer's update at `position` has come, as far as its stream shows.
+    pub fn has_had(&self, position: Position) -> bool {
+        let lane = position.lane();
+        position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
     }
+
     /// If `at` is in a gap that a reseed left, the last position before the gap.
     fn exact_before(&self, at: Position) -> Option<Position> {
         if at < self.floor {
@@ -273,13 +332,12 @@ impl Inbox {
     }
 }
 
-impl Fence {
-    fn covers_schema(&self) -> bool {
-        self.spans.iter().any(|span| span.fragment().is_schema())
-    }
-}
-
 impl Limit {
+    /// Whether the rows are in the writer's late lane, and the read is past the mark that goes for it.
+    pub fn is_late_mark(self) -> bool {
+        self.lane == Lane::Late && self.fence.is_none()
+    }
+
     /// What to tell a client that cannot wait for this any longer.
     pub fn refusal(self, time: Tick) -> Refusal {
         let owner = (!self.fragment.is_schema()).then_some(self.fragment.owner);

@@ -47,7 +47,7 @@ impl History {
     pub fn tidy(&mut self, tidy: &Tidy, placement: &Placement, frontier: &mut Frontier, unsettled_from: Position) {
         self.age += tidy.elapsed;
         if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= tidy.request_age_max / 64) {
-            self.milestones.push_back((self.age, frontier.position));
+            self.milestones.push_back((self.age, frontier.present()));
         }
         let mut requests_from = self.retention.requests_from;
         while let Some((_, position)) = self.milestones.pop_front_if(|(age, _)| self.age - *age > tidy.request_age_max)
@@ -55,9 +55,11 @@ impl History {
             requests_from = position;
         }
 
-        let horizon =
-            self.retention.horizon.max(Position::end_of(frontier.clock() - tidy.window - Duration::from_micros(1)));
-        let horizon = horizon.min(frontier.position);
+        let horizon = self
+            .retention
+            .horizon
+            .max(Position::end_of(frontier.present().tick - tidy.window - Duration::from_micros(1)));
+        let horizon = horizon.min(frontier.present());
         let limits = limits(placement, frontier);
         // A limit that is already outside the window keeps the pin that its readers have been using.
         let stalled = limits.iter().filter_map(|&limit| self.retention.readable_at_or_before(limit));
@@ -81,8 +83,9 @@ impl History {
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
 fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
-    let holdings = placement.holdings(frontier.position.site);
-    let marked: BTreeSet<_> = holdings.flat_map(|(_, _, holding)| &holding.marked_writers).collect();
-    let marks = marked.into_iter().map(|&writer| Position::end_of(frontier.inbox(writer).mark));
-    marks.chain(frontier.inboxes.iter().flat_map(|inbox| inbox.fences.iter().map(|fence| fence.start))).collect()
+    let holdings = placement.holdings(frontier.site());
+    let marked: BTreeSet<_> = holdings.flat_map(|(_, _, holding)| &holding.marked_writers).copied().collect();
+    // A lazy writer that has never been heard from has no inbox, and stops every read.
+    let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
+    writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer))).collect()
 }

@@ -41,9 +41,13 @@ impl Inboxes {
         self.used.values_mut()
     }
 
+    pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {
+        self.used.iter().map(|(&writer, inbox)| (writer, inbox))
+    }
+
     /// The writers that have a fence here.
     pub fn fencing(&self) -> impl Iterator<Item = SiteId> {
-        self.used.iter().filter(|(_, inbox)| !inbox.fences.is_empty()).map(|(&writer, _)| writer)
+        self.used.iter().filter(|(_, inbox)| !inbox.promises.fences.is_empty()).map(|(&writer, _)| writer)
     }
 }
 

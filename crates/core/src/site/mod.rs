@@ -10,6 +10,7 @@ mod frontier;
 mod history;
 mod inboxes;
 mod installs;
+mod notices;
 mod outbox;
 mod stages;
 
@@ -91,7 +92,7 @@ impl SiteState {
         events: Vec<Event>,
         batch: &mut Batch,
     ) -> Option<Record> {
-        let since = self.frontier.position;
+        let since = self.frontier.present();
         for update in events.iter().flat_map(Event::updates) {
             batch
                 .versions
@@ -102,8 +103,8 @@ impl SiteState {
             let streamed = run.iter().filter(|event| !matches!(event, Event::Reseed { .. }));
             self.feed.append(streamed.flat_map(Event::updates), &mut batch.records);
             if let Some(Event::Reseed { writer, chunk, .. }) = run.last() {
-                for &(fragment, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
-                    self.feed.skip_to((fragment, *writer), end, &mut batch.records);
+                for &(fragment, lane, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
+                    self.feed.skip_to((fragment, *writer, lane), end, &mut batch.records);
                 }
             }
         }
@@ -123,7 +124,7 @@ impl SiteState {
                 _ => {}
             }
         }
-        let record = self.outbox.append(placement, since, items, self.frontier.mark(), &mut batch.records);
+        let record = self.outbox.append(placement, since, items, self.frontier.own.marks, &mut batch.records);
         (self.applied, batch.applied) = (id, id.index);
         if let Some(tidy) = tidy {
             self.tidy(placement, &tidy, batch);

@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Direction, Fragment, Placement, Position, SiteId, Tick};
+use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 
 use super::Tidy;
 use crate::codec::{decode, encode};
-use crate::stream::{Item, Notice, Record, StreamNumber};
+use crate::stream::{Item, Marks, Notice, Record, StreamNumber};
 use crate::{DiskError, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,13 +66,13 @@ impl Outbox {
         cut_short.chain(self.segments.front().map(|segment| segment.since)).min().unwrap_or(Position::MAX)
     }
 
-    /// Adds a record of whatever in `items` concerns another site. `since` is the site's position before them.
+    /// Adds a record of whatever in `items` concerns another site. `since` is the site's present before them.
     pub fn append(
         &mut self,
         placement: &Placement,
         since: Position,
         mut items: Vec<Item>,
-        mark: Tick,
+        marks: Marks,
         writes: &mut Vec<RecordWrite>,
     ) -> Option<Record> {
         let number = StreamNumber(self.last.0 + 1);
@@ -81,7 +81,7 @@ impl Outbox {
             return None;
         }
         self.last = number;
-        let record = Record { number, items, mark };
+        let record = Record { number, items, marks };
         let value = encode(&record);
         if !self.segments.back().is_some_and(|segment| segment.is_open) {
             self.segments.push_back(Segment { last: number, bytes: 0, since, is_open: true });
@@ -147,7 +147,7 @@ impl Outbox {
                 for &site in to.iter() {
                     let holder = self.owe(site, number);
                     match notice {
-                        Notice::Ask { .. } => holder.has_fences = true,
+                        Notice::Ask { .. } | Notice::Announce { .. } => holder.has_fences = true,
                         Notice::LiftAll => holder.has_fences = false,
                         _ => {}
                     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Operation, Placement, Position, Span};
 
 use super::feed::Feeds;
-use super::{Concern, Violation};
-use crate::program::{Observation, Seen};
+use super::{Concern, Violation, ensure};
+use crate::program::{Observation, Seen, summarize};
 
 pub struct Model<'a> {
     placement: &'a Placement,
@@ -38,6 +38,17 @@ impl<'a> Model<'a> {
                 }
                 Observation::Scanned { span, backward, limit, rows } => {
                     self.check_scan(span, *backward, *limit, rows, &writes)?;
+                }
+                Observation::Summarized { span, summary, rows } => {
+                    let visible = self.visible(span, &writes).into_iter();
+                    let expected: Vec<_> =
+                        visible.map(|(key, row)| (key.clone(), summarize(&row.value, summary))).collect();
+                    let name = self.name(span.fragment());
+                    ensure!(
+                        *rows == expected,
+                        Serializability,
+                        "summarized {name} as {rows:?}, but in the serial order it is {expected:?}"
+                    );
                 }
                 Observation::Put { key, value, version } => {
                     self.check_version(key, *version)?;
@@ -85,6 +96,14 @@ impl<'a> Model<'a> {
         format!("{table}#{} of {}", fragment.table.serial, self.placement.owner_name(fragment.owner))
     }
 
+    /// The rows of `span`, as a transaction with these `writes` sees them.
+    fn visible<'w>(&'w self, span: &Span, writes: &'w Writes) -> Vec<(&'w Bytes, &'w Seen)> {
+        let range = || span.start.clone()..span.end.clone();
+        let mut visible: BTreeMap<_, _> = self.rows.range(range()).map(|(key, row)| (key, Some(row))).collect();
+        visible.extend(writes.range(range()).map(|(key, row)| (key, row.as_ref())));
+        visible.into_iter().filter_map(|(key, row)| Some((key, row?))).collect()
+    }
+
     fn check_scan(
         &self,
         span: &Span,
@@ -93,10 +112,7 @@ impl<'a> Model<'a> {
         rows: &[(Bytes, Seen)],
         writes: &Writes,
     ) -> Result<(), Violation> {
-        let range = || span.start.clone()..span.end.clone();
-        let mut visible: BTreeMap<_, _> = self.rows.range(range()).map(|(key, row)| (key, Some(row))).collect();
-        visible.extend(writes.range(range()).map(|(key, row)| (key, row.as_ref())));
-        let mut expected: Vec<_> = visible.into_iter().filter_map(|(key, row)| Some((key, row?))).collect();
+        let mut expected = self.visible(span, writes);
         if backward {
             expected.reverse();
         }

@@ -83,6 +83,7 @@ fn check_ownership(
         coverage.reach_if(mode == Some(Mode::Report), Path::ReadOfReportCopy);
         coverage
             .reach_if(matches!(observation, Observation::Fed { changes, .. } if !changes.is_empty()), Path::FeedRead);
+        coverage.reach_if(matches!(observation, Observation::Summarized { .. }), Path::SummaryRead);
         coverage.reach_if(matches!(observation, Observation::PastVersion { .. }), Path::LostAtOnce);
         coverage.reach_if(matches!(observation, Observation::FeedGone { .. }), Path::FeedGone);
         if turn.commits && observation.is_write() && mode == Some(Mode::Group) {

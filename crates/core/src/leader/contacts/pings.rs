@@ -61,7 +61,8 @@ impl Contacts {
         // A lineage that is not committed yet could still be replaced by another.
         let Some(lineage) = around.replica.view.frontier.lineage else { return };
         for (&site, contact) in &mut self.sites {
-            let has_fences = !ahead.inbox(site).fences.is_empty();
+            let has_fences =
+                !ahead.inbox(site).promises.fences.is_empty() || !ahead.inbox(site).promises.late.is_empty();
             let is_due = std::mem::take(&mut contact.is_ping_due)
                 || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat);
             if !is_due {
@@ -81,6 +82,7 @@ impl Contacts {
                 wall: around.time.wall(now),
                 acquaintance,
                 timetable: timetable.clone(),
+                lanes: ahead.choice.clone(),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(around, site, ahead),
@@ -95,7 +97,7 @@ impl Contacts {
 }
 
 impl Contact {
-    /// Whether a beat should bring it a ping. A writer with fences here needs recent proof that it is heard. For the
+    /// Whether a beat should bring it a ping. A writer with fences or late fragments here needs recent proof that it is heard. For the
     /// rest, every other beat will do.
     fn is_due_at_beat(&self, now: Moment, has_fences: bool, heartbeat: Duration) -> bool {
         let needs_every_beat = has_fences || now < self.busy_until;
@@ -111,7 +113,7 @@ impl Contact {
             lineage: inbox.lineage,
             confirmed: inbox.received,
             accepted: ahead.inbox(site).received,
-            visible_through: inbox.mark.min(stored.mark()),
+            visible_through: inbox.promises.marks.late.min(stored.own.marks.late),
             reseed: inbox.reseed,
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),

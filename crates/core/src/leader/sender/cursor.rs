@@ -10,7 +10,7 @@ use crate::leader::reseed::Reseed;
 use crate::leader::route::Route;
 use crate::message::Progress;
 use crate::site::Outbox;
-use crate::stream::{Packet, StreamNumber};
+use crate::stream::{Marks, Packet, StreamNumber};
 
 pub(super) struct Cursor {
     pub confirmed: StreamNumber,
@@ -19,9 +19,11 @@ pub(super) struct Cursor {
     pub sent: StreamNumber,
     /// What the holder has if no packet was lost. Before `sent` when the records between were not for it.
     after: StreamNumber,
-    mark: Tick,
-    /// Whether the holder's clock or reads wait on this site's marks.
+    marks: Marks,
+    /// Whether the holder's clock or reads wait on this site's early mark.
     needs_marks: bool,
+    /// Whether it holds any of this site's late fragments.
+    pub holds_late: bool,
     /// The last record that should not wait for the next mark.
     pub urgent: StreamNumber,
     sent_at: Moment,
@@ -43,8 +45,9 @@ impl Cursor {
             accepted: StreamNumber(0),
             sent: StreamNumber(0),
             after: StreamNumber(0),
-            mark: Tick(0),
+            marks: Marks::default(),
             needs_marks,
+            holds_late: false,
             urgent: StreamNumber(0),
             sent_at: Moment(0),
             rewound_at: now,
@@ -78,11 +81,21 @@ impl Cursor {
         self.in_flight_bytes < tuning.in_flight_bytes_max
     }
 
-    /// Whether the holder is waiting for something, now that the site's mark is `mark`. Ordinary records go with a mark.
-    pub fn has_news(&self, has_records: bool, mark: Tick, last_tide: Tick, tuning: &Tuning) -> bool {
-        let passes_tide = self.mark < last_tide && last_tide <= mark;
-        let has_new_mark = passes_tide || mark.since(self.mark) >= tuning.mark_interval / 2;
-        self.urgent > self.sent || has_new_mark && (self.needs_marks || has_records)
+    /// Whether the holder is waiting for something, now that the site's marks are `marks`. Ordinary records go with a mark.
+    /// The holder should hear at once if the early mark has passed `last_tide`, or the late one `last_step`.
+    pub fn has_news(
+        &self,
+        has_records: bool,
+        marks: Marks,
+        (last_tide, last_step): (Tick, Tick),
+        tuning: &Tuning,
+    ) -> bool {
+        let passes_tide = self.marks.early < last_tide && last_tide <= marks.early;
+        let has_early_mark = passes_tide || marks.early.since(self.marks.early) >= tuning.mark_interval / 2;
+        let has_late_mark = self.marks.late < last_step || marks.summary > self.marks.summary.max(marks.late);
+        self.urgent > self.sent
+            || has_early_mark && (self.needs_marks || has_records)
+            || has_late_mark && self.holds_late
     }
 
     /// Whether it is time for a packet, even an empty one, so that the holder can tell if any was lost.
@@ -93,7 +106,7 @@ impl Cursor {
     /// Returns what `packet`, with its `bytes` of records, follows on from.
     pub fn note_sent(&mut self, now: Moment, packet: &Packet, bytes: usize, outbox: &Outbox) -> StreamNumber {
         let after = self.after;
-        (self.sent, self.mark, self.sent_at) = (packet.through, packet.mark, now);
+        (self.sent, self.marks, self.sent_at) = (packet.through, packet.marks, now);
         if packet.through != outbox.last {
             self.urgent = outbox.last;
         }
@@ -109,7 +122,7 @@ impl Cursor {
     /// sent, since the records from there on may be gone.
     pub fn rewind(&mut self, now: Moment, outbox: &Outbox) {
         (self.sent, self.after, self.urgent) = (self.accepted, self.accepted, outbox.last);
-        (self.mark, self.rewound_at, self.in_flight_bytes) = (Tick(0), now, 0);
+        (self.marks, self.rewound_at, self.in_flight_bytes) = (Marks::default(), now, 0);
         self.in_flight.clear();
     }
 }

@@ -1,0 +1,91 @@
+//! Outcomes that are in the log, until this node may give them out. Most go at once. Two kinds wait:
+//!
+//! - A commit in the early lane is above the site's present. Its answer, even an error, waits until the present has passed
+//!   it, so that every transaction that the client starts afterwards comes after it.
+//! - A change to the schema waits until it is in force at every site, or they have had their time.
+//!
+//! They wait here and not at the leader, because a gateway takes a failover without an outcome to mean that its request
+//! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded.
+
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position};
+
+use super::Reach;
+use crate::{Outcome, Ticket, Tuning};
+
+pub(super) struct Answers {
+    wait_max: Duration,
+    margin: Duration,
+    /// Those that have come since the last view was made.
+    new: Vec<Held>,
+    waiting: Vec<Held>,
+}
+
+struct Held {
+    ticket: Ticket,
+    outcome: Outcome,
+    /// Where it committed.
+    position: Position,
+    /// What the present must reach.
+    awaited: Position,
+    is_spreading: bool,
+    deadline: Moment,
+}
+
+impl Answers {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { wait_max: tuning.wait_max, margin: tuning.answer_margin, new: Vec::new(), waiting: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.new.len() + self.waiting.len()
+    }
+
+    pub fn push(&mut self, now: Moment, ticket: Ticket, outcome: Outcome, changes_schema: bool) {
+        let position = if let Outcome::Finished(finished) = &outcome { finished.position } else { Position::MIN };
+        #[cfg(debug_assertions)]
+        let position = if crate::Mistake::AnswerBeforePresent.is_planted() { Position::MIN } else { position };
+        let deadline = now + self.wait_max;
+        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading: changes_schema, deadline });
+    }
+
+    pub fn note_spread(&mut self, through: Position) {
+        self.new.iter_mut().chain(&mut self.waiting).for_each(|held| held.is_spreading &= held.position > through);
+    }
+
+    /// Those to give out with a view whose present is `present`.
+    pub fn take_ready(&mut self, now: Moment, present: Position) -> Vec<(Ticket, Outcome)> {
+        let mut ready: Vec<_> =
+            self.waiting.extract_if(.., |held| held.is_ready(now, present)).map(Held::answer).collect();
+        for mut held in self.new.drain(..) {
+            if held.position > present {
+                held.awaited = Position { tick: held.position.tick + self.margin, ..Position::MIN };
+            }
+            if held.is_ready(now, present) { ready.push(held.answer()) } else { self.waiting.push(held) }
+        }
+        ready
+    }
+
+    /// Those that can wait no longer for a new view.
+    pub fn take_overdue(&mut self, now: Moment, reach: Reach) -> Vec<(Ticket, Outcome)> {
+        let is_early = |held: &Held| held.awaited > held.position;
+        let is_overdue = |held: &mut Held| {
+            let is_over = if is_early(held) { !reach.has_majority } else { held.position <= reach.published };
+            now >= held.deadline && (is_over || reach.is_disk_blocked)
+        };
+        // Success would promise that the site's later transactions come after it, and this node cannot know that.
+        let answer = |held: Held| if is_early(&held) { (held.ticket, Outcome::Unknown) } else { held.answer() };
+        self.waiting.extract_if(.., is_overdue).map(answer).collect()
+    }
+}
+
+impl Held {
+    fn is_ready(&self, now: Moment, present: Position) -> bool {
+        self.awaited <= present && (!self.is_spreading || now >= self.deadline)
+    }
+
+    fn answer(self) -> (Ticket, Outcome) {
+        (self.ticket, self.outcome)
+    }
+}

@@ -1,0 +1,189 @@
+//! The fences behind which late transactions write what the site's marks have promised not to.
+//!
+//! A sell-out changes a summary, so its fence starts just above the summary mark, about a link from now. Transactions that
+//! change the same summary meanwhile share that fence, so a row that keeps selling out is fenced once in each link's time.
+//!
+//! A write to an early row gets a fence that starts just after the next tide, so that the early transactions at that
+//! tide go first. Holders on a backedge have no mark for such a row, so they must grant the fence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_base::{Position, SiteId, Span, Tick};
+
+use super::needs::LateNeeds;
+use crate::context::Context;
+use crate::leader::ahead::Ahead;
+use crate::leader::waiting::{Blocker, Waiting};
+use crate::rules::{Covered, HeldFence, write_rule};
+use crate::stream::{FenceId, FenceKind, Notice, Sites};
+
+pub(in crate::leader) struct LateFences {
+    context: Arc<Context>,
+    open: BTreeMap<FenceId, Open>,
+}
+
+struct Open {
+    held: HeldFence,
+    /// Every site that has been told of it.
+    holders: Sites,
+    /// How many transactions claim it. Only one does, if it covers early rows.
+    users: u32,
+    covers_early: bool,
+}
+
+/// One transaction's hold on a late fence.
+#[derive(Default)]
+pub(in crate::leader) struct LateClaim {
+    fence: Option<FenceId>,
+    wrong_guesses: u8,
+}
+
+impl LateClaim {
+    pub fn has_fence(&self) -> bool {
+        self.fence.is_some()
+    }
+}
+
+impl LateFences {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, open: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    /// The earliest tick at which a fence for `needs` could start, if it needs one. `tide` is the next.
+    pub fn soonest_start(&self, claim: &LateClaim, needs: &LateNeeds, tide: Tick, ahead: &Ahead) -> Tick {
+        if needs.fenced.is_empty() {
+            return Tick(0);
+        }
+        let own = claim.fence.map(|fence| &self.open[&fence]).filter(|open| open.users == 1 && open.covers(needs));
+        own.map_or_else(|| above_marks(needs, tide, ahead), |open| open.held.start.tick)
+    }
+
+    /// Gives the claim a fence that covers `needs`, and does not start before `from`. A transaction that has a turn passes
+    /// its stop for that: if its fence started sooner, another site could be waiting for it at an earlier stop.
+    pub fn acquire(
+        &mut self,
+        claim: &mut LateClaim,
+        needs: &LateNeeds,
+        (from, tide): (Tick, Tick),
+        ahead: &mut Ahead,
+        waiting: &mut Waiting,
+    ) {
+        if let Some(fence) = claim.fence {
+            let open = &self.open[&fence];
+            let is_fit = !needs.fenced.is_empty() && open.covers(needs);
+            if is_fit && open.held.start.tick >= from {
+                return;
+            }
+            if is_fit && open.users == 1 {
+                return self.postpone(fence, from, ahead, waiting);
+            }
+            claim.wrong_guesses = claim.wrong_guesses.saturating_add(u8::from(!is_fit));
+            self.release(claim, ahead, waiting);
+        }
+        if needs.fenced.is_empty() {
+            return;
+        }
+        let start = above_marks(needs, tide, ahead).max(from);
+        let is_shareable = |open: &Open| !open.covers_early && (from..=start).contains(&open.held.start.tick);
+        let shared = self.open.iter_mut().find(|(_, open)| is_shareable(open) && open.covers(needs));
+        claim.fence = Some(match shared {
+            Some((&fence, open)) => {
+                open.users += 1;
+                fence
+            }
+            None => self.announce(needs.fenced.spans(claim.wrong_guesses).into(), start, needs, ahead),
+        });
+    }
+
+    /// What keeps the claim's fence, if it has one, from being used at `at`.
+    pub fn blocker(&self, claim: &LateClaim, at: Position) -> Option<Blocker> {
+        let (fence, held) = claim.fence.map(|fence| (fence, &self.open[&fence].held))?;
+        if !held.missing.is_empty() {
+            return Some(Blocker::Grants(fence));
+        }
+        (held.start > at).then_some(Blocker::LateClock(held.start.tick))
+    }
+
+    /// Proof that `needs` may be written at `at`, or else what to wait for.
+    pub fn cover(&self, claim: &LateClaim, needs: &LateNeeds, at: Position, ahead: &Ahead) -> Result<Covered, Blocker> {
+        let too_soon = (at.tick < needs.from).then_some(Blocker::LateClock(needs.from));
+        if let Some(blocker) = self.blocker(claim, at).or(too_soon) {
+            return Err(blocker);
+        }
+        let held = claim.fence.map(|fence| &self.open[&fence].held);
+        let covered = write_rule(&ahead.frontier.own, held.as_slice(), needs.fenced.writes(&self.context), at);
+        Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
+    }
+
+    /// Whether `peer` has been asked for the claim's fence.
+    pub fn is_at(&self, claim: &LateClaim, peer: SiteId) -> bool {
+        claim.fence.is_some_and(|fence| self.open[&fence].held.peers.contains(&peer))
+    }
+
+    pub fn note_grant(
+        &mut self,
+        holder: SiteId,
+        fence: FenceId,
+        start: Position,
+        ahead: &mut Ahead,
+        waiting: &mut Waiting,
+    ) {
+        let Some(open) = self.open.get_mut(&fence) else { return };
+        open.held.missing.retain(|peer| *peer != holder);
+        // The other holders need not stop reading before it can be used.
+        if start > open.held.start {
+            self.postpone(fence, start.tick, ahead, waiting);
+        }
+    }
+
+    /// Lifts the claim's fence if nobody else needs it. What was written behind it must already be recorded.
+    pub fn release(&mut self, claim: &mut LateClaim, ahead: &mut Ahead, waiting: &mut Waiting) {
+        let Some(fence) = claim.fence.take() else { return };
+        let open = self.open.get_mut(&fence).expect("a claim's fence is open");
+        open.users -= 1;
+        if open.users == 0 {
+            ahead.give_notice(std::mem::take(&mut open.holders), Notice::Lift(fence));
+            self.open.remove(&fence);
+            waiting.wake(Blocker::LateLift(self.context.site));
+        }
+    }
+
+    fn announce(&mut self, spans: Arc<[Span]>, start: Tick, needs: &LateNeeds, ahead: &mut Ahead) -> FenceId {
+        let (fence, peers) = (ahead.new_fence_id(), needs.fenced.peers.clone());
+        let others = needs.holders.iter().copied().filter(|holder| !peers.contains(holder)).collect();
+        ahead.give_notice(others, Notice::Announce { fence, spans: spans.clone(), start });
+        if !peers.is_empty() {
+            let ask = Notice::Ask { fence, spans: spans.clone(), wanted: start, kind: FenceKind::Late };
+            ahead.give_notice(peers.clone(), ask);
+        }
+        let start = Position::start_of(start, self.context.site);
+        let held = HeldFence { spans, missing: peers.clone(), peers, start };
+        self.open
+            .insert(fence, Open { held, holders: needs.holders.clone(), users: 1, covers_early: needs.writes_early });
+        fence
+    }
+
+    fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead, waiting: &mut Waiting) {
+        let open = self.open.get_mut(&fence).expect("only an open fence is postponed");
+        open.held.start = Position::start_of(until, self.context.site);
+        ahead.give_notice(open.holders.clone(), Notice::Postpone { fence, until });
+        waiting.wake(Blocker::LateLift(self.context.site));
+    }
+}
+
+impl Open {
+    fn covers(&self, needs: &LateNeeds) -> bool {
+        (self.covers_early || !needs.writes_early)
+            && needs.fenced.written().all(|keys| self.held.covers(keys, &needs.fenced.peers))
+    }
+}
+
+/// The first tick at which a new fence for `needs` may start.
+fn above_marks(needs: &LateNeeds, tide: Tick, ahead: &Ahead) -> Tick {
+    needs.from.max(if needs.writes_early { tide.next() } else { ahead.frontier.own.marks.summary.next() })
+}

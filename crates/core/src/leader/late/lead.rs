@@ -1,0 +1,52 @@
+//! How far ahead of the time the early clocks run.
+//!
+//! It must be enough for every early write, and the mark behind it, to reach every holder before the present gets there.
+//! Any more only makes early transactions wait longer for their answers. Each site measures what it needs, and the
+//! [`Timetable`](crate::leader::timetable::Timetable) passes the longest around. A lead that is too short costs no
+//! booking any time: late clocks then trail the time a little, and use early rows that are that much older.
+
+use std::time::Duration;
+
+use tidemark_base::{Moment, Plan};
+
+use crate::context::Context;
+
+pub(in crate::leader) struct Lead {
+    current: Duration,
+    /// What the plan says that it takes, with no time for work.
+    least: Duration,
+    most: Duration,
+    checked_at: Moment,
+}
+
+impl Lead {
+    /// `found` is how far ahead an earlier leader had been running, if the site has two lanes.
+    pub fn new(context: &Context, now: Moment, found: Option<Duration>) -> Self {
+        let least = planned(&context.plan) + context.tuning.late_slack;
+        let most = context.tuning.lead_max.max(least);
+        Self { current: found.map_or(Duration::ZERO, |found| found.clamp(least, most)), least, most, checked_at: now }
+    }
+
+    pub fn current(&self) -> Duration {
+        self.current
+    }
+
+    /// Moves toward what the sites have `measured`, or toward zero if they want only one lane. It changes gradually, so
+    /// that early clocks neither stand, which would look like a stall, nor jump over tides.
+    pub fn follow(&mut self, now: Moment, measured: Option<Duration>) {
+        let elapsed = now.since(std::mem::replace(&mut self.checked_at, now));
+        let wanted = measured.map_or(Duration::ZERO, |measured| measured.clamp(self.least, self.most));
+        let fall = if measured.is_some() { elapsed / 8 } else { elapsed / 2 };
+        self.current = wanted.clamp(self.current.saturating_sub(fall), self.current + elapsed / 2);
+    }
+}
+
+/// The longest that any site takes to learn of all the early writes in a tick, after the top of the order was there.
+fn planned(plan: &Plan) -> Duration {
+    let of_writer = |writer| {
+        let eager_peers = plan.placement.holdings(writer).flat_map(|(.., holding)| &holding.eager_peers);
+        let fenced = eager_peers.map(|&holder| plan.lag(holder) + plan.trip(writer, holder));
+        fenced.fold(plan.lag(writer) + plan.longest_link_from(writer), Duration::max)
+    };
+    plan.placement.sites().map(of_writer).max().unwrap_or_default()
+}

@@ -1,0 +1,114 @@
+//! The ticks at which late clocks stop for exact reads, and the steps in which their marks go out. Every site works out
+//! the same from the plan.
+//!
+//! Time is cut into *phases*, each a little longer than the longest link. A site has one *stop* at the start of each. The
+//! stops run down the order of the sites in even phases, and up it in odd ones:
+//!
+//! ```text
+//!   even phase           odd phase            even phase
+//! | A B C . . . . . . . | C B A . . . . . . . | A B C . . .
+//! ```
+//!
+//! A site that stands at its stop can read the rows of every site whose stop is later, as soon as that site's clock has
+//! got to its own stop, or past it. That takes one link, and does not depend on what either of them runs there. So A reads
+//! C's rows in even phases and C reads A's in odd ones, and no wait is ever a chain.
+
+use std::time::Duration;
+
+use tidemark_base::{SiteId, Tick};
+
+use crate::context::Context;
+
+/// A late clock that is only keeping time moves in multiples of this many microseconds.
+const GRAIN: u64 = 1000;
+
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct Phases {
+    site: SiteId,
+    site_count: u64,
+    /// In microseconds. A phase is a whole number of steps, and a step a whole number of grains.
+    length: u64,
+    step: u64,
+}
+
+impl Phases {
+    pub fn new(context: &Context) -> Self {
+        let least = (context.plan.longest_link() + context.tuning.late_slack).as_micros() as u64;
+        let steps = least.div_ceil(context.tuning.late_mark_interval.as_micros() as u64);
+        let step = least.div_ceil(steps).next_multiple_of(GRAIN);
+        Self { site: context.site, site_count: context.placement().site_count() as u64, length: steps * step, step }
+    }
+
+    pub fn length(self) -> Duration {
+        Duration::from_micros(self.length)
+    }
+
+    /// Where a clock that is only keeping time stands at `time`. Just after a phase begins, that is past every stop.
+    pub fn keeping_time(self, time: Tick) -> Tick {
+        let offset = self.site_count + 1;
+        Tick(time.0.saturating_sub(offset) / GRAIN * GRAIN + offset)
+    }
+
+    /// The first time at which such a clock is at or past `tick`.
+    pub fn time_to_reach(self, tick: Tick) -> Tick {
+        let offset = self.site_count + 1;
+        Tick(tick.0.saturating_sub(offset).div_ceil(GRAIN).saturating_mul(GRAIN).saturating_add(offset))
+    }
+
+    /// The start and the end of the step that `tick` is in. An idle site takes a whole phase at a step.
+    pub fn step_around(self, tick: Tick, is_idle: bool) -> (Tick, Tick) {
+        let step = if is_idle { self.length } else { self.step };
+        let start = tick.0 / step * step;
+        (Tick(start), Tick(start.saturating_add(step)))
+    }
+
+    /// This site's last stop at or before `tick`.
+    pub fn last_stop(self, tick: Tick) -> Tick {
+        let phase = tick.0 / self.length;
+        let stop = self.stop(self.site, phase);
+        if stop <= tick { stop } else { self.stop(self.site, phase.saturating_sub(1)) }
+    }
+
+    /// The stop at which to run a transaction that waits for `partners`: the first at or after `from` that comes before
+    /// all of theirs. If they are on both sides, no phase has that, and it takes the next after `from`.
+    pub fn stop_for(self, from: Tick, partners: &[SiteId]) -> Tick {
+        let phase = from.0 / self.length;
+        let first = phase + u64::from(self.stop(self.site, phase) < from);
+        let is_before_all =
+            |&phase: &u64| partners.iter().all(|&it| self.stop(self.site, phase) < self.stop(it, phase));
+        let next = first + u64::from(self.stop(self.site, first) == from);
+        self.stop(self.site, [first, first + 1].into_iter().find(is_before_all).unwrap_or(next))
+    }
+
+    fn stop(self, site: SiteId, phase: u64) -> Tick {
+        let rank = u64::from(site.0);
+        let place = if phase.is_multiple_of(2) { rank } else { self.site_count - 1 - rank };
+        Tick(phase * self.length + 1 + place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIDDLE: Phases = Phases { site: SiteId(1), site_count: 3, length: 100_000, step: 20_000 };
+
+    #[test]
+    fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
+        let stop = |from, partners: &[u16]| {
+            MIDDLE.stop_for(Tick(from), &partners.iter().map(|&site| SiteId(site)).collect::<Vec<_>>()).0
+        };
+        assert_eq!([stop(250_000, &[0]), stop(250_000, &[2])], [300_002, 400_002]);
+        assert_eq!([stop(300_002, &[0]), stop(300_002, &[2])], [300_002, 400_002], "it may join the present stop");
+        assert_eq!([stop(250_000, &[0, 2]), stop(300_002, &[0, 2])], [300_002, 400_002]);
+    }
+
+    #[test]
+    fn a_clock_that_keeps_time_is_never_ahead_of_it_and_passes_all_stops_at_once() {
+        assert_eq!([300_003, 300_004].map(|time| MIDDLE.keeping_time(Tick(time)).0), [299_004, 300_004]);
+        assert_eq!(
+            [300_000, 300_004, 300_005].map(|tick| MIDDLE.time_to_reach(Tick(tick)).0),
+            [300_004, 300_004, 301_004]
+        );
+    }
+}

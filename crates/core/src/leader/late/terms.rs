@@ -1,0 +1,80 @@
+//! Keeps the site's late fragments in line with the choice of lanes, and tells their holders.
+//!
+//! A fragment moves to the late lane only when a transaction first writes it. One that nobody writes is better left
+//! early, since its mark is then far ahead and no reader ever waits for it.
+
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, Lane, LanePolicy, Moment, Summary};
+
+use crate::context::Context;
+use crate::leader::ahead::Ahead;
+use crate::site::Frontier;
+use crate::stream::{LateFragment, Notice, may_be_late};
+
+pub(in crate::leader) struct Terms {
+    context: Arc<Context>,
+    /// When to ask again for grants that have not come. One may have been lost to a reseed.
+    repeat_at: Moment,
+}
+
+impl Terms {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, repeat_at: Moment(0) }
+    }
+
+    pub fn wants_late_lane(&self, frontier: &Frontier) -> bool {
+        !frontier.choice.late.is_empty() && self.context.plan.settings.lane_policy() != LanePolicy::Off
+    }
+
+    /// A transaction is about to write `fragment`. Moves it to the late lane if its table has been chosen for that.
+    pub fn note_write(&self, fragment: Fragment, ahead: &mut Ahead) {
+        let frontier = &ahead.frontier;
+        if frontier.own.late.contains_key(&fragment)
+            || !may_be_late(fragment, self.context.site, self.context.placement())
+        {
+            return;
+        }
+        let Some(summary) = self.chosen(frontier, fragment) else { return };
+        let missing = self.context.holding(fragment).expect("it may be late").eager_peers[..].into();
+        let (from, id) = (frontier.clock(Lane::Early), ahead.new_fence_id());
+        self.tell(fragment, Notice::MoveToLate { fragment, late: LateFragment { id, from, missing, summary } }, ahead);
+    }
+
+    /// Changes the terms that no longer match the choice. Returns whether there were any.
+    pub fn review(&mut self, now: Moment, ahead: &mut Ahead) -> bool {
+        let is_repeating = now >= self.repeat_at;
+        if is_repeating {
+            self.repeat_at = now + self.context.tuning.wait_max / 2;
+        }
+        let mut has_changed = false;
+        for (&fragment, late) in ahead.frontier.own.late.clone().iter() {
+            let notice = match self.chosen(&ahead.frontier, fragment) {
+                // Holders have been told that nothing is written before `from`, which a grant may have put ahead.
+                None if late.from.previous() > ahead.frontier.own.marks.early => continue,
+                None => Notice::MoveToEarly(fragment),
+                Some(summary) if summary != late.summary || is_repeating && !late.missing.is_empty() => {
+                    let mut new = LateFragment { summary, ..late.clone() };
+                    new.from = late.binds_through(&new, ahead.frontier.own.marks).next();
+                    Notice::MoveToLate { fragment, late: new }
+                }
+                Some(_) => continue,
+            };
+            self.tell(fragment, notice, ahead);
+            has_changed = true;
+        }
+        has_changed
+    }
+
+    /// If `fragment` should be late, the summary that it should have. Rows that no other site holds need none.
+    fn chosen(&self, frontier: &Frontier, fragment: Fragment) -> Option<Option<Summary>> {
+        let summary = frontier.choice.late.get(&fragment.table).filter(|_| self.wants_late_lane(frontier))?;
+        let has_readers = self.context.holding(fragment).is_some_and(|holding| !holding.audience.is_empty());
+        Some(summary.as_ref().filter(|_| has_readers).cloned())
+    }
+
+    fn tell(&self, fragment: Fragment, notice: Notice, ahead: &mut Ahead) {
+        let holding = self.context.holding(fragment).expect("a site holds what it writes");
+        ahead.give_notice(holding.audience[..].into(), notice);
+    }
+}

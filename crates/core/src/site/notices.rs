@@ -1,0 +1,134 @@
+//! What a writer's notices do to its [`Promises`]: at a holder, which may have to grant a start, and at the writer itself.
+
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, Position, SiteId, Tick};
+
+use crate::rules::{Fence, Promises};
+use crate::stream::{FenceId, FenceKind, Item, LateFragment, Notice};
+
+/// The site that takes in a notice.
+pub(super) struct Holder<'a> {
+    /// The position of its early lane. It has read nothing above that.
+    pub position: Position,
+    /// What it answers is added here.
+    pub grants: &'a mut Vec<Item>,
+}
+
+impl Holder<'_> {
+    pub fn take_notice(&mut self, writer: SiteId, promises: &mut Promises, notice: &Notice) {
+        match notice {
+            Notice::Ask { fence, spans, wanted, kind } => {
+                // The start is above every position that this site has used, or can still use in this tick.
+                let soonest = if writer > self.position.site { self.position.tick } else { self.position.tick.next() };
+                let start = Position::start_of(soonest.max(*wanted), writer);
+                assert!(start > self.position, "a fence starts above all that its holder may have read");
+                self.grant(writer, *fence, start);
+                Arc::make_mut(&mut promises.fences).push(Fence {
+                    id: *fence,
+                    start,
+                    spans: spans.clone(),
+                    kind: *kind,
+                });
+            }
+            Notice::MoveToLate { fragment, late } => self.take_late(writer, promises, *fragment, late),
+            _ => apply(writer, promises, notice),
+        }
+    }
+
+    /// A reseed stands in for the writer's notices with what they came to. The writer gave up the fences that this site
+    /// had granted when the reseed began, and all that it wrote under them has now come.
+    pub fn take_all(&mut self, writer: SiteId, promises: &mut Promises, current: &Promises) {
+        promises.marks = promises.marks.raised_to(current.marks);
+        promises.fences = current.fences.clone();
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReseedDropsAnnouncedFences.is_planted() {
+            promises.fences = Arc::default();
+        }
+        Arc::make_mut(&mut promises.late).retain(|fragment, _| current.late.contains_key(fragment));
+        current.late.iter().for_each(|(&fragment, late)| self.take_late(writer, promises, fragment, late));
+    }
+
+    /// A holder on a backedge had no mark for the fragment until now, so it must say from where the late mark binds it.
+    /// The notice is repeated until the writer has that grant, and each repeat gets the same one.
+    fn take_late(&mut self, writer: SiteId, promises: &mut Promises, fragment: Fragment, late: &LateFragment) {
+        let must_grant = late.missing.contains(&self.position.site);
+        let from = match promises.late.get(&fragment).filter(|known| known.id == late.id) {
+            Some(known) => known.from.max(late.from),
+            None if must_grant => late.from.max(self.position.tick.next()),
+            None => late.from,
+        };
+        if must_grant {
+            #[cfg(debug_assertions)]
+            let from = if crate::Mistake::LateBeforeGrantedStart.is_planted() { Tick(0) } else { from };
+            self.grant(writer, late.id, Position::start_of(from, writer));
+        }
+        Arc::make_mut(&mut promises.late).insert(fragment, LateFragment { from, ..late.clone() });
+    }
+
+    fn grant(&mut self, writer: SiteId, fence: FenceId, start: Position) {
+        self.grants.push(Item::Notice { to: [writer].into_iter().collect(), notice: Notice::Grant { fence, start } });
+    }
+}
+
+/// Takes in a notice that `site` gives itself, and checks that it takes back nothing that the site has promised.
+pub(super) fn take_own_notice(site: SiteId, own: &mut Promises, notice: &Notice) {
+    match notice {
+        Notice::Announce { spans, start, .. } => {
+            let mark = |fragment| if own.late.contains_key(&fragment) { own.marks.summary } else { own.marks.early };
+            let is_above = spans.iter().all(|span| *start > mark(span.fragment()));
+            assert!(is_above, "a fence that is only announced starts above the marks");
+        }
+        Notice::MoveToLate { fragment, late } => {
+            let promised =
+                own.late.get(fragment).map_or(own.marks.early, |before| before.binds_through(late, own.marks));
+            assert!(late.from > promised, "a fragment's new terms start above what the old ones promised");
+        }
+        Notice::MoveToEarly(fragment) => {
+            let is_past = own.late.get(fragment).is_none_or(|late| late.from.previous() <= own.marks.early);
+            assert!(is_past, "a fragment leaves the late lane only when the early mark is past all that it promised");
+        }
+        _ => {}
+    }
+    apply(site, own, notice);
+}
+
+/// A holder on a backedge has granted the start of one of this site's late fragments, if `id` is that of one.
+pub(super) fn take_grant(own: &mut Promises, holder: SiteId, id: FenceId, start: Tick) {
+    let is_awaited = |late: &LateFragment| late.id == id && late.missing.contains(&holder);
+    if own.late.values().any(is_awaited) {
+        for late in Arc::make_mut(&mut own.late).values_mut().filter(|late| is_awaited(late)) {
+            late.missing.retain(|missing| *missing != holder);
+            late.from = late.from.max(start);
+        }
+    }
+}
+
+/// The notices that mean the same to every site.
+fn apply(writer: SiteId, promises: &mut Promises, notice: &Notice) {
+    let place_of = |id| promises.fences.iter().position(|fence| fence.id == id);
+    match notice {
+        Notice::Announce { fence, spans, start } => {
+            let start = Position::start_of(*start, writer);
+            let fence = Fence { id: *fence, start, spans: spans.clone(), kind: FenceKind::Late };
+            Arc::make_mut(&mut promises.fences).push(fence);
+        }
+        Notice::Postpone { fence, until } => {
+            if let Some(place) = place_of(*fence) {
+                let fence = &mut Arc::make_mut(&mut promises.fences)[place];
+                fence.start = fence.start.max(Position::start_of(*until, writer));
+            }
+        }
+        Notice::Lift(fence) => {
+            if let Some(place) = place_of(*fence) {
+                Arc::make_mut(&mut promises.fences).remove(place);
+            }
+        }
+        Notice::LiftAll => promises.fences = Arc::default(),
+        Notice::MoveToLate { fragment, late } => {
+            drop(Arc::make_mut(&mut promises.late).insert(*fragment, late.clone()))
+        }
+        Notice::MoveToEarly(fragment) => drop(Arc::make_mut(&mut promises.late).remove(fragment)),
+        Notice::Ask { .. } | Notice::Grant { .. } => {}
+    }
+}
