@@ -15,6 +15,8 @@ const DECODED_BYTES_PER_UNIT: usize = 16;
 #[derive(Default)]
 pub struct SqlExecutor {
     pub engine: Engine,
+    /// Otherwise a long run reads the clock now and then, to correct the engine's estimates of its time.
+    is_without_stopwatch: bool,
 }
 
 impl SqlExecutor {
@@ -24,7 +26,18 @@ impl SqlExecutor {
 
     /// `founder` is the administrator who is not in the catalog.
     pub fn with_founder(founder: &str) -> Self {
-        Self { engine: Engine::with_founder(founder) }
+        Self { engine: Engine::with_founder(founder), is_without_stopwatch: false }
+    }
+
+    /// For the simulator, in which nothing may depend on real time.
+    pub fn without_stopwatch(self) -> Self {
+        Self { is_without_stopwatch: true, ..self }
+    }
+
+    /// For running the programs of a role with these `rights`, on any [`Access`].
+    pub fn runs(&self, rights: Rights, answer_bytes_max: usize) -> Run<'_> {
+        let has_stopwatch = !self.is_without_stopwatch;
+        Run { engine: &self.engine, rights, answer_bytes_max, keep_notes: false, has_stopwatch }
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
@@ -35,7 +48,7 @@ impl SqlExecutor {
             Ok(rights) => rights,
             Err(error) => return Ok(Report::failed(error)),
         };
-        let run = Run { engine: &self.engine, rights, answer_bytes_max: ANSWER_BYTES_MAX, keep_notes: false };
+        let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         let key = request_id.key(program.identity.as_deref(), access);
         if let Some(report) = request_id.look_up(&key, program.commit, access)? {

@@ -36,7 +36,7 @@ pub struct Guard<'a> {
     /// Set once it has stopped a write to the schema for lack of rights.
     has_denied_schema: bool,
     notes: Option<Notes>,
-    stopwatch: Stopwatch,
+    stopwatch: Option<Stopwatch>,
 }
 
 /// Which rows one call came upon, up to a limit.
@@ -58,20 +58,14 @@ pub fn culprit<'a>(before: &'a [Read], after: &'a [Read], snapshot: Option<Posit
 
 impl<'a> Guard<'a> {
     /// For one call, by a role with these `rights`.
-    pub fn new(inner: &'a mut dyn Access, call: &Call, rights: Rights) -> Self {
-        Self { read_only: call.read_only, rights, ..Self::reading(inner) }
+    pub fn new(inner: &'a mut dyn Access, call: &Call, rights: Rights, has_stopwatch: bool) -> Self {
+        let stopwatch = has_stopwatch.then(Stopwatch::default);
+        Self { read_only: call.read_only, rights, stopwatch, ..Self::reading(inner) }
     }
 
     /// It lets nothing be written.
     pub fn reading(inner: &'a mut dyn Access) -> Self {
-        Self {
-            inner,
-            read_only: true,
-            rights: Rights::Reader,
-            has_denied_schema: false,
-            notes: None,
-            stopwatch: Stopwatch::default(),
-        }
+        Self { inner, read_only: true, rights: Rights::Reader, has_denied_schema: false, notes: None, stopwatch: None }
     }
 
     pub fn keep_notes(&mut self) {
@@ -184,7 +178,7 @@ impl Access for Guard<'_> {
     }
 
     fn spend(&mut self, units: u32) -> Result<(), Stop> {
-        let units = self.stopwatch.charge(units, Instant::now);
+        let units = self.stopwatch.as_mut().map_or(units, |stopwatch| stopwatch.charge(units, Instant::now));
         in_storage(|| self.inner.spend(units))
     }
 

@@ -20,6 +20,7 @@ pub struct Run<'a> {
     pub answer_bytes_max: usize,
     /// Whether new answers should say which rows they came from.
     pub keep_notes: bool,
+    pub has_stopwatch: bool,
 }
 
 impl Run<'_> {
@@ -30,7 +31,7 @@ impl Run<'_> {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
-            let mut guard = Guard::new(access, call, self.rights);
+            let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.keep_notes || call.seen.is_some() {
                 guard.keep_notes();
             }

@@ -66,8 +66,7 @@ pub(crate) use done;
 impl Attempt<'_> {
     /// For running programs with these `rights`.
     pub fn run(&self, rights: Rights) -> Run<'_> {
-        let Shared { executor, limits, .. } = self.shared;
-        Run { engine: &executor.engine, rights, answer_bytes_max: limits.answer_bytes_max, keep_notes: false }
+        self.shared.executor.runs(rights, self.shared.limits.answer_bytes_max)
     }
 
     /// Runs a read-only transaction on the view. If that takes too long for the session's thread, it moves to `pool`.

@@ -20,6 +20,9 @@ struct Arguments {
     /// Run only the seeds that are about misbehaving disks, which are one in five.
     #[arg(long)]
     disks: bool,
+    /// Run only the seeds that have a second run with SQL clients, which are one in seven.
+    #[arg(long, conflicts_with = "disks")]
+    sql: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -29,12 +32,14 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, threads, failures_max } = Arguments::parse();
+    let Arguments { seed, seeds, trace, disks, sql, threads, failures_max } = Arguments::parse();
     let has_passed = match trace {
         Some(filter) => with_trace(&filter, || run_seed(seed)).inspect_err(|failure| println!("{failure}")).is_ok(),
         None => {
             let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-            let chosen = (seed..).filter(|&seed| !disks || Mix::is_about_disks(seed)).take(seeds as usize);
+            let chosen = (seed..)
+                .filter(|&seed| (!disks || Mix::is_about_disks(seed)) && (!sql || Mix::has_sql_run(seed)))
+                .take(seeds as usize);
             let summary = run_seeds(chosen, threads, failures_max);
             println!("{summary}");
             summary.failures.is_empty()

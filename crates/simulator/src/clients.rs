@@ -97,6 +97,9 @@ impl Simulation {
     }
 
     pub(crate) fn answer(&mut self, node: NodeId, Ticket(id): Ticket, outcome: Outcome) -> Result<(), Violation> {
+        if self.mix.has_sql {
+            return self.answer_session(node, Ticket(id), outcome);
+        }
         let was_open = self.process(node).open.remove(&id);
         ensure!(was_open, Contract, "{} answered T{id}, which was not open there, with {outcome:?}", self.name(node));
         self.note(&encode(&outcome));
@@ -133,6 +136,9 @@ impl Simulation {
 
     /// Takes the ground truth from a batch of committed effects. Every node of a site must tell the same.
     pub(crate) fn collect_receipts(&mut self, batch: &Batch) -> Result<(), Violation> {
+        if self.mix.has_sql {
+            return self.collect_sql_receipts(batch);
+        }
         for (key, version) in &batch.versions {
             let (Some(id), Some(value)) = (receipt_id(key), &version.value) else { continue };
             let position = version.position;

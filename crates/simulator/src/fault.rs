@@ -1,6 +1,5 @@
 //! What can be done to a cluster. The nemesis draws these, and scripts name them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, NodeId, SiteId, Tick};
@@ -12,7 +11,6 @@ use crate::coverage::Path;
 use crate::disk::{SetAside, saved_in};
 use crate::divergence::RowChange;
 use crate::machine::{Process, Task};
-use crate::program::Interpreter;
 use crate::rot::Harm;
 use crate::simulation::Simulation;
 
@@ -160,6 +158,7 @@ impl Simulation {
 
     pub(crate) fn crash(&mut self, node: NodeId) {
         let Some(process) = self.machine_mut(node).process.take() else { return };
+        self.drop_sessions(node);
         for id in &process.open {
             self.history.submissions.get_mut(id).expect("it is open").ended = Some((self.now, Outcome::Unknown));
         }
@@ -201,7 +200,7 @@ impl Simulation {
             seed: self.dice.seed(),
             lost_members: self.machine(node).lost_members.clone(),
             accepted_loss: self.machine(node).accepted_loss,
-            executor: Arc::new(Interpreter),
+            executor: self.new_executor(node),
             store: self.machine(node).disk.store_for_node(),
             log: self.machine(node).disk.log_for_node(),
             now: clock.read(self.now),

@@ -15,6 +15,7 @@
 //! | what a seed is | `mix`, `topology`, `dice` |
 //! | the world that a node meets | `simulation` (the event loop), `machine` with its `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `parties` send them |
+//! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
 //!
@@ -42,6 +43,7 @@ mod recovery;
 mod rot;
 mod runner;
 mod simulation;
+mod sql;
 mod tampering;
 mod topology;
 mod trace;
@@ -59,6 +61,6 @@ pub use history::Read;
 pub use mix::Mix;
 pub use program::{Observation, Op, Place, counter_up_to};
 pub use rot::Harm;
-pub use runner::{Failure, Summary, run_seed, run_seeds};
+pub use runner::{Failure, Summary, run_seed, run_seeds, run_sql_seed};
 pub use simulation::{Report, Simulation};
 pub use trace::with_trace;

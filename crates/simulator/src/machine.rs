@@ -18,6 +18,7 @@ use crate::fault::{Fault, Return};
 use crate::program::STALLED;
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
+use crate::sql::{Address, SessionTask};
 use crate::transfers::{Transfer, TransferStep};
 use crate::writers::{Write, Writers};
 
@@ -83,6 +84,7 @@ pub enum Task {
     RunAside(AsideJob),
     Digest(DigestJob),
     Read(Box<Reader>),
+    Session(Address, SessionTask),
 }
 
 /// How long an input may wait for others before the node is polled.
@@ -158,6 +160,7 @@ impl Simulation {
                 self.assign(node, delay, Task::Input(Input::Digested(job.run())));
                 Ok(())
             }
+            Task::Session(address, task) => self.advance_session(node, address, task),
             Task::Read(reader) => self.advance_reader(node, reader),
         };
         self.notice_failed_reads(node);

@@ -22,6 +22,8 @@ pub struct Mix {
     /// The room on each disk, if that is limited.
     pub disk_bytes: Option<u64>,
     pub(crate) habits: Habits,
+    /// Whether the nodes run SQL, for clients with sessions.
+    pub(crate) has_sql: bool,
     pub(crate) faults: Faults,
     pub(crate) weather: Weather,
     pub(crate) sync_time: Duration,
@@ -57,6 +59,7 @@ impl Mix {
             length: Duration::ZERO,
             disk_bytes: None,
             habits: Habits::default(),
+            has_sql: false,
             faults: Faults::default(),
             weather: Weather::default(),
             sync_time: Duration::from_millis(1),
@@ -76,6 +79,18 @@ impl Mix {
         seed % 5 == 4
     }
 
+    /// Whether this seed is run a second time, with SQL clients.
+    pub fn has_sql_run(seed: u64) -> bool {
+        seed % 7 == 3
+    }
+
+    /// The same cluster and faults, with SQL clients instead of the usual ones.
+    pub fn with_sql(self) -> Self {
+        // The schema alone is more rows than some seeds allow.
+        let tuning = Tuning { transaction_rows_max: Tuning::default().transaction_rows_max, ..self.tuning };
+        Self { has_sql: true, habits: Habits::default(), tuning, ..self }
+    }
+
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
         let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];
@@ -87,6 +102,7 @@ impl Mix {
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             disk_bytes: None,
             habits: Habits::draw(dice),
+            has_sql: false,
             faults: draw_faults(dice),
             weather: draw_weather(dice),
             sync_time: Duration::from_micros(dice.pick(&[200, 1000, 4000, 15_000])),

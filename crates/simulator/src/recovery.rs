@@ -80,6 +80,9 @@ impl Simulation {
             self.await_outcome(id)?;
         }
         std::mem::take(&mut self.majority_at_fault).into_iter().try_for_each(|site| self.attend(site))?;
+        if self.mix.has_sql {
+            return self.recover_sql();
+        }
         self.settle()?;
         self.write_everywhere()?;
         self.contend()?;

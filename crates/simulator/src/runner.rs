@@ -28,9 +28,26 @@ pub struct Summary {
     pub trace_hash: u64,
 }
 
+/// The report is of both runs, if the seed has one with SQL too.
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
+    let mut report = run(seed, Mix::draw)?;
+    if Mix::has_sql_run(seed) {
+        let Report { coverage, events, simulated, trace_hash } = run_sql_seed(seed)?;
+        report.coverage.add(&coverage);
+        (report.events, report.simulated) = (report.events + events, report.simulated + simulated);
+        report.trace_hash ^= trace_hash;
+    }
+    Ok(report)
+}
+
+/// Only the run with SQL clients, which any seed can have.
+pub fn run_sql_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_sql())
+}
+
+fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {
     let outcome = catch_unwind(|| {
-        let mix = Mix::draw(seed);
+        let mix = draw(seed);
         let length = mix.length;
         tracing::info!("{}", mix.describe());
         let mut simulation = Simulation::new(mix, !seed)?;

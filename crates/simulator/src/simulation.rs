@@ -18,6 +18,7 @@ use crate::machine::{Machine, Task};
 use crate::mix::Mix;
 use crate::network::Network;
 use crate::program::Place;
+use crate::sql::{Address, SqlClients};
 use crate::workload::{FIXED_SERIAL, Workload};
 
 pub struct Simulation {
@@ -29,6 +30,7 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) workload: Workload,
     pub(crate) history: History,
+    pub(crate) sql: Option<Box<SqlClients>>,
     pub(crate) members: Members,
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
@@ -71,6 +73,10 @@ pub(crate) enum Event {
     DrawWork,
     DrawLanes,
     UsePlace(NodeId, Party, Vec<Bytes>),
+    /// A SQL client begins its next attempt.
+    SqlAttempt(usize),
+    /// It sends the next messages of its attempt.
+    SqlExchange(Address),
     DrawFault,
     Fault(Fault),
     Watch,
@@ -98,6 +104,7 @@ impl Simulation {
             network: Network::default(),
             workload: Workload::new(placement),
             history: History::default(),
+            sql: mix.has_sql.then(Box::default),
             members: Members::default(),
             coverage: Coverage::default(),
             is_healed: false,
@@ -118,8 +125,15 @@ impl Simulation {
         }
         simulation.schedule(Duration::ZERO, Event::DrawWork);
         simulation.schedule(Duration::from_millis(800), Event::DrawLanes);
-        simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
-        simulation.schedule(WATCH_INTERVAL, Event::Watch);
+        if simulation.mix.has_sql {
+            // Making the schema needs every site, so the faults begin only after that.
+            simulation.schedule(WATCH_INTERVAL, Event::Watch);
+            simulation.start_sql()?;
+            simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
+        } else {
+            simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
+            simulation.schedule(WATCH_INTERVAL, Event::Watch);
+        }
         Ok(simulation)
     }
 
@@ -148,9 +162,12 @@ impl Simulation {
     pub fn finish(mut self) -> Result<Report, Violation> {
         // A wrong answer matters more than the standstill that may have followed it.
         let recovery = self.recover();
-        check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?;
+        match self.mix.has_sql {
+            true => self.check_sql()?,
+            false => check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?,
+        }
         recovery?;
-        if self.mix.faults.has_finale {
+        if self.mix.faults.has_finale && !self.mix.has_sql {
             self.play_finale()?;
         }
         let trace_hash = self.hasher.finish();
@@ -239,6 +256,9 @@ impl Simulation {
             Event::DrawWork | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
             Event::DrawWork => self.draw_work(),
             Event::UsePlace(node, party, keys) => self.go_on_from_place(node, party, keys),
+            Event::SqlAttempt(_) if self.is_healed => Ok(()),
+            Event::SqlAttempt(client) => self.advance_client(client),
+            Event::SqlExchange(address) => self.continue_attempt(address),
             Event::DrawFault => self.draw_fault(),
             Event::Fault(fault) => self.inject(fault),
             Event::DrawLanes => {

@@ -3,10 +3,10 @@
 //! Nothing here commits a write: at COMMIT the statements go to the leader and run again.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Fragment, Moment, Placement, Position, SiteId, Stop, Workload};
+use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop, Workload};
 
 use super::{Answer, Pin, ReadRequest, View};
-use crate::run::{Run, WriteSet};
+use crate::run::{Run, Usage, WriteSet};
 use crate::site::Limit;
 use crate::{Budget, Freshness, Refusal};
 
@@ -16,7 +16,7 @@ pub struct Snapshot {
     can_write: bool,
     anchor: Anchor,
     writes: WriteSet,
-    report_copy_read: Option<Fragment>,
+    usage: Usage,
     newest_seen: Position,
     seen: Vec<(Bytes, Position)>,
 
@@ -55,7 +55,7 @@ impl Snapshot {
             can_write,
             anchor: Anchor::default(),
             writes: WriteSet::default(),
-            report_copy_read: None,
+            usage: Usage::Undecided,
             newest_seen: Position::MIN,
             seen: Vec::new(),
 
@@ -85,9 +85,9 @@ impl Snapshot {
         (self.request.freshness, self.request.workload) = (freshness, workload);
     }
 
-    /// Lets it write again after statements that were run only to find its position, and whose answers nobody saw.
+    /// Lets it write again after read-only statements that were run only to find its position, and whose answers nobody saw.
     pub fn forget_report_copies(&mut self) {
-        self.report_copy_read = None;
+        self.usage = Usage::Undecided;
     }
 
     /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.
@@ -112,7 +112,7 @@ impl Snapshot {
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
-        run.report_copy_read = before.report_copy_read;
+        run.usage = before.usage;
         let result = statement(&mut run);
         // An open block may last for minutes, and must not keep others waiting. Its session answers for its memory.
         run.writes.reservation = None;
@@ -142,7 +142,7 @@ impl Snapshot {
             (Ok(value), Ok(())) => {
                 let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered };
-                self.report_copy_read = run.report_copy_read;
+                self.usage = run.usage;
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
                 Step::Done(value)

@@ -63,6 +63,15 @@ pub(crate) enum Discipline {
     Optimistic,
 }
 
+/// A transaction may write or read report copies, but not both. Whichever it does first decides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Usage {
+    Undecided,
+    ReadsReportCopy(Fragment),
+    /// Even if its writes have cancelled out, as when it deletes a row that it has inserted.
+    Writes,
+}
+
 pub(crate) struct Run<'a> {
     view: &'a View,
     frontier: &'a Frontier,
@@ -72,8 +81,7 @@ pub(crate) struct Run<'a> {
     now: Moment,
     budget: Budget<'a>,
     pub can_write: bool,
-    /// A report copy that a snapshot has read. Its transaction may then write nothing.
-    pub report_copy_read: Option<Fragment>,
+    pub usage: Usage,
     pub at: Position,
     pub writes: WriteSet,
     pub reads: Reads,
@@ -151,7 +159,7 @@ impl<'a> Run<'a> {
             now,
             budget,
             can_write: true,
-            report_copy_read: None,
+            usage: Usage::Undecided,
             at,
             writes: WriteSet::default(),
             reads: Reads::default(),
@@ -198,10 +206,10 @@ impl<'a> Run<'a> {
     fn readable(&mut self, fragment: Fragment) -> Result<&'a Holding, Stop> {
         let holding = self.view.context.holding(fragment).ok_or(Stop::NotHeld(fragment))?;
         if holding.mode == Mode::Report {
-            if self.discipline != Discipline::Snapshot || !self.writes.is_empty() {
+            if self.discipline != Discipline::Snapshot || self.usage == Usage::Writes {
                 return Err(Stop::NotHeld(fragment));
             }
-            self.report_copy_read = Some(fragment);
+            self.usage = Usage::ReadsReportCopy(fragment);
         }
         Ok(holding)
     }
@@ -329,9 +337,10 @@ impl<'a> Run<'a> {
         }
         let holding = self.view.context.holding(fragment).filter(|holding| holding.is_writable());
         let holding = holding.ok_or(Stop::NotOwned(fragment))?;
-        if let Some(report_copy) = self.report_copy_read {
+        if let Usage::ReadsReportCopy(report_copy) = self.usage {
             return Err(Stop::NotHeld(report_copy));
         }
+        self.usage = Usage::Writes;
         let before = match self.writes.version_before(&key) {
             Some(known) => known,
             None => self.committed(holding, &key, None)?.map(|row| row.version),

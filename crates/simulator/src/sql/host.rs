@@ -1,0 +1,192 @@
+//! A real [`Session`] on a simulated node: the other implementation of [`Host`], beside the server's.
+//!
+//! The session is a future. The simulation fills in its [`Port`], polls it, and then carries out what it has left there.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use tidemark_base::Moment;
+use tidemark_base::Workload;
+use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_session::protocol::{Frame, Hangup};
+use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
+use tidemark_sql::Trial;
+use tidemark_value::Timestamp;
+
+use crate::dice::Dice;
+
+pub struct SimulatedSession {
+    pub port: Rc<RefCell<Port>>,
+    future: Pin<Box<dyn Future<Output = Hangup>>>,
+}
+
+/// All that passes between a session and the simulation.
+pub struct Port {
+    pub now: Moment,
+    pub view: Option<Arc<View>>,
+    pub from_client: VecDeque<Frame>,
+    pub has_cancel_request: bool,
+    /// Of the request that the session is waiting for.
+    pub outcome: Option<Outcome>,
+    pub to_client: Vec<u8>,
+    pub effects: Vec<Effect>,
+    dice: Dice,
+}
+
+/// What a session asks of its node.
+pub enum Effect {
+    Submit {
+        request: Request,
+        awaits_outcome: bool,
+    },
+    /// Cancels the request that it is waiting for.
+    Cancel,
+    PollAt(Moment),
+    RanInBackground,
+}
+
+struct SimulatedHost(Rc<RefCell<Port>>);
+
+impl SimulatedSession {
+    pub fn new(shared: Arc<Shared>, login: Login, seed: u64) -> Self {
+        let port = Rc::new(RefCell::new(Port {
+            now: Moment(0),
+            view: None,
+            from_client: VecDeque::new(),
+            has_cancel_request: false,
+            outcome: None,
+            to_client: Vec::new(),
+            effects: Vec::new(),
+            dice: Dice::new(seed),
+        }));
+        let mut session = Session::new(SimulatedHost(port.clone()), shared, login);
+        Self { port, future: Box::pin(async move { session.run().await.0 }) }
+    }
+
+    /// Runs it until it must wait. Gives the reason if it has ended instead.
+    pub fn poll(&mut self) -> Poll<Hangup> {
+        self.future.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+    }
+}
+
+impl SimulatedHost {
+    async fn until<T>(&self, mut is_ready: impl FnMut(&mut Port) -> Option<T>) -> T {
+        poll_fn(|_| is_ready(&mut self.0.borrow_mut()).map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    fn up_to(&self, limit: Duration) -> Duration {
+        self.0.borrow_mut().dice.up_to(limit)
+    }
+
+    fn ask(&self, effect: Effect) {
+        self.0.borrow_mut().effects.push(effect);
+    }
+}
+
+impl Host for SimulatedHost {
+    /// No simulated client adds a unique index, because the nodes here have no index builder to validate it.
+    type Lease = ();
+
+    fn now(&self) -> Moment {
+        self.0.borrow().now
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp::from_unix_micros(self.now().0.cast_signed())
+    }
+
+    fn random(&mut self) -> u64 {
+        self.0.borrow_mut().dice.seed()
+    }
+
+    fn next_message(&mut self) -> Result<Option<Frame>, Hangup> {
+        Ok(self.0.borrow_mut().from_client.pop_front())
+    }
+
+    /// No client here is idle for as long as a session's limit.
+    async fn receive(&mut self, _: Option<Duration>) -> Result<bool, Hangup> {
+        self.until(|port| (!port.from_client.is_empty()).then_some(Ok(true))).await
+    }
+
+    async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup> {
+        self.0.borrow_mut().to_client.append(bytes);
+        Ok(())
+    }
+
+    fn take_cancel_request(&mut self) -> bool {
+        std::mem::take(&mut self.0.borrow_mut().has_cancel_request)
+    }
+
+    async fn yield_now(&mut self) {}
+
+    fn view(&self) -> Option<Arc<View>> {
+        self.0.borrow().view.clone()
+    }
+
+    /// Views come every few milliseconds, and a session that is woken before one has come just waits again.
+    async fn await_view(&mut self, _: Option<&Arc<View>>, time_max: Duration) -> Result<(), Cancelled> {
+        self.sleep(self.up_to(time_max).max(Duration::from_millis(1))).await
+    }
+
+    async fn sleep(&mut self, time: Duration) -> Result<(), Cancelled> {
+        let end = self.now() + time;
+        self.ask(Effect::PollAt(end));
+        self.until(|port| match std::mem::take(&mut port.has_cancel_request) {
+            true => Some(Err(Cancelled)),
+            false => (port.now >= end).then_some(Ok(())),
+        })
+        .await
+    }
+
+    async fn run_in_background<T: Send + 'static>(
+        &mut self,
+        _: Workload,
+        time_max: Duration,
+        work: impl FnOnce(Option<Arc<View>>, Moment, Budget) -> T + Send + 'static,
+    ) -> Result<T, Interruption> {
+        let delay = self.up_to(Duration::from_millis(50));
+        self.sleep(delay.min(time_max)).await.map_err(|Cancelled| Interruption::Cancelled)?;
+        if delay > time_max {
+            return Err(Interruption::TimedOut);
+        }
+        self.ask(Effect::RanInBackground);
+        Ok(work(self.view(), self.now(), Budget { units: u64::MAX, interrupted: &|| false }))
+    }
+
+    fn admits(&mut self, _: Moment) -> bool {
+        !self.0.borrow_mut().dice.chance(0.005)
+    }
+
+    async fn submit(&mut self, request: Request) -> Submission {
+        self.ask(Effect::Submit { request, awaits_outcome: true });
+        let mut was_cancelled = false;
+        let outcome = self.until(|port| {
+            if port.outcome.is_none() && std::mem::take(&mut port.has_cancel_request) {
+                was_cancelled = true;
+                port.effects.push(Effect::Cancel);
+            }
+            port.outcome.take()
+        });
+        Submission { outcome: outcome.await, was_cancelled }
+    }
+
+    fn submit_and_forget(&mut self, request: Request) {
+        self.ask(Effect::Submit { request, awaits_outcome: false });
+    }
+
+    fn start_lease(&mut self, _: &Trial) {}
+
+    fn lease_refusal(&self, (): &()) -> Option<Refusal> {
+        None
+    }
+
+    async fn end_lease(&mut self, (): ()) {}
+
+    fn record(&self, _: Metric) {}
+}

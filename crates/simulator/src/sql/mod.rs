@@ -1,0 +1,433 @@
+//! Runs real SQL through real sessions on the simulated cluster, under the same faults as any other run.
+//!
+//! The nodes run the server's own executor, and each client has a `tidemark_session::Session`, to which it speaks the
+//! PostgreSQL protocol. Clients send transactions in one piece and as blocks, prepared or not, cancel some, and repeat
+//! under its request id any whose outcome they did not learn. [`check`] then judges all that they were told.
+
+mod check;
+mod client;
+mod host;
+mod request;
+mod statement;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tidemark_base::{Executor, NodeId, Position, SiteId, Workload};
+use tidemark_core::{Batch, Input, Outcome, Ticket};
+use tidemark_executor::{Identity, SqlExecutor};
+use tidemark_session::memory::client_pools;
+use tidemark_session::settings::Settings;
+use tidemark_session::{Limits, Location, Login, Shared};
+
+use self::check::Check;
+use self::client::{Client, Connection, Sending};
+use self::host::{Effect, SimulatedSession};
+use self::request::{Attempt, Drawing, Habits, Request, Told};
+use self::statement::{READER, RECEIPT_MARK, Statement, TABLES};
+use crate::check::{Concern, Violation, ensure};
+use crate::coverage::Path;
+use crate::machine::Task;
+use crate::program::Interpreter;
+use crate::simulation::{Event, Simulation};
+
+/// For each step of a run without faults. It is generous, because packets are still lost.
+const STEP_TIME_MAX: Duration = Duration::from_secs(90);
+const ATTEMPTS_MAX: usize = 4;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The SQL clients of a run, and all that they have been told.
+#[derive(Default)]
+pub struct SqlClients {
+    /// What the sessions of each running node share.
+    nodes: BTreeMap<NodeId, Arc<Shared>>,
+    clients: Vec<Client>,
+    /// None until the schema has been made.
+    habits: Option<Habits>,
+    requests: Vec<Request>,
+    /// By request: where it committed, as the disks show it.
+    receipts: BTreeMap<usize, Position>,
+    /// The highest position of a write that each site has acknowledged.
+    acknowledged: BTreeMap<SiteId, Position>,
+    /// Where the schema was made. No client reads from before that.
+    schema: Position,
+    /// The connection that is waiting for each open request, if any is.
+    tickets: BTreeMap<Ticket, Option<Address>>,
+}
+
+/// A connection, by the index of its client and its own number.
+#[derive(Clone, Copy)]
+pub struct Address(usize, u64);
+
+/// What a node may have to do for one of its sessions.
+pub enum SessionTask {
+    Poll,
+    Cancel,
+    Outcome(Outcome),
+}
+
+/// The course of a run.
+impl Simulation {
+    /// Makes the schema, and then starts the clients.
+    pub(crate) fn start_sql(&mut self) -> Result<(), Violation> {
+        self.settle()?;
+        let sites: Vec<_> = self.placement().sites().collect();
+        let habits = Habits::draw(&mut self.dice, sites.len());
+        for &site in sites.iter().cycle().take(sites.len() * habits.clients_per_site) {
+            let is_reader = self.sql().clients.len() >= sites.len() && self.dice.chance(0.2);
+            self.sql().clients.push(Client { site, is_reader, connection: None, sending: None, next: None });
+        }
+        let number = self.insist(
+            0,
+            Request { request_id: Some(usize::MAX), ..Request::new(sites[0], vec![Statement::MakeSchema], false) },
+            None,
+        )?;
+        let sql = self.sql();
+        let made = sql.requests.remove(number).attempts.pop().map(|attempt| attempt.told);
+        let Some(Told::Committed(Some(position))) = made else { unreachable!("it was sent until it committed") };
+        sql.schema = position;
+        for node in self.nodes() {
+            self.read_all_rows(node)?;
+        }
+        self.sql().habits = Some(habits);
+        (0..self.sql().clients.len()).for_each(|client| self.schedule(Duration::ZERO, Event::SqlAttempt(client)));
+        Ok(())
+    }
+
+    /// After the heal every client must get its answer, every site must commit, and every node must catch up.
+    pub(crate) fn recover_sql(&mut self) -> Result<(), Violation> {
+        self.await_clients()?;
+        self.settle()?;
+        for site in self.placement().sites() {
+            let request = self.sql().requests.len();
+            let receipt = Statement::Receipt { site: self.placement().site_name(site).into(), request };
+            self.insist(
+                site.index(),
+                Request { request_id: Some(request), ..Request::new(site, vec![receipt], true) },
+                None,
+            )?;
+        }
+        self.nodes().into_iter().try_for_each(|node| self.read_all_rows(node))
+    }
+
+    pub(crate) fn check_sql(&mut self) -> Result<(), Violation> {
+        let SqlClients { requests, receipts, .. } = self.sql.as_deref().expect("this run has SQL clients");
+        Check { requests, receipts, placement: &self.mix.plan.placement }.all(&mut self.coverage)
+    }
+
+    fn read_all_rows(&mut self, node: NodeId) -> Result<(), Violation> {
+        let sql = self.sql();
+        let after = sql.receipts.values().copied().fold(sql.schema, Position::max);
+        let read =
+            Request { after: Some((0, after)), ..Request::new(node.site, TABLES.map(Statement::Sum).into(), false) };
+        self.insist(node.site.index(), read, Some(node)).map(drop)
+    }
+
+    /// Has a client send `request` until it commits, and returns its number.
+    fn insist(&mut self, client: usize, request: Request, node: Option<NodeId>) -> Result<usize, Violation> {
+        let (number, deadline) = (self.sql().requests.len(), self.now + STEP_TIME_MAX);
+        self.sql().requests.push(request);
+        loop {
+            self.sql().clients[client].next = Some((number, node));
+            self.advance_client(client)?;
+            self.await_clients()?;
+            let (now, request) = (self.now, &self.sql().requests[number]);
+            if request.attempts.last().is_some_and(|attempt| matches!(attempt.told, Told::Committed(Some(_)))) {
+                return Ok(number);
+            }
+            ensure!(now < deadline, Progress, "with no fault, Q{number} never commits: {:?}", request.attempts.last());
+            self.run_for(RECONNECT_PAUSE)?;
+        }
+    }
+
+    fn await_clients(&mut self) -> Result<(), Violation> {
+        let unanswered = |simulation: &Self| {
+            let clients = simulation.sql.iter().flat_map(|sql| &sql.clients);
+            clients.filter_map(|client| client.sending.as_ref().map(|sending| sending.request)).next()
+        };
+        self.run_until(STEP_TIME_MAX, |simulation| unanswered(simulation).is_none())?;
+        let Some(number) = unanswered(self) else { return Ok(()) };
+        let words = format!("with no fault, Q{number} gets no answer: {:#?}", self.sql().requests[number]);
+        Err(Violation::new(Concern::Progress, words))
+    }
+
+    fn sql(&mut self) -> &mut SqlClients {
+        self.sql.as_mut().expect("this run has SQL clients")
+    }
+}
+
+/// What clients do.
+impl Simulation {
+    /// Has a client send the next messages of its attempt, or else begin another.
+    pub(crate) fn advance_client(&mut self, index: usize) -> Result<(), Violation> {
+        if self.sql().clients[index].sending.is_none() && !self.begin_attempt(index) {
+            return Ok(());
+        }
+        let Client { connection: Some(connection), sending: Some(sending), .. } = &mut self.sql().clients[index] else {
+            unreachable!("an attempt ends when its connection does");
+        };
+        let Some(frames) = sending.next_exchange() else { return Ok(()) };
+        connection.session.port.borrow_mut().from_client.extend(frames);
+        let (node, address) = (connection.node, Address(index, connection.number));
+        let impatient = self.sql().habits.as_ref().map_or(0.0, |habits| habits.impatient);
+        if !self.is_healed && self.dice.chance(impatient / 2.0) {
+            let delay = self.dice.millis(0..=100);
+            self.assign(node, delay, Task::Session(address, SessionTask::Cancel));
+        }
+        self.perform(node, Task::Session(address, SessionTask::Poll))
+    }
+
+    /// Returns false if the client has nothing to send, or no node to send it to.
+    fn begin_attempt(&mut self, index: usize) -> bool {
+        let is_drawing = !self.is_healed && self.sql().habits.is_some();
+        let Some((number, node)) =
+            self.sql().clients[index].next.take().or_else(|| is_drawing.then(|| (self.draw_request(index), None)))
+        else {
+            return false;
+        };
+        if !self.connect(index, node) {
+            if is_drawing {
+                self.sql().clients[index].next = Some((number, node));
+                self.schedule(RECONNECT_PAUSE, Event::SqlAttempt(index));
+            }
+            return false;
+        }
+        let (began, SqlClients { clients, requests, acknowledged, .. }) = (self.now, self.sql());
+        let (client, request) = (&mut clients[index], &mut requests[number]);
+        let connection = client.connection.as_mut().expect("it has connected");
+        let (unsent, rolls_back) = (request.exchanges(&mut connection.prepared), request.rolls_back);
+        client.sending = Some(Sending { request: number, rolls_back, unsent, is_ending: false, rows: Vec::new() });
+        request.attempts.push(Attempt {
+            node: connection.node,
+            began,
+            previous: connection.last_position,
+            site_had_acknowledged: acknowledged.get(&request.site).copied().unwrap_or(Position::MIN),
+            answers: Vec::new(),
+            was_warned: false,
+            was_cancelled: false,
+            told: Told::Nothing,
+        });
+        true
+    }
+
+    fn draw_request(&mut self, index: usize) -> usize {
+        let SqlClients { clients, habits, requests, acknowledged, schema, .. } =
+            &mut **self.sql.as_mut().expect("it has clients");
+        let (Client { site, is_reader, .. }, dice) = (&clients[index], &mut self.dice);
+        let known = dice.pick(&acknowledged.values().copied().chain([*schema]).collect::<Vec<_>>());
+        let habits = habits.as_ref().expect("the clients have started");
+        let mut drawing = Drawing { dice, habits, placement: &self.mix.plan.placement, site: *site };
+        let mut request = drawing.request(requests.len(), *is_reader, known);
+        // Now and then it goes under the id of an acknowledged write. Its own receipt comes first, so the two differ at once.
+        let is_used = |used: &&Request| {
+            used.site == *site && used.writes && used.attempts.iter().any(|it| matches!(it.told, Told::Committed(_)))
+        };
+        let used_id = requests.iter().rev().take(20).filter(is_used).find_map(|used| used.request_id);
+        if request.writes && used_id.is_some() && self.dice.chance(0.03) {
+            request.statements.sort_by_key(|statement| !matches!(statement, Statement::Receipt { .. }));
+            request.request_id = used_id;
+        }
+        requests.push(request);
+        requests.len() - 1
+    }
+
+    fn end_attempt(&mut self, index: usize) {
+        let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
+        let SqlClients { clients, requests, acknowledged, habits, .. } = self.sql();
+        let client = &mut clients[index];
+        let Some(Sending { request: number, .. }) = client.sending.take() else { return };
+        let request = &requests[number];
+        let attempt = request.attempts.last().expect("it has been attempted");
+        tracing::debug!(
+            "Q{number} {:?}, begun at {:?} on {:?}: {:?} {:?}",
+            request.statements,
+            attempt.began,
+            attempt.node,
+            attempt.answers,
+            attempt.told
+        );
+        match (&attempt.told, &mut client.connection) {
+            (&Told::Committed(Some(position)), Some(connection)) => {
+                connection.last_position = position;
+                let highest = acknowledged.entry(request.site).or_default();
+                *highest = if request.writes { position.max(*highest) } else { *highest };
+            }
+            // An error skips the rest of a pipeline, so the client no longer knows what has been prepared.
+            (Told::Error { .. }, Some(connection)) => connection.prepared.clear(),
+            _ => {}
+        }
+        // What was refused is not sent again: a later commit would hide it if the refused attempt had taken effect.
+        let wants_repeat = match attempt.told {
+            Told::Committed(_) => repeats_commit,
+            _ => request.attempts[0].told.is_unknown() && !attempt.told.is_error("55T05"),
+        };
+        let (Some(pause_max), fact) = (habits.as_ref().map(|habits| habits.pause_max), format!("{attempt:?}")) else {
+            return;
+        };
+        if wants_repeat && request.request_id.is_some() && request.attempts.len() < ATTEMPTS_MAX {
+            client.next = Some((number, None));
+        }
+        if hangs_up {
+            client.connection = None;
+        }
+        self.note(&fact);
+        if !self.is_healed {
+            let pause = self.dice.up_to(pause_max);
+            self.schedule(pause, Event::SqlAttempt(index));
+        }
+    }
+
+    /// Connects a client to `node`, or else to any of its site, unless it is connected there. Says whether it is now.
+    fn connect(&mut self, index: usize, node: Option<NodeId>) -> bool {
+        let Client { site, is_reader, ref connection, .. } = self.sql().clients[index];
+        if connection.as_ref().is_some_and(|connection| node.is_none_or(|node| node == connection.node)) {
+            return true;
+        }
+        let node = node.unwrap_or_else(|| self.dice.pick(&self.mix.plan.placement.nodes(site).collect::<Vec<_>>()));
+        if self.machine(node).process.as_ref().is_none_or(|process| process.view.is_none()) {
+            return false;
+        }
+        let (number, seed, plan) = (self.workload.next_id(), self.dice.seed(), self.mix.plan.clone());
+        let sql = self.sql();
+        let mut settings = Settings::default();
+        settings.freshness.after = Some(sql.schema);
+        let identity = is_reader.then(|| Arc::new(Identity { name: READER.into(), serial: 1 }));
+        let login = Login {
+            user: String::new(),
+            workload: if is_reader { Workload::Read } else { Workload::Write },
+            identity,
+            position: sql.schema,
+            settings,
+            location: Location { plan, site },
+        };
+        let mut session = SimulatedSession::new(sql.nodes[&node].clone(), login, seed);
+        // The greeting is of no interest.
+        assert!(session.poll().is_pending());
+        session.port.borrow_mut().to_client.clear();
+        let (prepared, last_position) = Default::default();
+        sql.clients[index].connection =
+            Some(Connection { number, node, session, ticket: None, prepared, last_position });
+        true
+    }
+}
+
+/// What nodes do.
+impl Simulation {
+    /// The executor for a node that is starting.
+    pub(crate) fn new_executor(&mut self, node: NodeId) -> Arc<dyn Executor> {
+        let Some(sql) = &mut self.sql else { return Arc::new(Interpreter) };
+        let (executor, limits) = (Arc::new(SqlExecutor::new().without_stopwatch()), Limits::default());
+        let memory = client_pools(limits.memory_bytes_max);
+        sql.nodes.insert(node, Arc::new(Shared { executor: executor.clone(), limits, memory }));
+        executor
+    }
+
+    /// A node has stopped, so its clients lose their connections.
+    pub(crate) fn drop_sessions(&mut self, node: NodeId) {
+        for index in 0..self.sql.as_ref().map_or(0, |sql| sql.clients.len()) {
+            if self.sql().clients[index].connection.take_if(|connection| connection.node == node).is_some() {
+                self.end_attempt(index);
+            }
+        }
+    }
+
+    /// Passes on an outcome, which in a run with SQL clients is always for a session.
+    pub(crate) fn answer_session(&mut self, node: NodeId, ticket: Ticket, outcome: Outcome) -> Result<(), Violation> {
+        let waiting = self.sql().tickets.remove(&ticket);
+        ensure!(waiting.is_some(), Contract, "{} answered {ticket:?}, which was not open", self.name(node));
+        if let Some(address) = waiting.flatten() {
+            self.assign(node, Duration::ZERO, Task::Session(address, SessionTask::Outcome(outcome)));
+        }
+        Ok(())
+    }
+
+    /// Takes the ground truth from a batch of committed effects.
+    pub(crate) fn collect_sql_receipts(&mut self, batch: &Batch) -> Result<(), Violation> {
+        for (_, version) in &batch.versions {
+            let value = String::from_utf8_lossy(version.value.as_deref().unwrap_or_default());
+            let marked = value.split_once(RECEIPT_MARK).and_then(|(_, rest)| rest.split_once(';')?.0.parse().ok());
+            let Some(number) = marked else { continue };
+            let (first, position) = (*self.sql().receipts.entry(number).or_insert(version.position), version.position);
+            ensure!(first == position, Effects, "Q{number} took effect twice, at {first} and at {position}");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn advance_session(
+        &mut self,
+        node: NodeId,
+        address: Address,
+        task: SessionTask,
+    ) -> Result<(), Violation> {
+        let (now, process) = (self.now, self.process(node));
+        let (clock, view) = (process.clock, process.view.clone());
+        let SqlClients { clients, requests, .. } = self.sql();
+        let Client { connection, sending, is_reader, .. } = &mut clients[address.0];
+        let Some(connection) = connection.as_mut().filter(|connection| connection.number == address.1) else {
+            return Ok(());
+        };
+        let Some(sending) = sending else { return Ok(()) };
+        let attempt = requests[sending.request].attempts.last_mut().expect("it is being attempted");
+        let mut port = connection.session.port.borrow_mut();
+        (port.now, port.view) = (clock.read(now), view);
+        match task {
+            SessionTask::Poll => {}
+            SessionTask::Cancel => (port.has_cancel_request, attempt.was_cancelled) = (true, true),
+            SessionTask::Outcome(outcome) => port.outcome = Some(outcome),
+        }
+        drop(port);
+        if let Poll::Ready(hangup) = connection.session.poll() {
+            return Err(Violation::new(Concern::Contract, format!("a session hung up on a sound client: {hangup:?}")));
+        }
+        let mut port = connection.session.port.borrow_mut();
+        let (effects, replies) =
+            (std::mem::take(&mut port.effects), wire::replies(&std::mem::take(&mut port.to_client)));
+        // A view that is kept would keep an old store alive.
+        port.view = None;
+        drop(port);
+        let submits = effects.iter().any(|effect| matches!(effect, Effect::Submit { .. }));
+        ensure!(!(submits && *is_reader), Contract, "Q{} of a reader went to the leader", sending.request);
+        let is_ready = replies.into_iter().fold(false, |_, reply| sending.receive(reply, attempt));
+        let (is_over, is_in_block) =
+            (sending.unsent.is_empty(), !attempt.answers.is_empty() && attempt.told == Told::Nothing);
+
+        for effect in effects {
+            match effect {
+                Effect::PollAt(moment) => {
+                    let delay = clock.reaches(moment).saturating_sub(now);
+                    self.assign(node, delay, Task::Session(address, SessionTask::Poll));
+                }
+                Effect::RanInBackground => self.coverage.reach(Path::SqlRanInBackground),
+                Effect::Submit { request, awaits_outcome } => {
+                    let ticket = Ticket(self.workload.next_id());
+                    self.sql().tickets.insert(ticket, awaits_outcome.then_some(address));
+                    let connection = self.sql().clients[address.0].connection.as_mut().filter(|_| awaits_outcome);
+                    connection.into_iter().for_each(|connection| connection.ticket = Some(ticket));
+                    self.assign(node, Duration::ZERO, Task::Input(Input::Submit { ticket, request }));
+                }
+                Effect::Cancel => {
+                    let ticket =
+                        self.sql().clients[address.0].connection.as_ref().and_then(|connection| connection.ticket);
+                    self.assign(node, Duration::ZERO, Task::Input(Input::Cancel(ticket.expect("it has submitted"))));
+                }
+            }
+        }
+        if is_ready && is_over {
+            self.end_attempt(address.0);
+        } else if is_ready {
+            let longest = if is_in_block { self.dice.pick(&[5, 50, 50, 700]) } else { 0 };
+            let pause = self.dice.millis(0..=longest);
+            self.schedule(pause, Event::SqlExchange(address));
+        }
+        Ok(())
+    }
+
+    /// Has a client go on with its attempt, unless that has been ended meanwhile by the loss of its connection.
+    pub(crate) fn continue_attempt(&mut self, Address(index, number): Address) -> Result<(), Violation> {
+        let is_connected = self.sql().clients[index].connection.as_ref().is_some_and(|it| it.number == number);
+        if is_connected { self.advance_client(index) } else { Ok(()) }
+    }
+}

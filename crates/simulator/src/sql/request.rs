@@ -1,0 +1,224 @@
+//! What a simulated client asks for, in which way it sends that, and what it is told.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidemark_base::{Mode, NodeId, Placement, Position, SiteId};
+use tidemark_session::protocol::Frame;
+
+use super::statement::{Key, Statement, TABLES};
+use super::wire;
+use crate::dice::Dice;
+
+/// A transaction, with every attempt at it. It is known by its index among all requests.
+#[derive(Debug)]
+pub struct Request {
+    pub site: SiteId,
+    pub statements: Vec<Statement>,
+    pub style: Style,
+    /// Whether it has a receipt among its statements.
+    pub writes: bool,
+    pub rolls_back: bool,
+    /// The number of the request whose id it goes under: its own, unless it misuses another's.
+    pub request_id: Option<usize>,
+    /// `tidemark.after` is set just before the statement with this index, and reset just after it.
+    pub after: Option<(usize, Position)>,
+    pub timeout: Option<Duration>,
+    pub attempts: Vec<Attempt>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Style {
+    /// Whether it has BEGIN and COMMIT.
+    pub is_block: bool,
+    /// Whether the client waits for each answer before it sends the next statement.
+    pub is_interactive: bool,
+    /// Prepared statements in the extended protocol, or else query strings.
+    pub is_prepared: bool,
+}
+
+#[derive(Debug)]
+pub struct Attempt {
+    pub node: NodeId,
+    pub began: Duration,
+    /// The position of its connection's last transaction.
+    pub previous: Position,
+    /// The highest position of a write that its site had acknowledged when it began.
+    pub site_had_acknowledged: Position,
+    /// Each statement's rows and command tag.
+    pub answers: Vec<String>,
+    pub was_warned: bool,
+    pub was_cancelled: bool,
+    pub told: Told,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Told {
+    /// So far, or for good if the connection was lost.
+    Nothing,
+    /// With its position, unless the connection was lost before `SHOW` answered.
+    Committed(Option<Position>),
+    RolledBack,
+    Error {
+        code: String,
+        message: String,
+    },
+}
+
+/// The messages that a client sends before it waits for ReadyForQuery.
+pub struct Exchange {
+    pub frames: Vec<Frame>,
+    /// Whether the transaction has ended once this has succeeded.
+    pub ends_transaction: bool,
+}
+
+/// How one seed's clients behave.
+pub struct Habits {
+    pub clients_per_site: usize,
+    pub pause_max: Duration,
+    keys: usize,
+    read_only: f64,
+    interactive: f64,
+    named: f64,
+    ddl: f64,
+    demanding: f64,
+    pub impatient: f64,
+}
+
+impl Habits {
+    pub fn draw(dice: &mut Dice, sites: usize) -> Self {
+        Self {
+            clients_per_site: if sites > 5 { 1 } else { dice.pick(&[2, 4]) },
+            pause_max: Duration::from_millis(dice.pick(&[20, 100])),
+            keys: dice.pick(&[1, 3, 8]),
+            read_only: dice.pick(&[0.3, 0.6]),
+            interactive: dice.pick(&[0.1, 0.5]),
+            named: dice.pick(&[0.2, 0.9]),
+            ddl: dice.pick(&[0.0, 0.02]),
+            demanding: dice.pick(&[0.02, 0.3]),
+            impatient: dice.pick(&[0.0, 0.1]),
+        }
+    }
+}
+
+/// Draws the requests of one client.
+pub struct Drawing<'a> {
+    pub dice: &'a mut Dice,
+    pub habits: &'a Habits,
+    pub placement: &'a Placement,
+    pub site: SiteId,
+}
+
+impl Drawing<'_> {
+    /// `known` is a position that some site has acknowledged.
+    pub fn request(&mut self, number: usize, is_reader: bool, known: Position) -> Request {
+        let writes = !is_reader && !self.dice.chance(self.habits.read_only);
+        let mut statements: Vec<_> = (0..self.dice.within(1..=3)).map(|_| self.statement(writes)).collect();
+        if writes {
+            let receipt = Statement::Receipt { site: self.placement.site_name(self.site).into(), request: number };
+            statements.insert(self.dice.below(statements.len() + 1), receipt);
+        }
+        let Self { dice, habits, site, .. } = self;
+        let is_interactive = dice.chance(habits.interactive);
+        let style =
+            Style { is_block: is_interactive || dice.chance(0.2), is_interactive, is_prepared: dice.chance(0.5) };
+        Request {
+            rolls_back: style.is_block && dice.chance(0.1),
+            request_id: dice.chance(habits.named).then_some(number),
+            after: dice.chance(habits.demanding).then(|| (dice.below(statements.len()), known)),
+            timeout: dice.chance(habits.impatient).then(|| dice.millis(1..=300)),
+            style,
+            ..Request::new(*site, statements, writes)
+        }
+    }
+
+    fn statement(&mut self, may_write: bool) -> Statement {
+        // A write that reads a report copy is refused, so few try.
+        let may_read_reports = !may_write || self.dice.chance(0.05);
+        let is_readable = |mode| may_read_reports || mode != Mode::Report;
+        let table = self.dice.pick(&TABLES);
+        match self.dice.below(if may_write { 100 } else { 35 }) {
+            _ if may_write && self.dice.chance(self.habits.ddl) => Statement::SetBonus(self.dice.below(100) as i64),
+            0 if self.dice.chance(0.3) => Statement::Compute,
+            1 => Statement::DivideByZero,
+            0..10 => Statement::Sum(table),
+            10..35 => Statement::Get(self.key(table, is_readable)),
+            35..42 => Statement::GetForUpdate(self.key(table, Mode::is_writable)),
+            42..47 => Statement::Delete(self.key(table, Mode::is_writable)),
+            47..75 => {
+                let (amount, shows_result) = (self.dice.below(20) as i64, self.dice.chance(0.5));
+                Statement::Add { key: self.key(table, Mode::is_writable), amount, shows_result }
+            }
+            _ => Statement::Book {
+                slot: self.key("slots", Mode::is_writable),
+                berth_owner: self.key("berths", is_readable).owner,
+            },
+        }
+    }
+
+    fn key(&mut self, table: &'static str, is_fit: impl Fn(Mode) -> bool) -> Key {
+        let owners: Vec<_> = held(self.placement, self.site, table).filter(|&(_, mode)| is_fit(mode)).collect();
+        Key { table, owner: self.dice.pick(&owners).0.into(), id: self.dice.below(self.habits.keys) as u8 }
+    }
+}
+
+/// The owners whose rows of `table` a site holds, and how.
+pub fn held<'a>(placement: &'a Placement, site: SiteId, table: &str) -> impl Iterator<Item = (&'a str, Mode)> {
+    let wanted = placement.layout(table);
+    let of_table = placement.holdings(site).filter(move |&(layout, ..)| layout == wanted);
+    of_table.map(|(_, owner, holding)| (placement.owner_name(owner), holding.mode))
+}
+
+impl Request {
+    /// One query string, with no settings.
+    pub fn new(site: SiteId, statements: Vec<Statement>, writes: bool) -> Self {
+        let style = Style { is_block: false, is_interactive: false, is_prepared: false };
+        let (request_id, after, timeout, attempts) = Default::default();
+        Self { site, statements, style, writes, rolls_back: false, request_id, after, timeout, attempts }
+    }
+
+    /// All that the client sends for one attempt, if no error comes. `prepared` has the statements of its connection.
+    pub fn exchanges(&self, prepared: &mut BTreeSet<String>) -> VecDeque<Exchange> {
+        let mut steps: Vec<Vec<(String, Vec<String>)>> = Vec::new();
+        let plain = |text: &str| (text.to_owned(), Vec::new());
+        steps.extend(self.style.is_block.then(|| vec![plain("BEGIN")]));
+        for (index, statement) in self.statements.iter().enumerate() {
+            let sql = if self.style.is_prepared { statement.sql() } else { plain(&statement.literal_sql()) };
+            steps.push(match self.after.filter(|&(at, _)| at == index) {
+                Some((_, after)) => {
+                    vec![plain(&format!("SET tidemark.after = '{after}'")), sql, plain("RESET tidemark.after")]
+                }
+                None => vec![sql],
+            });
+        }
+        steps.extend(self.style.is_block.then(|| vec![plain(if self.rolls_back { "ROLLBACK" } else { "COMMIT" })]));
+        if !self.style.is_interactive {
+            steps = vec![steps.concat()];
+        }
+
+        let request_id = self.request_id.map_or_else(String::new, |number| format!("request-{number}"));
+        let timeout_ms = self.timeout.unwrap_or_default().as_millis();
+        let settings = format!("SET tidemark.request_id = '{request_id}'; SET statement_timeout = {timeout_ms}");
+        let exchange = |frames, ends_transaction| Exchange { frames, ends_transaction };
+        let mut exchanges = VecDeque::from([exchange(vec![wire::query(&settings)], false)]);
+        for (index, step) in steps.iter().enumerate() {
+            let frames = match self.style.is_prepared {
+                true => wire::pipeline(step, prepared),
+                false => vec![wire::query(&step.iter().map(|(text, _)| &text[..]).collect::<Vec<_>>().join("; "))],
+            };
+            exchanges.push_back(exchange(frames, index + 1 == steps.len()));
+        }
+        exchanges.push_back(exchange(vec![wire::query("SHOW tidemark.position")], false));
+        exchanges
+    }
+}
+
+impl Told {
+    pub fn is_error(&self, wanted: &str) -> bool {
+        matches!(self, Self::Error { code, .. } if code == wanted)
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        *self == Self::Nothing || self.is_error("40003")
+    }
+}

@@ -1,0 +1,163 @@
+//! The SQL that simulated clients send, and a model of what each statement must answer.
+
+use std::collections::BTreeMap;
+
+/// The tables that random topologies place copies of.
+pub const TABLES: [&str; 2] = ["berths", "slots"];
+/// Every transaction that writes leaves its number in a row, after this text. The disks then show what committed.
+pub const RECEIPT_MARK: &str = "receipt#";
+pub const READER: &str = "auditor";
+
+/// The primary key of a row, with its table.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub table: &'static str,
+    pub owner: String,
+    pub id: u8,
+}
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// Several statements, which are sent before all others and are not judged.
+    MakeSchema,
+    Get(Key),
+    GetForUpdate(Key),
+    /// Names no owner, so it covers all that the site holds.
+    Sum(&'static str),
+    /// Inserts the row or adds to it. If it shows the result, a block that contains it can conflict.
+    Add {
+        key: Key,
+        amount: i64,
+        shows_result: bool,
+    },
+    Delete(Key),
+    /// Calls a function, which reads an owner's berths and, on one of its branches, writes a row of `slots`.
+    Book {
+        slot: Key,
+        berth_owner: String,
+    },
+    /// Replaces that function by one that adds this much more.
+    SetBonus(i64),
+    /// Takes too long for a session's own thread, and for the leader's.
+    Compute,
+    DivideByZero,
+    Receipt {
+        site: String,
+        request: usize,
+    },
+}
+
+/// The rows of both tables at all sites, and the function, after some prefix of the serial order.
+#[derive(Clone, Default)]
+pub struct Model {
+    rows: BTreeMap<Key, i64>,
+    bonus: i64,
+}
+
+fn schema() -> String {
+    let table =
+        |name| format!("CREATE TABLE {name} (port text, id bigint, n bigint NOT NULL, PRIMARY KEY (port, id));");
+    let receipts = "CREATE TABLE receipts (port text, id bigint, mark text, PRIMARY KEY (port, id));";
+    let (tables, function) = (TABLES.map(table).concat(), Statement::SetBonus(0).sql().0);
+    format!("{tables} {receipts} {function}; CREATE ROLE {READER} IN ROLE tidemark_reader")
+}
+
+impl Statement {
+    /// Its text, and the values of its parameters.
+    pub fn sql(&self) -> (String, Vec<String>) {
+        let (row, of) = ("WHERE port = $1 AND id = $2", |key: &Key| vec![key.owner.clone(), key.id.to_string()]);
+        let upsert = |table| format!("INSERT INTO {table} VALUES ($1, $2, $3) ON CONFLICT (port, id) DO UPDATE SET");
+        match self {
+            Self::MakeSchema => (schema(), Vec::new()),
+            Self::Get(key) => (format!("SELECT n FROM {} {row}", key.table), of(key)),
+            Self::GetForUpdate(key) => (format!("SELECT n FROM {} {row} FOR UPDATE", key.table), of(key)),
+            Self::Sum(table) => (format!("SELECT count(*), coalesce(sum(n), 0) FROM {table}"), Vec::new()),
+            Self::Add { key, amount, shows_result } => {
+                let (table, returning) = (key.table, if *shows_result { "RETURNING n" } else { "" });
+                let text = format!("{} n = {table}.n + excluded.n {returning}", upsert(table));
+                (text, [of(key), vec![amount.to_string()]].concat())
+            }
+            Self::Delete(key) => (format!("DELETE FROM {} {row}", key.table), of(key)),
+            Self::Book { slot, berth_owner } => {
+                ("SELECT book($1, $2, $3)".into(), [of(slot), vec![berth_owner.clone()]].concat())
+            }
+            Self::SetBonus(bonus) => {
+                let text = format!(
+                    "CREATE OR REPLACE FUNCTION book(here text, slot bigint, there text) RETURNS bigint LANGUAGE plpgsql AS $$
+                     DECLARE total bigint; BEGIN
+                       SELECT coalesce(sum(n), 0) INTO total FROM berths WHERE port = there;
+                       IF total % 3 = 2 THEN RETURN -1; END IF;
+                       INSERT INTO slots VALUES (here, slot, total % 7 + {bonus}) ON CONFLICT (port, id)
+                         DO UPDATE SET n = slots.n + excluded.n RETURNING n INTO total;
+                       RETURN total;
+                     END $$"
+                );
+                (text, Vec::new())
+            }
+            Self::Compute => ("SELECT count(*) FROM generate_series(1, 60000)".into(), Vec::new()),
+            Self::DivideByZero => ("SELECT 1 / count(*) FROM generate_series(1, 0)".into(), Vec::new()),
+            // An update, so that a request that took effect twice would show at two positions.
+            Self::Receipt { site, request } => {
+                let parameters = vec![site.clone(), request.to_string(), format!("{RECEIPT_MARK}{request};")];
+                (format!("{} mark = excluded.mark", upsert("receipts")), parameters)
+            }
+        }
+    }
+
+    /// The same, with the parameters written into the text.
+    pub fn literal_sql(&self) -> String {
+        let (text, parameters) = self.sql();
+        (1..)
+            .zip(parameters)
+            .fold(text, |text, (number, value)| text.replace(&format!("${number}"), &format!("'{value}'")))
+    }
+
+    /// Whether it reads any rows of a table and owner for which `is_wanted`. No owner stands for all.
+    pub fn reads(&self, is_wanted: impl Fn(&str, Option<&str>) -> bool) -> bool {
+        match self {
+            Self::Get(key) => is_wanted(key.table, Some(&key.owner)),
+            Self::Sum(table) => is_wanted(table, None),
+            Self::Book { berth_owner, .. } => is_wanted("berths", Some(berth_owner)),
+            _ => false,
+        }
+    }
+}
+
+impl Model {
+    /// Runs a statement, and gives its rows and command tag. `is_held` says which owners of a table its site has.
+    pub fn run(&mut self, statement: &Statement, is_held: impl Fn(&str, &str) -> bool) -> String {
+        match statement {
+            Statement::Get(key) | Statement::GetForUpdate(key) => {
+                self.rows.get(key).map_or_else(|| "SELECT 0".into(), |n| format!("[{n}] SELECT 1"))
+            }
+            Statement::Sum(table) => {
+                let (count, sum) = self.total(|key| key.table == *table && is_held(table, &key.owner));
+                format!("[{count},{sum}] SELECT 1")
+            }
+            Statement::Add { key, amount, shows_result } => match self.add(key, *amount) {
+                n if *shows_result => format!("[{n}] INSERT 0 1"),
+                _ => "INSERT 0 1".into(),
+            },
+            Statement::Delete(key) => format!("DELETE {}", u8::from(self.rows.remove(key).is_some())),
+            Statement::Book { slot, berth_owner } => {
+                let (_, total) = self.total(|key| key.table == "berths" && key.owner == *berth_owner);
+                format!("[{}] SELECT 1", if total % 3 == 2 { -1 } else { self.add(slot, total % 7 + self.bonus) })
+            }
+            Statement::SetBonus(bonus) => {
+                self.bonus = *bonus;
+                "CREATE FUNCTION".into()
+            }
+            Statement::Compute => "[60000] SELECT 1".into(),
+            Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
+            Statement::Receipt { .. } => "INSERT 0 1".into(),
+        }
+    }
+
+    fn add(&mut self, key: &Key, amount: i64) -> i64 {
+        *self.rows.entry(key.clone()).and_modify(|n| *n += amount).or_insert(amount)
+    }
+
+    fn total(&self, is_counted: impl Fn(&Key) -> bool) -> (usize, i64) {
+        self.rows.iter().filter(|(key, _)| is_counted(key)).fold((0, 0), |(count, sum), (_, n)| (count + 1, sum + n))
+    }
+}
