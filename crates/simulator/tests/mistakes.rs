@@ -5,7 +5,7 @@ use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Serializability, Versions,
 };
-use tidemark_simulator::{Mix, run_seed};
+use tidemark_simulator::{Mix, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
 const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
@@ -196,6 +196,15 @@ mod disks {
 
     fn check_among_disk_seeds(mistake: Mistake, concerns: &[Concern]) {
         check_among((0..).filter(|&seed| Mix::is_about_disks(seed)), mistake, concerns);
+    }
+}
+
+#[test]
+fn sql_clients_alone_catch_wrong_answers() {
+    for mistake in [Mistake::IgnoreFence, Mistake::OverlookChanges] {
+        let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_sql_seed(seed)).err());
+        let caught = failures.find(|failure| failure.violation.concern == Serializability).expect("nothing caught it");
+        run_sql_seed(caught.seed).unwrap();
     }
 }
 

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 const CRATES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 /// Most files have about 300. One of this length has more than one idea.
 const LINES_MAX: usize = 800;
+/// The crates that the simulator runs.
+const DETERMINISTIC: [&str; 6] = ["consensus", "core", "value", "sql", "executor", "session"];
 
 #[test]
 fn every_file_opens_with_its_purpose() {
@@ -33,6 +35,10 @@ fn the_layers_stay_apart() {
         ("core", &["base", "consensus"]),
         ("value", &[]),
         ("sql", &["base", "value"]),
+        ("executor", &["base", "value", "sql"]),
+        ("session", &["base", "value", "sql", "executor", "core"]),
+        ("front", &["base", "value", "sql", "executor", "core", "session"]),
+        ("simulator", &["base", "value", "sql", "executor", "core", "session", "plan", "consensus"]),
         ("harness", &[]),
         ("bench", &["harness"]),
         ("verify", &["harness"]),
@@ -43,7 +49,7 @@ fn the_layers_stay_apart() {
             assert!(allowed.contains(&used), "{name} depends on {used}");
         }
     }
-    for name in ["consensus", "core"] {
+    for name in DETERMINISTIC {
         assert!(!dependencies_of(name).contains("tokio"), "{name} does no I/O");
     }
     for folder in fs::read_dir(CRATES).unwrap() {
@@ -54,6 +60,19 @@ fn the_layers_stay_apart() {
             "only one crate knows raft-rs: {name}"
         );
     }
+}
+
+/// A seed replays exactly only if time, chance, threads and bytes all come in from the driver.
+#[test]
+fn what_the_simulator_runs_does_no_io() {
+    let outside = ["Instant::now", "SystemTime", "rand::random", "rand::rng", "std::fs", "std::net", "thread::spawn"];
+    let mut found = sources_where(|text| {
+        let product = text.split("#[cfg(test)]").next().unwrap();
+        outside.iter().any(|word| product.contains(word))
+    });
+    found.retain(|path| DETERMINISTIC.iter().any(|name| path.starts_with(&format!("{name}/src/"))));
+    // The guard reads the clock only for the stopwatch, which the simulator turns off.
+    assert_eq!(found, ["executor/src/guard.rs"]);
 }
 
 fn sources_where(is_wrong: impl Fn(&str) -> bool) -> Vec<String> {
