@@ -69,4 +69,6 @@ same path. DROP now refuses to leave a default, a check or a result type danglin
 Three more limits came up. Text doubles a `bytea`, so long rows go in binary. A batch of 1 MiB can have more than 64 MiB of index entries, so a
 batch that gets `54000` is halved. And a row may be too long for an index that was added later, so that index is made after the rows.
 
-`round_trip.rs` makes random schemas and rows, with awkward names and values, and compares every table after a restore.
+`round_trip.rs` makes random schemas and rows, with awkward names and values, and compares every table after a restore. Seed 17 found a
+mistake of this very change: after dropping such an index, the restore sent a whole batch again although half of it was loaded, because
+it remembered only what earlier runs had done.

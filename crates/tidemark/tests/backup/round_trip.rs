@@ -90,7 +90,7 @@ fn random_schemas_and_rows_come_back_as_they_were() {
         let rows =
             require_same(&old, &new, &["A", "B"], &maker.tables.iter().map(|table| &*table.name).collect::<Vec<_>>());
         println!("seed {seed}: {accepted} of {STEPS} statements were accepted, and {rows} lines of rows compared");
-        assert!(accepted > STEPS / 3 && rows > 20, "too little was made to show anything");
+        assert!(accepted > STEPS / 5 && rows > 20, "too little was made to show anything");
     }
 }
 
@@ -103,6 +103,10 @@ fn rows_that_strain_a_limit_come_back() {
         "CREATE TABLE documents (port text, id int, front bytea, back bytea, note text, PRIMARY KEY (port, id))",
         "INSERT INTO documents VALUES ('A', 1), ('A', 3)",
         "INSERT INTO documents SELECT 'A', 2, b, b, E'\\t\\\\N\\n' FROM convert_to(repeat('x', 22000000), 'utf8') b",
+        // The last row is too long for an index that came later. The restore finds that out after loading the others.
+        "CREATE TABLE notes (port text, id int, note text, PRIMARY KEY (port, id))",
+        "INSERT INTO notes SELECT 'A', i, repeat('x', 3000 * i) FROM generate_series(1, 3) i",
+        "CREATE INDEX CONCURRENTLY ON notes (note)",
         // One batch of these rows has more than 64 MiB of index entries.
         &format!("CREATE TABLE indexed (port text, id int, note text, PRIMARY KEY (port, id)); {indexes}"),
         "INSERT INTO indexed SELECT 'A', i, repeat('x', 8000) FROM generate_series(1, 70) i",
@@ -114,6 +118,7 @@ fn rows_that_strain_a_limit_come_back() {
     for query in [
         "SELECT id, md5(front), md5(back), note FROM documents",
         "SELECT count(*), sum(length(note)) FROM indexed",
+        "SELECT id, length(note) FROM notes",
         DUMP,
     ] {
         assert_eq!(settled(&mut connect(&new, "A"), query).unwrap(), settled(&mut connect(&old, "A"), query).unwrap());

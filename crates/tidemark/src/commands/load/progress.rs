@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, anyhow, ensure};
 use ring::digest;
@@ -22,7 +23,7 @@ pub struct Progress {
     /// Locked, against a second load.
     file: File,
     first_line: String,
-    done: HashSet<String>,
+    done: Mutex<HashSet<String>>,
 }
 
 impl Progress {
@@ -45,7 +46,7 @@ impl Progress {
                 write!(file, "\n{purpose}")?;
                 file.sync_all()?;
             }
-            anyhow::Ok(Self { path: path.into(), file, first_line, done })
+            anyhow::Ok(Self { path: path.into(), file, first_line, done: done.into() })
         };
         open().with_context(|| format!("cannot note the progress in {}; see --progress", path.display()))
     }
@@ -58,15 +59,20 @@ impl Progress {
         format!("{ID_START}{:032x}", u128::from_le_bytes(start))
     }
 
-    /// By an earlier run.
+    /// By this run or an earlier one.
     pub fn is_done(&self, request_id: &str) -> bool {
-        self.done.contains(request_id)
+        self.done().contains(request_id)
     }
 
     /// The line break comes first, so that a line that was cut short spoils no other.
     pub fn note_done(&self, request_id: &str) -> anyhow::Result<()> {
+        self.done().insert(request_id.to_owned());
         let written = (&self.file).write_all(format!("\n{request_id}").as_bytes());
         written.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn done(&self) -> MutexGuard<'_, HashSet<String>> {
+        self.done.lock().expect("nothing panics under this lock")
     }
 
     pub fn finish(&self) -> anyhow::Result<()> {
