@@ -25,6 +25,9 @@ conditions and HAVING that were not tested before a volatile output; `book(id) A
 before the first turn; overloads chosen by other rules than the built-in functions'; ALTER TABLE run in the written order; and
 `ADD COLUMN IF NOT EXISTS ... UNIQUE` making an existing column unique. Those are now in `tests/sql`.
 
+Then 1,500 random statements over ten functions that read and write found one more: PostgreSQL moves even a volatile condition into a
+subquery. With that mended, 3,000 others gave the same answers and left the same rows.
+
 12,000 random expressions over the built-in functions found little: about 100 differences, nearly all a different error code or an
 overflow at the edge of a type's range. Two that remain are silent. `cbrt` can differ in its last digit, and our time zone data
 differs from Debian's before 1970 for zones that were merged, such as Europe/Amsterdam.

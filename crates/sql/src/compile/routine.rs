@@ -83,10 +83,13 @@ impl Compiler<'_> {
         }
         let mut returns = Returns::Outputs;
         if outputs.is_empty() || sql {
-            let place = |(name, of): &(Option<String>, Type)| {
-                self.place(name.as_deref().unwrap_or_default(), *of, Modifier::None)
+            // A row of a table is rounded and cut to fit its columns, which a plain result is not.
+            let table = function.returned_table.as_ref().map(|name| self.catalog.table(name)).transpose()?.flatten();
+            let place = |(index, (name, of)): (usize, &(Option<String>, Type))| {
+                let modifier = table.as_ref().map_or(Modifier::None, |table| table.columns[index].modifier);
+                self.place(name.as_deref().unwrap_or_default(), *of, modifier)
             };
-            outputs = function.results.iter().map(place).collect();
+            outputs = function.results.iter().enumerate().map(place).collect();
             returns = if outputs[0].column.of == Type::Void { Returns::Nothing } else { Returns::Value };
         }
         let mut steps = Vec::new();
@@ -132,7 +135,7 @@ impl Compiler<'_> {
         let mut last = all.pop().ok_or_else(mismatch)?;
         for (column, place) in columns.iter().zip(results) {
             let cast = Cast::resolve(column.of, place.column.of, CastContext::Assignment).ok_or_else(mismatch)?;
-            last.targets.push(Target { cast: Some(cast), ..plain_target(place.slot) });
+            last.targets.push(Target { cast: Some(cast), modifier: place.column.modifier, ..plain_target(place.slot) });
         }
         let last = match function.returns_set {
             false => run(last),

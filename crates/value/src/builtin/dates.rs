@@ -33,6 +33,12 @@ pub(super) fn register(catalog: &mut Catalog) {
     });
     catalog.add("to_char", &[WALL_TIME, TEXT], TEXT, |_, a| Ok(a[0].timestamp()?.format(a[1].str()?, "")?.into()));
     catalog.add("extract", &[TEXT, DATE], NUMERIC, extract_from_date);
+    catalog.add("extract", &[TEXT, WALL_TIME], NUMERIC, |_, a| {
+        if a[0].str()?.to_ascii_lowercase().starts_with("timezone") {
+            require_calendar_field(a[0].str()?, Type::Timestamp)?;
+        }
+        Ok(a[1].timestamp()?.extract(a[0].str()?)?.into())
+    });
 }
 
 fn register_operators(catalog: &mut Catalog) {

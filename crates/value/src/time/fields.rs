@@ -127,7 +127,9 @@ fn clock_field(micros: i64, unit: Unit) -> Result<Numeric> {
 }
 
 fn bad_unit(field: &str, of: Type) -> SqlError {
-    if Unit::named(field).is_some() {
+    const OTHER_FIELDS: [&str; 8] =
+        ["dow", "isodow", "doy", "isoyear", "julian", "timezone", "timezone_hour", "timezone_minute"];
+    if Unit::named(field).is_some() || OTHER_FIELDS.contains(&field) {
         return SqlError::new(sqlstate::FEATURE_NOT_SUPPORTED, format!("unit \"{field}\" not supported for type {of}"));
     }
     SqlError::invalid_parameter(format!("unit \"{field}\" not recognized for type {of}"))
