@@ -143,7 +143,7 @@ impl Default for Tuning {
             transaction_memory_max: 576 << 20,
             promised_rows: 101_000,
             memory_pool_bytes: PerWorkload { read: 128 << 20, write: 128 << 20 },
-            statement_memory_max: PerWorkload { read: 256 << 20, write: 1200 << 20 },
+            statement_memory_max: PerWorkload { read: 256 << 20, write: 1400 << 20 },
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),
             shed_from: 500,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Snapshot, Step};
 use tidemark_executor::{End, Guard, Program, Statement, catch_panic, rights_of};
-use tidemark_sql::{Command, Description, Error};
+use tidemark_sql::{Command, Description, Error, spend_on_parsing, split_paying};
 use tidemark_value::Result;
 
 use crate::job::{Attempt, Job, Progress, done};
@@ -37,13 +37,18 @@ pub fn at_the_present(now: Moment) -> ReadRequest {
 }
 
 impl Split {
-    pub fn parts(&self) -> Result<Parts> {
+    /// A shorter query string is parsed without being paid for. That takes a few milliseconds at worst.
+    pub const UNMETERED_BYTES_MAX: usize = 2 << 10;
+
+    pub fn parts(&self, mut access: Option<&mut dyn Access>) -> Result<Result<Parts>, Stop> {
         let query = self.0.as_str();
         let locate = |statement: tidemark_sql::Statement| {
             let start = statement.text.as_ptr().addr() - query.as_ptr().addr();
             (start..start + statement.text.len(), statement.command)
         };
-        Ok(catch_panic(|| tidemark_sql::split(query))?.into_iter().map(locate).collect())
+        let pay = |text: &str| access.as_deref_mut().map_or(Ok(()), |access| spend_on_parsing(text, access));
+        let statements = Error::apart(catch_panic(|| split_paying(query, pay)))?;
+        Ok(statements.map(|statements| statements.into_iter().map(locate).collect()))
     }
 }
 
@@ -52,7 +57,10 @@ impl Job for Split {
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Self::Output> {
         done!(attempt.may_parse(Workload::Write, self.0.len()));
-        Progress::Done(self.parts())
+        // It reads nothing, and any view will do. The transaction is only there for its budgets of time and memory.
+        let request = ReadRequest { freshness: Freshness::default(), ..at_the_present(attempt.now) };
+        let split = |access: &mut dyn Access| self.parts(Some(&mut Guard::reading(access)));
+        Progress::Done(done!(attempt.read(Workload::Write, request, split)).value)
     }
 }
 

@@ -14,7 +14,7 @@ use tidemark_sql::{Description, Error, Rights, Trial};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
-use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, TimeLimit};
+use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::transaction::{Cause, Conclusion, State, is_missing_name};
 use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
@@ -97,8 +97,8 @@ impl<H: Host> Runner<H> {
     pub async fn split(&mut self, query: String, timeout: Option<Duration>) -> Result<(String, Parts)> {
         let split = Split(query);
         // A short one needs no view, so SET and ROLLBACK work even while the node is catching up.
-        if split.0.len() <= INLINE_BYTES_MAX {
-            return split.parts().map(|parts| (split.0, parts));
+        if split.0.len() <= Split::UNMETERED_BYTES_MAX {
+            return split.parts(None).expect("only an access can stop it").map(|parts| (split.0, parts));
         }
         let limit = TimeLimit { began: self.host.now(), timeout };
         let (Split(query), parts) = Box::pin(self.run_job(split, limit)).await?;

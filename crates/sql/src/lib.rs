@@ -32,11 +32,12 @@ mod trial;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
+pub use compile::spend_on_parsing;
 pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
 pub use introspect::TableParts;
 pub use naming::{describe_key, table_name};
 pub use role::{Rights, Role, Verifier};
-pub use syntax::{NAME_BYTES_MAX, split};
+pub use syntax::{NAME_BYTES_MAX, split, split_paying};
 pub use trial::{Finding, Trial, TrialStep};

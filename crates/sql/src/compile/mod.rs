@@ -58,11 +58,11 @@ use crate::{Column, Description, syntax};
 const NODES_MAX: usize = 2_000_000;
 const NODE_BYTES: usize = 128;
 const NODES_PER_RESERVATION: usize = (1 << 20) / NODE_BYTES;
-/// What compiling costs, in units of [`Access::spend`]. Both are measured.
+/// A query's plan is as large as this many nodes of an expression.
+const QUERY_NODES: usize = 16;
+/// What compiling costs in units of [`Access::spend`], for each node and by the memory that parsing fills. Both are measured.
 const NODE_UNITS: u32 = 2;
-const TOKEN_UNITS: usize = 8;
-/// A shorter text takes little memory to parse, whatever is in it.
-const LONG_TEXT_BYTES: usize = 8 << 10;
+const PARSED_BYTES_PER_UNIT: usize = 100;
 /// Once folding has cost this much, in bytes made and nanoseconds alike, constants are left to be computed when they are
 /// needed. That keeps large values out of cached plans.
 const FOLDING_COST_MAX: usize = 16 << 20;
@@ -341,13 +341,11 @@ impl Typed {
 }
 
 /// Parsing cannot be interrupted, so its time and memory are paid for first: a long text then leaves the site's serial thread in time.
-fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
+pub fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
     access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?;
-    if text.len() >= LONG_TEXT_BYTES {
-        access.hold(syntax::bytes_to_compile(text))?;
-    }
-    let tokens = scan::pieces(text).filter(|(piece, _)| *piece != Piece::Blank).count();
-    Ok(access.spend(u32::try_from(tokens * TOKEN_UNITS).unwrap_or(u32::MAX))?)
+    let bytes = syntax::bytes_to_compile(text);
+    access.spend(u32::try_from(bytes / PARSED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
+    Ok(access.hold(bytes)?)
 }
 
 fn types_of(all: &[Typed]) -> Vec<Type> {

@@ -27,6 +27,7 @@ struct Outputs {
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
     pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
+        self.count_nodes(super::QUERY_NODES)?;
         let outermost = self.memos.is_none();
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locks_rows;

@@ -8,9 +8,12 @@ use tidemark_value::{Modifier, Type};
 
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::plan::{Expr, Slot};
 use crate::syntax::tree::Name;
+
+/// Each assignment to a record searches all the shapes that it has been given.
+const SHAPES_MAX: usize = 1000;
 
 #[derive(Clone)]
 pub struct Variable {
@@ -117,6 +120,9 @@ impl Compiler<'_> {
         let Kind::Record { slot, shapes, .. } = &mut self.variables[record].kind else {
             return Ok((self.fields(record)?.to_vec(), None));
         };
+        if shapes.len() == SHAPES_MAX {
+            return Err(too_complex());
+        }
         let (slot, mut shapes) = (*slot, std::mem::take(shapes));
         let known = shapes.iter().position(|shape| shape.iter().map(|place| &place.column).eq(columns));
         let shape = known.unwrap_or_else(|| {

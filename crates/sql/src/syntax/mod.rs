@@ -33,7 +33,7 @@ pub use cursor::Cursor;
 pub use ddl::COLUMNS_MAX;
 pub use names::NAME_BYTES_MAX;
 pub use procedure::parse_block;
-pub use session::split;
+pub use session::{split, split_paying};
 pub use statement::{parse_expression, parse_statement};
 pub use tokens::bytes_to_compile;
 

@@ -31,22 +31,35 @@ const SESSION_WORDS: [&str; 16] = [
 /// The statements of a query string; none if it is empty. As in PostgreSQL, a syntax error in one of several
 /// statements fails them all. A lone engine statement is not parsed here, since it is probably compiled already.
 pub fn split(query: &str) -> Result<Vec<Statement<'_>>, SqlError> {
+    split_paying(query, |_| Ok(()))
+}
+
+/// The same, but `pay` is shown each text before that is parsed, and may refuse it.
+pub fn split_paying<E: From<SqlError>>(
+    query: &str,
+    mut pay: impl FnMut(&str) -> Result<(), E>,
+) -> Result<Vec<Statement<'_>>, E> {
     let texts: Vec<_> = scan::statements(query).take(STATEMENTS_MAX + 1).collect();
     if texts.len() > STATEMENTS_MAX {
         let message = format!("a query string may have at most {STATEMENTS_MAX} statements");
-        return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+        return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     let several = texts.len() > 1;
     let classify = |text| {
         let first = scan::pieces(text).next().map_or("", |(_, range)| &text[range]);
-        if SESSION_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first)) {
+        let is_command = SESSION_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first));
+        let may_call_setting = setting_call::may_be_one(text);
+        if several || is_command || may_call_setting {
+            pay(text)?;
+        }
+        if is_command {
             return Ok(Statement { text, command: Cursor::read(text, command)? });
         }
-        if let Some(call) = setting_call::recognize(text) {
+        if may_call_setting && let Some(call) = setting_call::recognize(text) {
             return Ok(Statement { text, command: Command::Setting(call) });
         }
         match several.then(|| parse_statement(text)) {
-            Some(Err(error)) if error.code == sqlstate::SYNTAX_ERROR => Err(error),
+            Some(Err(error)) if error.code == sqlstate::SYNTAX_ERROR => Err(error.into()),
             _ => Ok(Statement { text, command: Command::Engine }),
         }
     };

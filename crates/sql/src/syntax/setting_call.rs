@@ -12,12 +12,16 @@ use crate::error::Checked;
 
 const FUNCTIONS: [&str; 2] = ["set_config", "current_setting"];
 
-pub fn recognize(text: &str) -> Option<SettingCall> {
-    // Every statement passes here, so most must be turned away without being tokenized.
+/// Every statement passes here, so most must be turned away without being tokenized.
+pub fn may_be_one(text: &str) -> bool {
     let mut words =
         scan::pieces(text).filter(|(piece, _)| *piece != Piece::Blank).take(4).map(|(_, range)| &text[range]);
     let is_function = |word: &str| FUNCTIONS.iter().any(|name| name.eq_ignore_ascii_case(word));
-    (words.next()?.eq_ignore_ascii_case("select") && words.any(is_function)).then(|| Cursor::read(text, call).ok())?
+    words.next().is_some_and(|first| first.eq_ignore_ascii_case("select")) && words.any(is_function)
+}
+
+pub fn recognize(text: &str) -> Option<SettingCall> {
+    Cursor::read(text, call).ok()
 }
 
 fn call(cursor: &mut Cursor) -> Checked<SettingCall> {

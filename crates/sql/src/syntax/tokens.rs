@@ -1,5 +1,7 @@
 //! Tokens of bounded number and depth, mended wherever `sqlparser` would read them differently from PostgreSQL.
 
+use std::ops::Range;
+
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -19,9 +21,17 @@ const PATH_MAX: usize = 50_000;
 /// How many tokens a `JOIN` counts for. The parser nests `a JOIN b JOIN c` by a recursion that it does not limit.
 const JOIN_PATH: usize = 32;
 
-/// Roughly the most memory that `source` takes on its way to a plan.
+/// Roughly the most memory that `source` takes on its way to a plan. The figures are measured. The parser's nodes are large:
+/// an expression takes over 300 bytes, a query several thousand, and a list has room for four at first.
 pub fn bytes_to_compile(source: &str) -> usize {
-    let bytes = |(piece, _)| if piece == Piece::Atom { 800 } else { 150 };
+    const QUERIES: [&str; 9] = ["select", "perform", "values", "table", "with", "insert", "update", "delete", "join"];
+    let bytes = |(piece, range): (Piece, Range<usize>)| match piece {
+        Piece::Atom if QUERIES.iter().any(|word| word.eq_ignore_ascii_case(&source[range.clone()])) => 20_000,
+        Piece::Atom => 800,
+        Piece::Symbol(b'(' | b'[') => 2000,
+        Piece::Symbol(_) => 150,
+        Piece::Blank => 100,
+    };
     scan::pieces(source).take(TOKENS_MAX).map(bytes).sum::<usize>() + 6 * source.len()
 }
 
