@@ -46,6 +46,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Judging a real cluster from outside](verify.md)
 - [An independent review](independent-review.md)
 - [A stranger at the ports](attack-review.md)
+- [Bounding work in bytes and time](bounding-work.md)
 - [Holes in our own defences](unauthenticated-callers.md)
 - [A last read of the SQL crates](last-read-of-sql.md)
 - [What a statement sees of its own writes](statement-snapshots.md)
