@@ -82,7 +82,7 @@ fn restock(dice: &mut Dice) -> Option<Statement> {
 
 fn replan(dice: &mut Dice) -> Option<Statement> {
     let text = "UPDATE berth_plans SET open = $4 > 0, tx = $5, \
-                revision = revision + 1 + (SELECT revision % 3 FROM berth_plans WHERE port = $3 AND voyage = $2) \
+                revision = revision + 1 + (SELECT coalesce(max(revision), 0) % 3 FROM berth_plans WHERE port = $3 AND voyage = $2) \
                 WHERE port = $1 AND voyage = $2 RETURNING revision";
     Some(Statement::new(Stamps, text, [dice.here(), dice.voyage(0.5), dice.partner(), dice.number(0, 9), dice.tx()]))
 }
