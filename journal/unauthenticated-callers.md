@@ -18,6 +18,10 @@ Password challenges used to pass through one queue for the whole node, 4 ms each
 other address to one login a second (by arithmetic; we did not stage it). Clients on one machine have one address, so the queue
 for each address does that job alone. The shared one is gone.
 
+We saw no change in the speed of logins. 30,000 of them, from one address to three nodes, took 12.6 and 12.1 s before and 8.6 and 11.4 s after; with TLS,
+32 and 48 s before and 56 and 29 s after. None failed. The clients were Python's and the machine's load was near 90, so these
+figures would show only a gross change.
+
 ## Simpler designs that we did not take
 
 These were reasoned about, and not built.

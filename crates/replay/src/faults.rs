@@ -27,6 +27,8 @@ pub enum Fault {
     CutSite,
     CutOneWay,
     CutLink,
+    /// One site is cut off, and the leader of another is killed
+    KillDuringCut,
     SlowSite,
     /// Other clients hold all the memory that a node has for open transactions
     HoldMemory,
@@ -35,7 +37,13 @@ pub enum Fault {
 }
 
 /// Deals the faults from a shuffled deck until `end`, so that a long enough run meets every kind.
-pub fn strike_until(cluster: &Cluster, faults: &[Fault], end: Instant, mut random: ChaCha8Rng) -> Result<()> {
+pub fn strike_until(
+    cluster: &Cluster,
+    faults: &[Fault],
+    longest: Duration,
+    end: Instant,
+    mut random: ChaCha8Rng,
+) -> Result<()> {
     let mut deck = Vec::new();
     loop {
         sleep(CALM);
@@ -46,30 +54,38 @@ pub fn strike_until(cluster: &Cluster, faults: &[Fault], end: Instant, mut rando
             deck = faults.to_vec();
             deck.shuffle(&mut random);
         }
-        strike(cluster, deck.pop().unwrap_or(Fault::None), &mut random)?;
+        strike(cluster, deck.pop().unwrap_or(Fault::None), longest, &mut random)?;
         cluster.await_recovery()?;
     }
 }
 
-fn strike(cluster: &Cluster, fault: Fault, random: &mut ChaCha8Rng) -> Result<()> {
+fn strike(cluster: &Cluster, fault: Fault, longest: Duration, random: &mut ChaCha8Rng) -> Result<()> {
     let node = cluster.nodes.choose(random).expect("a cluster has a node");
     let (name, site) = (&node.name, &node.site);
     let other = cluster.topology.sites.choose(random).filter(|other| *other != site);
     let leader = cluster.leader(site)?.unwrap_or(name.clone());
-    let duration = Duration::from_millis(*[100, 700, 1500, 3000, 6000].choose(random).expect("it is not empty"));
-    let cut = |sides: String| vec![format!("partition {sides}"), "heal".into()];
-    let each = |verbs: &[&str], target: &str| Vec::from_iter(verbs.iter().map(|verb| format!("{verb} {target}")));
-    let commands = match (fault, other) {
-        (Fault::KillLeader, _) => each(&["kill", "start"], &leader),
-        (Fault::KillSite, _) => each(&["kill", "start"], site),
-        (Fault::WipeNode, _) if cluster.nodes_of(site).len() >= 3 => each(&["kill", "wipe", "start"], name),
-        (Fault::PauseLeader, _) => each(&["pause", "resume"], &leader),
-        (Fault::PauseSite, _) => each(&["pause", "resume"], site),
+    let duration = longest * *[2, 12, 25, 50, 100].choose(random).expect("it is not empty") / 100;
+    // The commands that make the fault, and those that end it.
+    let cut = |sides: String| (vec![format!("partition {sides}")], vec!["heal".to_owned()]);
+    let stop =
+        |verb: &str, undo: &str, target: &str| (vec![format!("{verb} {target}")], vec![format!("{undo} {target}")]);
+    let both = |one: (Vec<_>, Vec<_>), other: (Vec<_>, Vec<_>)| ([one.0, other.0].concat(), [other.1, one.1].concat());
+    let (making, ending) = match (fault, other) {
+        (Fault::KillLeader, _) => stop("kill", "start", &leader),
+        (Fault::KillSite, _) => stop("kill", "start", site),
+        (Fault::WipeNode, _) if cluster.nodes_of(site).len() >= 3 => {
+            both(stop("kill", "start", name), (vec![format!("wipe {name}")], Vec::new()))
+        }
+        (Fault::PauseLeader, _) => stop("pause", "resume", &leader),
+        (Fault::PauseSite, _) => stop("pause", "resume", site),
         (Fault::CutLeader, _) if cluster.nodes.len() > 1 => cut(format!("{leader} rest")),
         (Fault::CutSite, _) if cluster.topology.sites.len() > 1 => cut(format!("{site} rest")),
         (Fault::CutOneWay, Some(other)) => cut(format!("--one-way {site} {other}")),
         (Fault::CutLink, Some(other)) => cut(format!("{site} {other}")),
-        (Fault::SlowSite, _) => vec![format!("slow {site} {}", random.random_range(50..800)), format!("slow {site} 0")],
+        (Fault::KillDuringCut, Some(other)) => both(cut(format!("{other} rest")), stop("kill", "start", &leader)),
+        (Fault::SlowSite, _) => {
+            (vec![format!("slow {site} {}", random.random_range(50..800))], vec![format!("slow {site} 0")])
+        }
         (Fault::HoldMemory, _) => {
             eprintln!("{:6.1?}  hold the memory of {name} for {duration:?}", cluster.elapsed());
             let _held = hold_memory(cluster, node);
@@ -81,11 +97,11 @@ fn strike(cluster: &Cluster, fault: Fault, random: &mut ChaCha8Rng) -> Result<()
             return Ok(());
         }
     };
-    eprintln!("{:6.1?}  {} after {duration:?}", cluster.elapsed(), commands.join(", then "));
-    let (last, first) = commands.split_last().expect("a fault has an end");
-    first.iter().try_for_each(|command| cluster.run(&format!("fault {command}")))?;
+    eprintln!("{:6.1?}  {} for {duration:?}", cluster.elapsed(), making.join(" and "));
+    let run = |command: &String| cluster.run(&format!("fault {command}"));
+    making.iter().try_for_each(run)?;
     sleep(duration);
-    cluster.run(&format!("fault {last}"))
+    ending.iter().try_for_each(run)
 }
 
 /// Opens transactions with ever smaller statements, each size until the node refuses it.

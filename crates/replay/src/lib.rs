@@ -77,6 +77,10 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Fault::value_variants().to_vec())]
     faults: Vec<Fault>,
 
+    /// How long a fault may last. Most are shorter
+    #[arg(long, value_name = "SECONDS", default_value_t = 6)]
+    longest_fault: u64,
+
     /// Clients at each site
     #[arg(long, default_value_t = 4)]
     clients: usize,
@@ -151,7 +155,8 @@ impl Run<'_> {
                     self.records.lock().append(&mut client.records);
                 });
             }
-            let struck = faults::strike_until(self.cluster, &options.faults, end, self.random(0));
+            let longest = Duration::from_secs(options.longest_fault);
+            let struck = faults::strike_until(self.cluster, &options.faults, longest, end, self.random(0));
             is_over.store(true, Ordering::Relaxed);
             struck
         })?;
@@ -171,7 +176,7 @@ impl Run<'_> {
         })
     }
 
-    /// All sites together make about two changes a second, or in the bookings mix one in five seconds.
+    /// All sites together make at most two changes a second, or in the bookings mix one in five seconds.
     fn change_schema_sometimes(&self, client: &mut Client) {
         thread::sleep(Duration::from_millis(100));
         let share = if self.options.mix == Mix::Bookings { 0.02 } else { 0.2 };
