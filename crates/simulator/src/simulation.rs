@@ -126,9 +126,11 @@ impl Simulation {
         simulation.schedule(Duration::ZERO, Event::DrawWork);
         simulation.schedule(Duration::from_millis(800), Event::DrawLanes);
         if simulation.mix.has_sql {
-            // Making the schema needs every site, so the faults begin only after that.
+            // Making the schema needs every site, so the faults and the loss of packets begin only after that.
+            let weather = std::mem::take(&mut simulation.network.weather);
             simulation.schedule(WATCH_INTERVAL, Event::Watch);
             simulation.start_sql()?;
+            simulation.network.weather = weather;
             simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
         } else {
             simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);

@@ -34,7 +34,7 @@ use crate::machine::Task;
 use crate::program::Interpreter;
 use crate::simulation::{Event, Simulation};
 
-/// For each step of a run without faults. It is generous, because packets are still lost.
+/// For each step of a run without faults. A site that was left behind is taken back slowly, so it is generous.
 const STEP_TIME_MAX: Duration = Duration::from_secs(90);
 const ATTEMPTS_MAX: usize = 4;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
