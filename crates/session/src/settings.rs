@@ -19,7 +19,7 @@ pub struct Settings {
     pub freshness: Freshness,
     /// Makes transactions read-only, and has them read exactly there.
     pub at: Option<Position>,
-    /// For the next transaction, which takes it away.
+    /// For the transaction of the next query, which takes it away.
     pub request_id: Option<String>,
     pub statement_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,

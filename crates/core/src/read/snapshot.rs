@@ -79,10 +79,11 @@ impl Snapshot {
         self.hold_until = moment;
     }
 
-    /// Replaces the client's demands, and the memory pool that it draws on. If its position no longer meets those demands, the next statement gets [`Step::Wait`],
+    /// Replaces the client's demands, the moment that they count from, and the memory pool that it draws on.
+    /// If its position no longer meets those demands, the next statement gets [`Step::Wait`],
     /// and it starts again from a newer view.
-    pub fn require(&mut self, freshness: Freshness, workload: Workload) {
-        (self.request.freshness, self.request.workload) = (freshness, workload);
+    pub fn require(&mut self, freshness: Freshness, began: Moment, workload: Workload) {
+        self.request = ReadRequest { freshness, began, workload, ..self.request };
     }
 
     /// Lets it write again after read-only statements that were run only to find its position, and whose answers nobody saw.

@@ -237,7 +237,9 @@ impl<H: Host> Session<H> {
         self.block.reserve(CALL_OVERHEAD_BYTES)?;
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction(&call));
-        self.block.transaction.insert(transaction).add(call, self.exchange.arrived, &self.settings)?;
+        let transaction = self.block.transaction.insert(transaction);
+        self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;
+        transaction.add(call, self.exchange.arrived, &self.settings)?;
         let checkpoint = Checkpoint { block: self.block.status, statements: self.statements.savepoint() };
         self.replies.leave_gap(AnswerGap { style, notice_level: self.settings.notice_level, checkpoint });
         Ok(())
@@ -265,7 +267,6 @@ impl<H: Host> Session<H> {
                 ..Program::empty()
             },
             now,
-            request_id: self.settings.take_request_id(),
             exactly_at: self.settings.at,
             retry_hint: self.history.take_retry_hint(&first.statement, now),
             memory: shared.memory[self.workload].reserve(),

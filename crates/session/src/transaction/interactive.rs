@@ -85,7 +85,7 @@ impl Interactive {
     ) -> Progress<(Report, Receipt)> {
         let is_fixed = demands.exactly_at.is_some();
         if !is_fixed {
-            self.snapshot.require(demands.read.freshness, pool);
+            self.snapshot.require(demands.read.freshness, demands.read.began, pool);
         }
         // A statement waits for a copy that is a little behind, but not for all its time: moving the snapshot back
         // may still give the same answers.

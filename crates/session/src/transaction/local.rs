@@ -162,16 +162,19 @@ pub(super) fn read_role(program: &Program, access: &mut dyn Access) -> Result<()
     Error::apart(rights_of(program.identity.as_deref(), access)).map(drop)
 }
 
-/// There is no receipt if it needed no read, as for the founder's INSERT.
+/// There is no receipt if it needed no read, as for the founder's statements inside a block.
 fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     identity: Option<&Identity>,
     statements: impl Fn() -> Statements,
     request: ReadRequest,
     attempt: &Attempt,
 ) -> Progress<(Classification, Option<Receipt>)> {
-    // A statement whose first word shows that it writes need not be compiled here. The leader will do that.
-    let to_compile = || statements().take_while(|statement| !statement.is_write());
-    let has_plain_write = statements().any(|statement| statement.is_write());
+    // Nothing after a plain write need be looked at. A short one is compiled here all the same, which finds its mistakes
+    // without a trip to the leader, and spares the leader's thread that work if this node is the leader.
+    let first_write = statements().find(|statement| statement.is_write());
+    let short_write = first_write.filter(|statement| statement.text.len() <= INLINE_BYTES_MAX);
+    let to_compile = || statements().take_while(|statement| !statement.is_write()).chain(short_write);
+    let has_plain_write = first_write.is_some();
     if identity.is_none() && to_compile().next().is_none() {
         return Progress::Done((
             Classification { rights: Ok(Rights::Administrator), can_write: Ok(has_plain_write) },

@@ -52,6 +52,10 @@ pub struct Transaction {
     /// Its request id is added only on the way to the leader.
     program: Program,
     request_id: Option<String>,
+    /// Whether the leader has been asked if the id is used.
+    has_checked_request_id: bool,
+    /// When its first call arrived.
+    began: Moment,
     /// The calls before this one have been answered from the snapshot.
     answered: usize,
     /// The size of the later calls.
@@ -76,6 +80,8 @@ struct Demands {
     exactly_at: Option<Position>,
     /// The shortest `statement_timeout` of the unanswered calls.
     timeout: Option<Duration>,
+    /// `tidemark.max_lag` at the latest call.
+    latest_max_lag: Option<Duration>,
 }
 
 /// What follows the unanswered calls.
@@ -94,14 +100,13 @@ pub struct Start {
     /// With its role, time and random seed, and no calls yet.
     pub program: Program,
     pub now: Moment,
-    pub request_id: Option<String>,
     pub exactly_at: Option<Position>,
     pub retry_hint: Option<Box<RetryHint>>,
     pub memory: Reservation,
 }
 
 impl Transaction {
-    pub fn new(Start { location, program, now, request_id, exactly_at, retry_hint, memory }: Start) -> Self {
+    pub fn new(Start { location, program, now, exactly_at, retry_hint, memory }: Start) -> Self {
         let read = ReadRequest {
             began: now,
             freshness: Freshness::default(),
@@ -111,15 +116,28 @@ impl Transaction {
         Self {
             location,
             program,
-            request_id,
+            request_id: None,
+            has_checked_request_id: false,
+            began: now,
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
-            demands: Demands { read, exactly_at, timeout: None },
+            demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None },
             interactive: None,
             retry_hint,
             memory,
         }
+    }
+
+    /// Gives it a request id. That may happen after its first calls, since a driver may have opened the block unasked.
+    pub fn name(&mut self, request_id: String) -> Result<()> {
+        if *self.request_id.get_or_insert_with(|| request_id.clone()) == request_id {
+            return Ok(());
+        }
+        Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, "this transaction already has another tidemark.request_id")
+            .with_hint(
+                "Statements that are sent together are one transaction, unless a COMMIT or Sync is between them.",
+            ))
     }
 
     /// Adds a call, under the `settings` that are in force for it. It does not run yet.
@@ -130,9 +148,15 @@ impl Transaction {
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message)
                 .with_hint("Set it before the first query. Statements that are sent together are one transaction."));
         }
+        // A driver may have opened the block long ago. A limit that is set inside it counts from the query that it is for.
+        let max_lag = settings.freshness.max_lag;
+        if std::mem::replace(&mut demands.latest_max_lag, max_lag) != max_lag && max_lag.is_some() && self.answered > 0
+        {
+            demands.read.began = arrived;
+        }
         demands.read.freshness = demands.read.freshness.and(settings.freshness);
         demands.timeout = demands.timeout.into_iter().chain(settings.statement_timeout).min();
-        call.delay_micros = arrived.since(demands.read.began).as_micros() as u64;
+        call.delay_micros = arrived.since(self.began).as_micros() as u64;
         call.read_only |= demands.exactly_at.is_some();
         self.unanswered_bytes += call.bytes();
         if call.statement.changes_schema() {

@@ -70,7 +70,6 @@ struct Execution {
     /// Whether it has no BEGIN and needed no early answer, so that a repeat of its request id can get the same answers.
     repeats_answers: bool,
     has_caught_up: bool,
-    has_checked_request_id: bool,
     queueings: u8,
 }
 
@@ -87,7 +86,6 @@ impl State {
             ending,
             repeats_answers: !is_block && !has_answered,
             has_caught_up: false,
-            has_checked_request_id: has_answered,
             queueings: 0,
         }))
     }
@@ -240,13 +238,13 @@ impl Execution {
     }
 
     /// After a run on this node, the leader is asked about the request id twice at most: before the client's first
-    /// answer, and to use the id up if the transaction commits without having written. The calls are never sent.
+    /// answer under it, and to use the id up if the transaction commits without having written. The calls are never sent.
     fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
         // A reader has no effects to repeat, and may not fill the disk with ids.
-        let is_due = rights >= Rights::Writer && (commits || !self.has_checked_request_id);
+        let is_due = rights >= Rights::Writer && (commits || !self.transaction.has_checked_request_id);
         let Some(request_id) = is_due.then(|| self.request_id()).flatten() else { return self.proceed(run) };
-        self.has_checked_request_id = true;
+        self.transaction.has_checked_request_id = true;
         let answers = &run.report.answers;
         let mut program = self.transaction.program.with_calls(Vec::new());
         program.commit = commits && answers.iter().map(Answer::footprint).sum::<usize>() <= RECORDED_READ_BYTES_MAX;

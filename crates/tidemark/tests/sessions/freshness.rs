@@ -46,3 +46,14 @@ fn a_transaction_reads_at_one_named_position_or_at_none() {
         "SET; <a>; [1]; SELECT 1; RESET; !25001; idle",
     );
 }
+
+#[test]
+fn a_limit_on_lag_that_is_set_inside_a_block_counts_from_then() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.value("SET tidemark.max_lag = 0; BEGIN; SELECT 1");
+    wire.value("RESET tidemark.max_lag; SELECT 1");
+    other.check(TAKE, "UPDATE 1; idle");
+    assert_eq!(wire.value(&format!("SET tidemark.max_lag = 0; {FREE}")), "9");
+    other.check(TAKE, "UPDATE 1; idle");
+    assert_eq!(wire.value(FREE), "9", "its snapshot moves only for a new demand");
+}

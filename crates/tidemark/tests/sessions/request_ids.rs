@@ -89,3 +89,17 @@ fn a_read_with_an_id_goes_on_without_a_majority() {
     // Nobody here knows whether an earlier attempt at this block has written.
     wire.check(&format!("{NAME}; BEGIN; {FREE}"), "SET; BEGIN; !55T01; failed");
 }
+
+#[test]
+fn an_id_that_is_set_after_the_first_query_names_that_transaction() {
+    let (_cluster, mut wire, _) = start();
+    for replies in ["SET; UPDATE 1; open", "SET; !55T05; failed"] {
+        wire.value("BEGIN; SELECT 1");
+        wire.check(&format!("{NAME}; {TAKE}"), replies);
+        wire.query("COMMIT").replies();
+    }
+    wire.check(TAKE, "UPDATE 1; idle");
+    let two_ids = format!("SET tidemark.request_id = 'a'; {TAKE}; SET tidemark.request_id = 'b'; {TAKE}");
+    wire.check(&two_ids, "SET; UPDATE 1; SET; !25001; idle");
+    assert_eq!(wire.value(FREE), "8");
+}
