@@ -56,11 +56,17 @@ impl LogWindow {
         } else {
             state.hard_state
         };
+        // With an empty store the whole log is still to be applied, and that may be more than fits in memory.
+        let recorded = state.recovery.committed;
+        let is_held = applied.index < recorded.index
+            && recorded.index <= state.last.index
+            && log.entries(recorded.index, LogIndex(recorded.index.0 + 1), 1)?[0].id == recorded;
+        let committed = if is_held { recorded.index } else { applied.index };
         let mut window = Self {
             log: log.clone(),
             size,
             tail_bytes,
-            start: (hard_state, applied.index),
+            start: (hard_state, committed),
             trimmed: state.trimmed.index,
             outline: [(state.trimmed.term, 0)].into(),
             tail: VecDeque::new(),
@@ -68,11 +74,12 @@ impl LogWindow {
         };
         while window.last() < state.last.index {
             window.append(&log.entries(LogIndex(window.last().0 + 1), LogIndex(state.last.index.0 + 1), 1 << 20)?);
-            window.evict_through(applied.index);
+            window.evict_through(committed);
         }
         let reset = (window.term_at(applied.index) != Some(applied.term)).then_some(applied);
         if reset.is_some() {
             window.reset(applied);
+            window.start.1 = applied.index;
         }
         Ok((window, reset))
     }
