@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::Moment;
 
 use crate::wire::{Message, RaftMessage};
-use crate::{Consensus, EntryId, LogIndex, Term, raft_id};
+use crate::{Consensus, EntryId, LogId, LogIndex, Term, raft_id};
 
 /// What a member says of its store. From this the others tell who can lead, and whose snapshot would be of use.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +37,11 @@ impl Consensus {
     /// Where the leader's log starts, if this node's ends before that.
     pub fn missed_base(&self) -> Option<EntryId> {
         self.leader_base.filter(|base| base.index.0 > self.raft.raft.raft_log.committed)
+    }
+
+    /// The id of this node's group, once it knows that.
+    pub fn log_id(&self) -> Option<LogId> {
+        self.recovery.state().log_id
     }
 
     /// A store can catch up from this node's log if it has applied this entry.

@@ -50,8 +50,10 @@ pub(crate) struct Reach {
     pub leader: Option<Term>,
     /// Counting only members that could help to commit.
     pub has_majority: bool,
-    /// The disk is full, hung or damaged. Then the log may not get here, nor the outcomes in it.
-    pub is_disk_blocked: bool,
+    /// Then the log may not get here, nor the outcomes in it.
+    pub is_disk_full: bool,
+    /// The store is hung, out of room or damaged, so the published view will not move for a long time.
+    pub is_store_blocked: bool,
     /// How far the published view has got. No answer may be ahead of it.
     pub published: Position,
 }
@@ -277,7 +279,7 @@ impl Gateway {
         self.sent.retain(|&sequence, sent| {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
-            let expects_outcome = is_with_leader && !reach.is_disk_blocked;
+            let expects_outcome = is_with_leader && !reach.is_disk_full;
             let grace = if expects_outcome { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });

@@ -47,6 +47,8 @@ pub enum Mistake {
     InstallLateSnapshot,
     /// A snapshot's files are checked through the cache, which may hold a sound copy of a damaged block.
     CheckSnapshotInCache,
+    /// A snapshot is installed whichever cluster it comes from, if its source was a sound member when it was asked.
+    TrustSnapshotSource,
     /// A node asks only the leader for a snapshot.
     AskOnlyLeaderForSnapshot,
     /// A node waits for as long as a snapshot's source keeps the connection open.

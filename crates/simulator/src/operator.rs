@@ -5,6 +5,7 @@
 //! what an operator can do. The operator here then does as the runbook says, and the usual checks of a run's end show
 //! that nothing was lost or deleted while the site waited.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId};
@@ -20,11 +21,21 @@ use crate::simulation::Simulation;
 const ADVICE_STANDS: Duration = Duration::from_secs(8);
 
 impl Simulation {
-    pub(crate) fn attend(&mut self, site: SiteId) -> Result<(), Violation> {
-        let Some(advice) = self.await_health_or_advice(site)? else {
-            self.coverage.reach(Path::MajorityHealedUnaided);
-            return Ok(());
-        };
+    pub(crate) fn attend(&mut self, sites: BTreeSet<SiteId>) -> Result<(), Violation> {
+        let mut mended = Vec::new();
+        for site in sites {
+            match self.await_health_or_advice(site)? {
+                None => self.coverage.reach(Path::MajorityHealedUnaided),
+                Some(advice) => self.mend_disks(site, &advice).map(|()| mended.push(site))?,
+            }
+        }
+        for site in mended {
+            self.await_health_or_advice(site)?.map_or(Ok(()), |advice| self.accept_loss(site, &advice))?;
+        }
+        Ok(())
+    }
+
+    fn mend_disks(&mut self, site: SiteId, advice: &str) -> Result<(), Violation> {
         ensure!(
             !self.has_sound_survivor(site),
             Progress,
@@ -36,10 +47,11 @@ impl Simulation {
             machine.disk.mend();
             machine.damage = Some(Return::Old);
             Ok(())
-        })?;
-        let Some(advice) = self.await_health_or_advice(site)? else { return Ok(()) };
+        })
+    }
 
-        // All that can be mended has been, so only a log of which nothing can be read may still keep the site waiting.
+    /// All that can be mended has been, so only a log of which nothing can be read may still keep the site waiting.
+    fn accept_loss(&mut self, site: SiteId, advice: &str) -> Result<(), Violation> {
         let mut kept = self.machines[site.index()].iter().flat_map(|machine| &machine.disk.set_aside);
         let term = advice.split_once("--accept-loss ").and_then(|(_, term)| term.parse().ok());
         let Some(term) = term.filter(|_| kept.any(|kept| !kept.is_readable)) else {
@@ -61,7 +73,8 @@ impl Simulation {
                 nodes().find_map(|node| Some(format!("{} says: {}", self.name(node), self.status(node)?.advice?)));
             advised_since = advice.as_ref().and(advised_since.or(Some(self.now)));
             if advised_since.is_some_and(|since| self.now >= since + ADVICE_STANDS) {
-                return Ok(advice);
+                // A site that is new has elected a leader, and waits only for another, which has its own turn here.
+                return Ok(advice.filter(|advice| !advice.contains("the site has no data")));
             }
             ensure!(
                 self.now < deadline,

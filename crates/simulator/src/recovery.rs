@@ -79,7 +79,8 @@ impl Simulation {
         for id in self.history.submissions.keys().copied().collect::<Vec<_>>() {
             self.await_outcome(id)?;
         }
-        std::mem::take(&mut self.majority_at_fault).into_iter().try_for_each(|site| self.attend(site))?;
+        let sites = std::mem::take(&mut self.majority_at_fault);
+        self.attend(sites)?;
         if self.mix.has_sql {
             return self.recover_sql();
         }

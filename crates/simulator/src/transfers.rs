@@ -50,6 +50,14 @@ impl Simulation {
         transfer.is_some_and(|transfer| matches!(transfer.stage, Stage::Sending { .. }))
     }
 
+    /// For scripts: the node's snapshot comes at once, whatever lies between it and its source.
+    pub fn serve_snapshot_now(&mut self, node: NodeId) -> Result<(), Violation> {
+        let Transfer { id, source, .. } = *self.process(node).transfer.as_ref().expect("it is fetching a snapshot");
+        let copy = Snapshot { store: self.machine(source).disk.image().1, rot: StoreRot::default() };
+        self.process(node).transfer.as_mut().expect("it is still").stage = Stage::Checking(copy);
+        self.advance_transfer(node, TransferStep(id))
+    }
+
     pub(crate) fn begin_transfer(&mut self, node: NodeId, id: SnapshotId, source: NodeId) -> Result<(), Violation> {
         let is_busy = self.process(node).transfer.is_some();
         ensure!(!is_busy, Contract, "{} asked for a snapshot while it was fetching another", self.name(node));

@@ -71,8 +71,12 @@ impl Answers {
     pub fn take_overdue(&mut self, now: Moment, reach: Reach) -> Vec<(Ticket, Outcome)> {
         let is_early = |held: &Held| held.awaited > held.position;
         let is_overdue = |held: &mut Held| {
-            let is_over = if is_early(held) { !reach.has_majority } else { held.position <= reach.published };
-            now >= held.deadline && (is_over || reach.is_disk_blocked)
+            let is_over = if is_early(held) {
+                !reach.has_majority || reach.is_disk_full
+            } else {
+                held.position <= reach.published
+            };
+            now >= held.deadline && (is_over || reach.is_store_blocked)
         };
         // Success would promise that the site's later transactions come after it, and this node cannot know that.
         let answer = |held: Held| if is_early(&held) { (held.ticket, Outcome::Unknown) } else { held.answer() };

@@ -117,11 +117,14 @@ impl Node {
             && point.index() >= self.consensus.log_readable_after().index;
         #[cfg(debug_assertions)]
         let is_of_use = is_of_use || Mistake::InstallLateSnapshot.is_planted() && self.leader.is_none();
-        if is_of_use {
+        let is_ours = point.log_id == self.consensus.log_id();
+        #[cfg(debug_assertions)]
+        let is_ours = is_ours || Mistake::TrustSnapshotSource.is_planted();
+        if is_of_use && is_ours {
             self.storage.snapshots.end();
             self.replace_store(Replacement::Snapshot(id));
         } else {
-            tracing::info!(applied = point.index().0, "the snapshot is no longer wanted");
+            tracing::info!(applied = point.index().0, is_ours, "the snapshot is no longer wanted");
             self.storage.snapshots.fail(now);
             self.outbox.push(Output::DiscardSnapshot(id));
         }
@@ -177,6 +180,13 @@ impl Node {
         self.note_whether_full();
         self.consensus.store = self.store_condition();
         Ok(())
+    }
+
+    /// Whether no new view may be published for a long time, so that answers must not wait for one.
+    pub(super) fn is_store_blocked(&self) -> bool {
+        self.storage.stall.length > self.context.tuning.wait_max
+            || self.storage.space.is_refusing(WriteKind::Store)
+            || !self.storage.is_whole(self.replica.stored)
     }
 
     pub(super) fn has_entries_to_apply(&self) -> bool {
@@ -299,8 +309,7 @@ impl Node {
         let tuning = &self.context.tuning;
         let is_done_elsewhere = |batch| self.consensus.stores_in_reach(now).any(|(_, store)| store.stored >= batch);
         self.storage.stall.sample(now, tuning.heartbeat, || self.replica.storing().is_some_and(is_done_elsewhere));
-        let is_hung = self.storage.stall.length > Duration::ZERO && self.consensus.is_disk_stuck(tuning.wait_max);
-        if is_hung || self.storage.space.is_refusing(WriteKind::Store) {
+        if self.is_store_blocked() {
             self.outbox.extend(std::mem::take(&mut self.storage.has_unreleased).then_some(Output::ReleaseOutcomes));
         }
     }

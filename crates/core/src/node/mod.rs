@@ -265,7 +265,8 @@ impl Node {
         Reach {
             leader: (has_leader && !is_stuck).then(|| self.consensus.term()),
             has_majority: (self.consensus.reaches_quorum(now) || now < self.grace_until) && !is_stuck,
-            is_disk_blocked: self.consensus.is_disk_full || is_stuck || !self.storage.is_whole(self.replica.stored),
+            is_disk_full: self.consensus.is_disk_full,
+            is_store_blocked: self.is_store_blocked(),
             published: self.replica.view.position(),
         }
     }

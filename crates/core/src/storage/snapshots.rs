@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::Moment;
 
 use crate::site::SiteState;
-use crate::{DiskError, LogIndex, Store, Tuning};
+use crate::{DiskError, LogId, LogIndex, Store, Tuning};
 
 /// Every try costs its source a flush, so the pause after a failure doubles from the first of these to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
@@ -37,15 +37,23 @@ pub enum SnapshotEvent {
 /// The entry from which a node would go on if this were its store. That is where the site's state was last saved, which
 /// may be well before the store's last batch. Only the core can make one, so a driver cannot mistake the two.
 #[derive(Clone, Copy, Debug)]
-pub struct SnapshotPoint(LogIndex);
+pub struct SnapshotPoint {
+    index: LogIndex,
+    /// The source may have been restarted on another cluster's disk since it was chosen.
+    pub(crate) log_id: Option<LogId>,
+}
 
 impl SnapshotPoint {
     pub fn of(store: &dyn Store) -> Result<Self, DiskError> {
-        Ok(Self(SiteState::saved_in(store)?.map_or(LogIndex(0), |state| state.applied.index)))
+        let state = SiteState::saved_in(store)?;
+        Ok(Self {
+            index: state.as_ref().map_or(LogIndex(0), |state| state.applied.index),
+            log_id: state.and_then(|state| state.frontier.lineage).map(|lineage| LogId(lineage.0)),
+        })
     }
 
     pub fn index(self) -> LogIndex {
-        self.0
+        self.index
     }
 }
 

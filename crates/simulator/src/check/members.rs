@@ -79,7 +79,6 @@ impl Simulation {
         let latest = disks.flat_map(Disk::mendable_logs).map(|log| state_of(log).hard_state.term).max();
         let is_known = |term| Some(term) <= latest;
         self.members.sites.entry(site).or_default().leaders.retain(|&term, _| is_known(Term(term)));
-        self.members.candidacies.retain(|&(node, term), _| node.site != site || is_known(term));
     }
 
     pub(crate) fn note_synced(&mut self, node: NodeId) {

@@ -198,6 +198,31 @@ fn another_clusters_data_is_kept_even_when_this_ones_is_set_aside_beside_it() ->
     cluster.finish().map(drop)
 }
 
+#[test]
+fn a_snapshot_is_not_installed_if_its_source_has_meanwhile_been_given_another_clusters_disk() -> Script {
+    must_fail_with!(TrustSnapshotSource, || {
+        let mut mix = short_logs();
+        // The emptied node goes on trusting what the source said before its restart.
+        mix.tuning.silence = millis(20_000);
+        let mut cluster = start_with(mix)?;
+        let [leader, emptied, swapped] = cluster.roles(TOP);
+        cluster.allow_majority_of_faults();
+        cluster.inject(Fault::HangSnapshots(leader, true))?;
+        cluster.inject(Fault::Kill(emptied))?;
+        cluster.inject(Fault::Start(emptied, Return::Empty))?;
+        cluster.run_for(millis(1000))?;
+        cluster.inject(Fault::Crash(swapped))?;
+        cluster.separate(vec![swapped], vec![leader, emptied])?;
+        cluster.inject(Fault::Start(swapped, Return::Foreign))?;
+        let source = Some(cluster.placement().node_name(swapped));
+        assert!(cluster.run_until(millis(9000), |it| it.shows(emptied, |it| it.storage.snapshot_from == source))?);
+        cluster.serve_snapshot_now(emptied)?;
+        cluster.run_for(millis(100))?;
+        assert_eq!(cluster.coverage().count(Path::StoreCopied), 0);
+        cluster.finish().map(drop)
+    })
+}
+
 /// Runs a script, which must pass. In a debug build, it must also fail once the mistake is planted.
 macro_rules! must_fail_with {
     ($mistake:ident, $script:expr) => {{
