@@ -169,7 +169,7 @@ impl Gateway {
             answer_start.extend_from_slice(&finished.answer);
             finished.answer = answer_start.into();
         }
-        self.answers.push(now, open.ticket, outcome, changes_schema);
+        self.answers.push(now, open.deadline, open.ticket, outcome, changes_schema);
     }
 
     pub fn note_spread(&mut self, through: Position) {

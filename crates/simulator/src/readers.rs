@@ -63,6 +63,10 @@ impl Simulation {
     }
 
     pub(crate) fn advance_reader(&mut self, node: NodeId, mut reader: Box<Reader>) -> Result<(), Violation> {
+        // A reader that is still open when `divergence.rs` changes a row would be told wrong, through no fault of the node's.
+        if self.has_changed_rows && self.is_healed {
+            return Ok(());
+        }
         let Some(view) = self.process(node).view.clone() else { return Ok(()) };
         let older_view = self.process(node).older_view.clone().filter(|_| reader.waits == 0 && self.dice.chance(0.1));
         let next = match reader.snapshot {

@@ -13,7 +13,6 @@ use crate::coverage::Path;
 use crate::disk::saved_in;
 use crate::fault::{Fault, Return};
 use crate::machine::Task;
-use crate::program::receipt_id;
 use crate::simulation::Simulation;
 use crate::transfers::Snapshot;
 
@@ -251,22 +250,19 @@ impl Simulation {
         // Its entries are committed, and their outcomes are given out, whether or not it is written.
         let before = std::mem::replace(&mut self.process(node).writers.applied, applied);
         // Until it finds out, a node with another cluster's disk may apply that cluster's entries. It may not serve them.
-        if self.machine(node).disk.is_foreign && apply.view.is_none() {
-            apply.batch.versions.retain(|(key, _)| receipt_id(key).is_none());
-        } else {
+        if !self.machine(node).disk.is_foreign || apply.view.is_some() {
             self.check_applied(node, before, applied, apply.view.is_some())?;
+            self.collect_receipts(&apply.batch)?;
         }
         let is_damaged = self.machine(node).disk.rot.is_in_store();
         if self.process(node).writers.has_missed_batch || is_damaged && self.dice.chance(COMPACTION_MEETS_DAMAGE) {
             self.coverage.reach(Path::WriteMetDamage);
-            self.collect_receipts(&apply.batch)?;
             self.process(node).writers.has_missed_batch = true;
             self.withdraw_view(node)?;
             apply.outcomes.into_iter().try_for_each(|(ticket, outcome)| self.answer(node, ticket, outcome))?;
             return Ok(Some(crate::rot::damaged_store()));
         }
         let batch = std::mem::replace(&mut apply.batch, Batch { applied, ..Batch::default() });
-        self.collect_receipts(&batch)?;
         self.coverage.reach_if(!batch.dropped.is_empty(), Path::TableReclaimed);
         let process = self.process(node);
         if let Some(retention) = &batch.retention {

@@ -42,11 +42,14 @@ impl Answers {
         self.new.len() + self.waiting.len()
     }
 
-    pub fn push(&mut self, now: Moment, ticket: Ticket, outcome: Outcome, changes_schema: bool) {
+    /// `due` is the deadline of the request.
+    pub fn push(&mut self, now: Moment, due: Moment, ticket: Ticket, outcome: Outcome, changes_schema: bool) {
         let position = if let Outcome::Finished(finished) = &outcome { finished.position } else { Position::MIN };
         #[cfg(debug_assertions)]
         let position = if crate::Mistake::AnswerBeforePresent.is_planted() { Position::MIN } else { position };
-        let deadline = now + self.wait_max;
+        // One that commits at the last moment still gets the time that an election takes, but not a whole second wait.
+        let latest = now + self.wait_max;
+        let deadline = if changes_schema { latest } else { due.clamp(now + self.wait_max / 2, latest) };
         self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading: changes_schema, deadline });
     }
 
@@ -71,11 +74,8 @@ impl Answers {
     pub fn take_overdue(&mut self, now: Moment, reach: Reach) -> Vec<(Ticket, Outcome)> {
         let is_early = |held: &Held| held.awaited > held.position;
         let is_overdue = |held: &mut Held| {
-            let is_over = if is_early(held) {
-                !reach.has_majority || reach.is_disk_full
-            } else {
-                held.position <= reach.published
-            };
+            let is_stranded = !reach.has_majority || reach.leader.is_none() || reach.is_disk_full;
+            let is_over = if is_early(held) { is_stranded } else { held.position <= reach.published };
             now >= held.deadline && (is_over || reach.is_store_blocked)
         };
         // Success would promise that the site's later transactions come after it, and this node cannot know that.
