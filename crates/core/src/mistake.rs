@@ -95,6 +95,8 @@ pub enum Mistake {
     ScanSkipsLargeUpdates,
     /// A leader puts all the pieces of an update into one entry.
     StageAllAtOnce,
+    /// A leader puts all that arrives between two polls into one entry.
+    FillEntryUntilPoll,
 }
 
 thread_local! {

@@ -290,6 +290,10 @@ impl Leader {
     }
 
     pub fn has_full_entry(&self) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::FillEntryUntilPoll.is_planted() {
+            return false;
+        }
         self.ahead.is_full(&self.context.tuning)
     }
 

@@ -78,6 +78,41 @@ fn a_holder_that_is_reseeded_in_the_middle_of_a_load_gets_every_update_whole() -
 }
 
 #[test]
+fn no_entry_overflows_when_large_streams_and_large_results_all_come_at_once() -> Script {
+    #[cfg(debug_assertions)]
+    {
+        let violation = tidemark_core::Mistake::FillEntryUntilPoll.plant(send_much_to_a_paused_leader).unwrap_err();
+        assert_eq!(violation.concern, tidemark_simulator::Concern::Size);
+    }
+    send_much_to_a_paused_leader()
+}
+
+/// Every run checks the size of each entry as it is logged.
+fn send_much_to_a_paused_leader() -> Script {
+    let mut mix = mix_with_small_pieces();
+    mix.batching = 1.0;
+    let mut cluster = start_with(mix)?;
+    let loads = [(TOP, "berths", "TOP"), (MIDDLE, "berths", "MIDDLE"), (LOW, "notes", "LOW")];
+    let mut submitted = Vec::new();
+    for (site, table, owner) in loads {
+        let place = cluster.place(table, owner);
+        let values = (0..4).map(|key| vec![Op::Put { place, key, padding: 5000 }]);
+        for ops in values {
+            submitted.push(cluster.submit(cluster.roles(site)[0], ops)?);
+        }
+    }
+    // What comes for a paused node is all handled before its next poll.
+    let leader = cluster.roles(LOW)[0];
+    cluster.inject(Fault::Pause(leader))?;
+    cluster.run_for(millis(300))?;
+    cluster.inject(Fault::Resume(leader))?;
+    for id in submitted {
+        assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_silent_leader_is_replaced_as_fast_during_a_load_as_at_any_other_time() -> Script {
     for site in [TOP, MIDDLE] {
         let mut cluster = start_with(mix_with_small_pieces())?;
