@@ -47,6 +47,37 @@ impl Summary {
         needed.columns().all(is_kept)
     }
 
+    /// The same columns, with the clamps' bounds left out. Reads by one statement have the same pattern, whatever its
+    /// parameters are.
+    pub fn pattern(&self) -> Self {
+        self.with_clamps(|_, _| (0, 0))
+    }
+
+    /// A summary that covers this one, with each clamp's bounds moved out to zero or a power of two.
+    pub fn rounded(&self) -> Self {
+        let away_from_zero = |bound: i64| {
+            let power = bound.unsigned_abs().checked_next_power_of_two().and_then(|it| i64::try_from(it).ok());
+            power.map_or(bound, |power| power * bound.signum())
+        };
+        let toward_zero =
+            |bound: i64| bound.checked_abs().and_then(i64::checked_ilog2).map_or(bound, |it| bound.signum() << it);
+        self.with_clamps(|low, high| {
+            let low = if low < 0 { away_from_zero(low) } else { toward_zero(low) };
+            (low, if high < 0 { toward_zero(high) } else { away_from_zero(high) })
+        })
+    }
+
+    fn with_clamps(&self, change: impl Fn(i64, i64) -> (i64, i64)) -> Self {
+        let changed = |(column, detail)| match detail {
+            Detail::Whole => (column, detail),
+            Detail::Clamped { low, high } => {
+                let (low, high) = change(low, high);
+                (column, Detail::Clamped { low, high })
+            }
+        };
+        Self { columns: self.columns().map(changed).collect() }
+    }
+
     /// Rising.
     pub fn columns(&self) -> impl Iterator<Item = (u16, Detail)> {
         self.columns.iter().copied()
@@ -85,5 +116,16 @@ mod tests {
         assert!(whole(1).covers(&clamped(0, 1)) && !clamped(0, 1).covers(&whole(1)));
         assert!(!whole(1).covers(&whole(2)), "a column that it does not name is dropped");
         assert!(whole(1).covers(&Summary::default()), "every summary says whether the row exists");
+    }
+
+    #[test]
+    fn rounding_only_widens() {
+        let clamped = |low, high| Summary::from_iter([(1, Detail::Clamped { low, high })]);
+        assert_eq!([clamped(0, 5).rounded(), clamped(-5, -3).rounded()], [clamped(0, 8), clamped(-8, -2)]);
+        for (low, high) in
+            [(i64::MIN, i64::MAX), (i64::MIN + 1, i64::MIN + 2), (i64::MAX - 1, i64::MAX), (-1, 0), (5, 9)]
+        {
+            assert!(clamped(low, high).rounded().covers(&clamped(low, high)));
+        }
     }
 }

@@ -89,9 +89,9 @@ mod tests {
         let placement = Placement::new(PlacementSpec { sites, ..Default::default() });
         let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
-        let pinned = "010204ac02000100ab02ab02ab02000000000000010702000000000000000000000000000000000000010803c8\
-                      01c801c80100000000000000000000000000000001000101010000000001011e00000000000000000000ffff03\
-                      ffffffff0f000000000000000100010100ac02000100000000000000";
+        let pinned = "010204ac02000100ab02ab02ab0200000000000000010702000000000000000000000000000000000000010803\
+                      c801c801c80100000000000000000000000000000001000101010000000001011e00000000000000000000ffff\
+                      03ffffffff0f000000000000000100010100ac02000100000000000000";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }
 

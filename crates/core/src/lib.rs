@@ -31,6 +31,7 @@ mod site;
 mod status;
 mod storage;
 mod stream;
+mod traffic;
 mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
@@ -39,7 +40,7 @@ pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, Digest
 pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Version, Visit, WriteKind};
 pub use driver::{Apply, Input, Output, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
-pub use message::{LateTables, Message};
+pub use message::Message;
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
@@ -52,4 +53,5 @@ pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,
     Term,
 };
+pub use traffic::LateTables;
 pub use tuning::Tuning;

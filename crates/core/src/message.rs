@@ -1,17 +1,16 @@
 //! What nodes say to each other.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Moment, NodeId, Position, Summary, TableId, Tick};
+use tidemark_base::{Fragment, Moment, NodeId, Tick};
 use tidemark_consensus::{Envelope, Incarnation};
 
 use crate::compare::CompareMessage;
 use crate::leader::TimetableNews;
 use crate::link_survey::SurveyMessage;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
+use crate::traffic::{LaneChoice, Traffic};
 use crate::{Output, Request, Term};
 
 /// A message between two nodes. Drivers only carry it.
@@ -39,6 +38,8 @@ pub(crate) enum Body {
     Ping(Ping),
     Packet(Packet),
     Reseed(ReseedChunk),
+    /// To every node of the first site in the order. Only its leader takes it in.
+    Traffic(Traffic),
 }
 
 impl Body {
@@ -74,18 +75,6 @@ pub(crate) struct Acquaintance {
     pub lineage: Option<Lineage>,
     /// Whether the receiver has ever confirmed part of the sender's stream.
     pub has_confirmed: bool,
-}
-
-/// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
-pub type LateTables = BTreeMap<TableId, Option<Summary>>;
-
-/// Which tables all sites should write in their late lanes. With none, they should have one lane. Sites pass on the
-/// newest that they know. While they disagree they are safe, but slow.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LaneChoice {
-    /// When and where it was made.
-    pub made: Position,
-    pub late: Arc<LateTables>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

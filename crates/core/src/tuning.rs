@@ -26,6 +26,8 @@ pub struct Tuning {
     pub lead_max: Duration,
     /// An early write is answered once the present is this far past it, so that other sites' late clocks are past it too.
     pub answer_margin: Duration,
+    /// How often sites report their traffic, and the choice of lanes is looked at.
+    pub choice_interval: Duration,
     /// The least time between two log entries.
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
@@ -125,6 +127,7 @@ impl Default for Tuning {
             late_slack: Duration::from_millis(20),
             lead_max: Duration::from_millis(1200),
             answer_margin: Duration::from_millis(2),
+            choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
             hold_max: Duration::from_millis(600),
             interest_max: Duration::from_secs(30),

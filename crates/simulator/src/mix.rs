@@ -205,6 +205,7 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         // Idle marks are most of a run's cost.
         mark_interval: millis(if sites > 5 { 50 } else { dice.pick(&[10, 25, 25, 50]) }),
         entry_interval: dice.pick(&[usual.entry_interval, millis(5), millis(10)]),
+        choice_interval: dice.pick(&[usual.choice_interval, millis(200)]),
         stall: dice.pick(&[usual.stall, millis(250)]),
         trail_max: dice.pick(&[usual.trail_max, millis(800)]),
         // A copy that trails by more than the window counts as stalled, however well it is.

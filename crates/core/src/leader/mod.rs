@@ -6,6 +6,7 @@
 
 mod admission;
 mod ahead;
+mod chooser;
 mod clock;
 mod clocks;
 mod contacts;
@@ -40,10 +41,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Tick};
+use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::Incarnation;
 
 use self::ahead::Ahead;
+use self::chooser::decider::Decider;
 use self::clock::Clock;
 use self::clocks::Clocks;
 use self::contacts::Contacts;
@@ -55,11 +57,12 @@ use self::sender::Sender;
 pub(crate) use self::timetable::News as TimetableNews;
 use crate::aside::Done;
 use crate::context::Context;
-use crate::message::{GatewayMessage, LaneChoice, LateTables, Origin, Ping};
+use crate::message::{Body, GatewayMessage, Origin, Ping};
 use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 use crate::site::{Event, SiteState, Tidy};
 use crate::stream::{Lineage, Notice, Record, Sites};
+use crate::traffic::{LaneChoice, LateTables, Traffic};
 use crate::{AsideResult, DiskError, EntryId, LogIndex, Output, Status, Term};
 
 pub(crate) struct Leader {
@@ -72,6 +75,8 @@ pub(crate) struct Leader {
     sender: Sender,
     scheduler: Scheduler,
     installer: Installer,
+    /// Only at the first site in the order does it hear anything.
+    decider: Decider,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     intake: Intake,
@@ -118,6 +123,7 @@ impl Leader {
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next),
             clocks,
+            decider: Decider::new(context.clone()),
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
@@ -227,8 +233,15 @@ impl Leader {
 
     /// Makes `late` the choice of lanes, here and soon at every site.
     pub fn choose_lanes(&mut self, around: &Surroundings, late: LateTables) {
-        let tick = around.time.at(around.now).max(self.ahead.frontier.choice.made.tick.next());
-        self.adopt(around.now, &LaneChoice { made: Position::start_of(tick, self.context.site), late: late.into() });
+        self.make_choice(around, late, self.ahead.frontier.choice.candidates.to_vec());
+    }
+
+    pub fn handle_traffic(&mut self, now: Moment, from: SiteId, traffic: Traffic) {
+        // Pings pass the choice on, but a site that shares no rows with the others gets none unless it is needed.
+        if traffic.choice < self.ahead.frontier.choice.made && from != self.context.site {
+            self.contacts.need(now, from);
+        }
+        self.decider.hear(traffic);
     }
 
     pub fn handle_aside(&mut self, around: &mut Surroundings, result: AsideResult) -> Result<(), DiskError> {
@@ -271,6 +284,7 @@ impl Leader {
         let is_staging = self.with_scheduler(around, |scheduler, env| scheduler.stage(env, replica));
         let is_installing = self.installer.poll(replica, &mut self.ahead, &self.context.tuning);
         self.follow_schema_changes(now);
+        self.review_lanes(around);
         self.tidy(now);
 
         let entry = self.ahead.seal(now, &self.context.tuning);
@@ -357,6 +371,32 @@ impl Leader {
             (frontier.has_late_lane(), self.clocks.lead.current().as_millis() as u64);
         lanes.late_tables = frontier.own.late.iter().map(|(it, late)| (it.table, late.summary.is_some())).collect();
         lanes.late_tables.dedup_by_key(|(table, _)| *table);
+    }
+
+    /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.
+    fn review_lanes(&mut self, around: &mut Surroundings) {
+        let chooser = self.context.placement().sites().next().expect("there is a site");
+        match self.scheduler.sampler.take_report(around.now, &self.ahead.frontier.choice) {
+            Some(traffic) if chooser == self.context.site => self.handle_traffic(around.now, chooser, traffic),
+            Some(traffic) => {
+                let nodes = self.context.placement().nodes(chooser);
+                around.outputs.extend(nodes.map(|node| Body::Traffic(traffic.clone()).to(node)));
+            }
+            None => {}
+        }
+        let period = self.clocks.tides.timetable.period(self.ahead.frontier.clock(Lane::Early));
+        if let Some((late, candidates)) = self.decider.poll(around.now, &self.ahead.frontier.choice, period) {
+            self.make_choice(around, late, candidates);
+        }
+    }
+
+    fn make_choice(&mut self, around: &Surroundings, late: LateTables, candidates: Vec<(TableId, Summary)>) {
+        let current = &self.ahead.frontier.choice;
+        if late != *current.late {
+            tracing::info!(?late, "choosing new lanes");
+        }
+        let made = Position::start_of(around.time.at(around.now).max(current.made.tick.next()), self.context.site);
+        self.adopt(around.now, &LaneChoice { made, late: late.into(), candidates: candidates.into() });
     }
 
     fn adopt(&mut self, now: Moment, choice: &LaneChoice) {

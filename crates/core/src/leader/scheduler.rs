@@ -13,6 +13,7 @@ use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Span, Stop, Tick};
 
 use super::admission::Admission;
 use super::ahead::Ahead;
+use super::chooser::sampler::Sampler;
 use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::execution::Execution;
@@ -58,6 +59,7 @@ pub(super) struct Scheduler {
     turns: Turns,
     row_queues: RowQueues,
     tide_demand: TideDemand,
+    pub sampler: Sampler,
     commits: LaneStatus,
     sweep_at: Moment,
     /// The positions of the changes to the schema that the leader has not been told of.
@@ -99,6 +101,7 @@ impl Scheduler {
             late_fences: LateFences::new(context.clone()),
             terms: Terms::new(context.clone()),
             turns: Turns::new(Phases::new(&context)),
+            sampler: Sampler::new(context.clone()),
             commits: LaneStatus::default(),
             row_queues: RowQueues::new(context.clone()),
             tide_demand: TideDemand::default(),
@@ -600,6 +603,9 @@ impl Scheduler {
     ) -> Outcome {
         let position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
+        if it.joining().is_none() {
+            self.sampler.note(&ran, it.queueing.is_some(), &env.ahead.frontier.choice);
+        }
         let verdict = match ran.result {
             Ok(verdict) => verdict,
             Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),

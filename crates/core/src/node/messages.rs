@@ -46,6 +46,9 @@ impl Node {
             Body::Packet(packet) => {
                 self.with_leader(now, |leader, around| leader.handle_packet(around, from.site, packet));
             }
+            Body::Traffic(traffic) => {
+                self.with_leader(now, |leader, around| leader.handle_traffic(around.now, from.site, traffic));
+            }
             Body::Reseed(chunk) => {
                 self.with_leader(now, |leader, around| leader.handle_reseed(around, from.site, chunk));
             }

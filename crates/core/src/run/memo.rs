@@ -3,6 +3,7 @@
 //! A transaction that waits for a tide first runs when it comes, while the site has time to spare. Its last run is at
 //! the tide, while every other site on the cycle waits. The memo moves what work it can from the one to the other.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Direction, Keys, Position, Span};
 
@@ -54,6 +55,18 @@ impl Memo {
         !self.has_gaps && self.bytes + bytes <= BYTES_MAX
     }
 
+    /// The value that a read of `key` alone found, if the row existed and the read is still here.
+    pub fn value_of(&self, key: &[u8]) -> Option<&Bytes> {
+        self.found(key)?.as_ref()?.value.as_ref()
+    }
+
+    fn found(&self, key: &[u8]) -> Option<&Option<Version>> {
+        self.reads.iter().find_map(|read| match read {
+            Read::Get { key: known, found } if &known[..] == key => Some(found),
+            _ => None,
+        })
+    }
+
     /// For a run at `at`, to which a memo that is not new must have been advanced.
     pub(super) fn begin_run(&mut self, at: Position) {
         assert!(self.reads.is_empty() || self.at == at, "a memo holds at one position only");
@@ -71,11 +84,7 @@ impl Memo {
         key: &[u8],
         read: impl FnOnce() -> Result<Option<Version>, E>,
     ) -> Result<Option<Version>, E> {
-        let known = self.reads.iter().find_map(|read| match read {
-            Read::Get { key: known, found } if &known[..] == key => Some(found),
-            _ => None,
-        });
-        if let Some(found) = known {
+        if let Some(found) = self.found(key) {
             return Ok(found.clone());
         }
         let found = read()?;

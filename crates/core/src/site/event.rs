@@ -9,8 +9,9 @@ use tidemark_consensus::Incarnation;
 
 use super::KeptCopy;
 use crate::Outcome;
-use crate::message::{LaneChoice, Origin};
+use crate::message::Origin;
 use crate::stream::{Item, Lineage, Marks, ReseedChunk, StreamNumber, Update};
+use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Event {

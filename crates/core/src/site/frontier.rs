@@ -13,9 +13,9 @@ use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Positio
 use super::Event;
 use super::inboxes::Inboxes;
 use super::notices::{Holder, take_grant, take_own_notice};
-use crate::message::LaneChoice;
 use crate::rules::{Obstacle, Promises, Read, read_rule};
 use crate::stream::{FenceId, Item, Lineage, Marks, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
+use crate::traffic::LaneChoice;
 use crate::{Refusal, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
