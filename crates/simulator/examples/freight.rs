@@ -1,0 +1,235 @@
+//! The freight workload's writers on simulated ports, to see what the lanes' policy makes of a mix of traffic.
+//!
+//! There is no fault, the timers are the real ones, and the sites choose their lanes themselves. CPU is free, so the waits
+//! are those of the links, the syncs and the protocol. Every answer is checked, as in any other run.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Parser;
+use rand::distr::weighted::WeightedIndex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidemark_base::{Fragment, LanePolicy, NodeId, SiteId, TableId};
+use tidemark_core::Outcome;
+use tidemark_plan::Cluster;
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, counter_up_to};
+
+#[derive(Parser)]
+struct Arguments {
+    /// A cluster file from workloads/freight.
+    cluster: PathBuf,
+    /// Writers a second, over all ports.
+    #[arg(long, default_value_t = 3000)]
+    rate: u32,
+    /// The shares of bookings that read one partner's exact room, that read three partners', and that also replan.
+    #[arg(long, default_value_t = 0.0)]
+    exact: f64,
+    #[arg(long, default_value_t = 0.0)]
+    wide: f64,
+    #[arg(long, default_value_t = 0.0)]
+    spanning: f64,
+    /// The share of bookings and cancellations that are on a voyage which is nearly full. About half change whether it is.
+    #[arg(long, default_value_t = 0.0)]
+    selling_out: f64,
+    /// Pins two lanes (true) or one (false).
+    #[arg(long)]
+    lanes: Option<bool>,
+    /// Slows this port by 200 ms.
+    #[arg(long)]
+    slow: Option<String>,
+    /// Simulated seconds before those that are measured.
+    #[arg(long, default_value_t = 12)]
+    warmup: u32,
+    #[arg(long, default_value_t = 6)]
+    seconds: u32,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+struct Terminals<'a> {
+    arguments: &'a Arguments,
+    ports: Vec<Port>,
+    loads: WeightedIndex<f64>,
+    random: ChaCha8Rng,
+}
+
+struct Port {
+    name: String,
+    nodes: Vec<NodeId>,
+    partners: Vec<String>,
+    groups: Vec<String>,
+}
+
+struct Sent {
+    id: u64,
+    kind: &'static str,
+    at: Duration,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments = Arguments::parse();
+    let mut cluster = Cluster::parse(&std::fs::read_to_string(&arguments.cluster)?)?;
+    if let Some(is_on) = arguments.lanes {
+        cluster.settings.lanes = if is_on { LanePolicy::On } else { LanePolicy::Off };
+    }
+    measure(&cluster, &arguments).map_err(|violation| violation.to_string().into())
+}
+
+fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
+    let mut simulation = Simulation::new(Mix::quiet(tidemark_plan::plan(cluster).plan), arguments.seed)?;
+    let mut terminals = Terminals::new(&simulation, cluster, arguments);
+    simulation.settle()?;
+    terminals.load(&mut simulation)?;
+    if let Some(site) = arguments.slow.as_ref().and_then(|name| simulation.placement().site_named(name)) {
+        simulation.inject(Fault::SlowSite(site, Duration::from_millis(200)))?;
+    }
+    let mut sent = terminals.send_for(&mut simulation, arguments.warmup)?;
+    let first = sent.len();
+    sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
+    let status = simulation.leader(SiteId(0)).and_then(|leader| simulation.status(leader)).expect("it has a leader");
+    // The load goes on, so that the last of them wait as the others did.
+    terminals.send_for(&mut simulation, 2)?;
+    let mut waits: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for Sent { id, kind, at } in &sent[first..] {
+        let is_done = matches!(simulation.await_outcome(*id)?, Outcome::Finished(_));
+        waits
+            .entry(kind)
+            .or_default()
+            .push(simulation.ended_at(*id).filter(|_| is_done).map_or(Duration::MAX, |it| it - *at));
+    }
+    let (lanes, period) = (status.lanes, status.tides.period_ms);
+    print!("lanes {} lead {} period {period};", 1 + u8::from(lanes.has_late_lane), lanes.lead_ms);
+    for (kind, mut waits) in waits {
+        waits.sort();
+        let refused = waits.iter().filter(|&&wait| wait == Duration::MAX).count();
+        let [p50, p99] = [50, 99].map(|rank| waits[waits.len() * rank / 100].as_millis().min(9999));
+        print!(" {kind} {p50}/{p99}{};", if refused > 0 { format!(" ({refused} refused)") } else { String::new() });
+    }
+    println!(" stale {:.2}%", 100.0 * stale_share(&simulation, &sent, first));
+    simulation.finish().map(drop)
+}
+
+/// The share of the bookings from `first` on that used a plan whose replacement had been acknowledged before they began.
+fn stale_share(simulation: &Simulation, sent: &[Sent], first: usize) -> f64 {
+    let plans = simulation.placement().layout("berth_plans");
+    let transcript = |id| match simulation.outcome(id) {
+        Some(Outcome::Finished(finished)) => postcard::from_bytes(&finished.answer).expect("it is a transcript"),
+        _ => Vec::<Observation>::new(),
+    };
+    let mut acknowledged: BTreeMap<(Bytes, u64), Duration> = BTreeMap::new();
+    for Sent { id, .. } in sent {
+        for observation in transcript(*id).into_iter().filter(|it| it.fragment().table.layout == plans) {
+            if let (Observation::Put { key, version, .. }, Some(at)) = (observation, simulation.ended_at(*id)) {
+                acknowledged.insert((key, version), at);
+            }
+        }
+    }
+    let is_stale = |sent: &&Sent| {
+        transcript(sent.id).into_iter().any(|observation| match observation {
+            Observation::Got { key, row: Some(row) } => {
+                acknowledged.get(&(key, row.version + 1)).is_some_and(|&at| at < sent.at)
+            }
+            _ => false,
+        })
+    };
+    let bookings = || sent[first..].iter().filter(|sent| !["cancel", "replan", "lease"].contains(&sent.kind));
+    bookings().filter(is_stale).count() as f64 / bookings().count() as f64
+}
+
+impl<'a> Terminals<'a> {
+    fn new(simulation: &Simulation, cluster: &Cluster, arguments: &'a Arguments) -> Self {
+        let placement = simulation.placement();
+        let port = |site| {
+            let name = placement.site_name(site).to_owned();
+            let having = |lists: &BTreeMap<String, std::collections::BTreeSet<String>>| -> Vec<_> {
+                lists.iter().filter(|(_, sites)| sites.contains(&name)).map(|(owner, _)| owner.clone()).collect()
+            };
+            let partners = Some(having(&cluster.copies["sailings"])).filter(|it| !it.is_empty());
+            let (partners, groups) = (partners.unwrap_or(vec![name.clone()]), having(&cluster.groups));
+            Port { name, nodes: placement.nodes(site).collect(), partners, groups }
+        };
+        let ports: Vec<_> = placement.sites().map(port).collect();
+        let load = |port: &Port| cluster.sites.iter().find(|site| site.name == port.name).map_or(0.0, |site| site.load);
+        let loads = WeightedIndex::new(ports.iter().map(load)).expect("some port has load");
+        Self { arguments, ports, loads, random: ChaCha8Rng::seed_from_u64(arguments.seed) }
+    }
+
+    fn load(&self, simulation: &mut Simulation) -> Result<(), Violation> {
+        for port in &self.ports {
+            let places = ["berth_plans", "sailings"].map(|table| place(simulation, table, &port.name));
+            let rows = places.into_iter().flat_map(|place| (0..=u8::MAX).map(move |key| Op::put(place, key)));
+            simulation.write(port.nodes[0], rows.collect())?;
+        }
+        simulation.run_for(Duration::from_secs(1))
+    }
+
+    fn send_for(&mut self, simulation: &mut Simulation, seconds: u32) -> Result<Vec<Sent>, Violation> {
+        let (end, mut sent) = (simulation.now() + Duration::from_secs(seconds.into()), Vec::new());
+        let mean_gap = Duration::from_secs(1) / self.arguments.rate;
+        while simulation.now() < end {
+            let (node, kind, ops) = self.draw(simulation);
+            sent.push(Sent { id: simulation.submit(node, ops)?, kind, at: simulation.now() });
+            simulation.run_for(mean_gap.mul_f64(-(1.0 - self.random.random::<f64>()).ln()))?;
+        }
+        Ok(sent)
+    }
+
+    /// The reads and writes of one of the freight schema's functions. One in eight wants the first voyage, as there.
+    fn draw(&mut self, simulation: &Simulation) -> (NodeId, &'static str, Vec<Op>) {
+        let (random, arguments) = (&mut self.random, self.arguments);
+        let Port { name: here, nodes, partners, groups } = &self.ports[random.sample(&self.loads)];
+        let (node, voyage) = (nodes[random.random_range(0..nodes.len())], (256_f64.powf(random.random()) - 1.0) as u8);
+        let calls: Vec<&str> =
+            partners.iter().cycle().skip(random.random_range(0..partners.len())).take(3).map(|it| &it[..]).collect();
+        let place = |table, owner| place(simulation, table, owner);
+        let replan = [
+            Op::Get(place("berth_plans", calls[0]), voyage),
+            Op::Add { place: place("berth_plans", here), key: voyage, amount: 0 },
+        ];
+        let amount =
+            if random.random_bool(arguments.selling_out) { 0.5_f64.total_cmp(&random.random()) as i8 * 8 } else { 0 };
+        let mut ops = vec![Op::Add { place: place("sailings", here), key: voyage, amount }];
+        ops.extend(["slots", "bookings"].map(|table| Op::put(place(table, here), random.random())));
+        let kind = match random.random_range(0..if groups.is_empty() { 52 } else { 55 }) {
+            0..28 => {
+                ops.extend(calls.iter().chain([&&here[..]]).map(|call| Op::Get(place("berth_plans", call), voyage)));
+                ops.push(Op::Summarize {
+                    place: place("sailings", calls[0]),
+                    key: Some(voyage),
+                    summary: counter_up_to(1),
+                });
+                let room = |call: &&'_ str| Op::Get(self::place(simulation, "sailings", call), voyage);
+                let (kind, more): (_, Vec<_>) = match random.random::<f64>() {
+                    it if it < arguments.exact => ("exact", calls[..1].iter().map(room).collect()),
+                    it if it < arguments.exact + arguments.wide => ("wide", calls.iter().map(room).collect()),
+                    it if it < arguments.exact + arguments.wide + arguments.spanning => ("span", replan.into()),
+                    _ => ("book", Vec::new()),
+                };
+                ops.extend(more);
+                kind
+            }
+            28..48 => "cancel",
+            48..52 => return (node, "replan", replan.into()),
+            _ => {
+                let (group, kind) = (&groups[random.random_range(0..groups.len())], voyage % 4);
+                return (
+                    node,
+                    "lease",
+                    vec![Op::put(place("pools", group), kind), Op::put(place("leases", here), kind)],
+                );
+            }
+        };
+        (node, kind, ops)
+    }
+}
+
+/// The tables that are copied nowhere share a layout, so each needs a serial of its own.
+fn place(simulation: &Simulation, table: &str, owner: &str) -> Place {
+    let serial = ["slots", "pools", "leases"].iter().position(|&it| it == table).map_or(1, |place| 2 + place as u32);
+    let table = TableId { layout: simulation.placement().layout(table), serial };
+    Place::Fixed(Fragment { table, owner: simulation.placement().owner_named(owner).expect("there is such an owner") })
+}
