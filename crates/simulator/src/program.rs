@@ -94,6 +94,8 @@ pub enum Op {
     /// Takes this long without spending any budget, as a built-in with a wrong cost would. Only a background job notices: a
     /// script that wants a leader held up must pause it.
     Stall(Duration),
+    /// The same, but only if the row exists.
+    StallIfFound(Place, u8, Duration),
     /// Ends the program without a commit.
     Fail,
 }
@@ -280,6 +282,12 @@ impl Run<'_> {
             Op::Stall(span) => {
                 STALLED.set(STALLED.get() + span);
                 Ok(())
+            }
+            Op::StallIfFound(place, key, span) => {
+                self.at(place, |run, fragment| match run.get(fragment.key(&[key]))? {
+                    Some(_) => run.step(&Op::Stall(span)),
+                    None => Ok(()),
+                })
             }
             Op::Fail => Ok(()),
         }

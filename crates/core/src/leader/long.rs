@@ -5,6 +5,9 @@
 //! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
 //! finish in that time does not get the site, since it would hold up every other write only to fail.
 //!
+//! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
+//! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
+//!
 //! A large result must be staged before it commits (see [`super::pacing`]). An optimistic run goes on being checked
 //! meanwhile. One that had the site to itself keeps the site.
 
@@ -38,6 +41,8 @@ pub(super) struct LongRuns {
     alone: Option<TransactionId>,
     /// When one may next have it. The others get four fifths of the time at least.
     alone_from: Moment,
+    /// When the latest one was given it.
+    alone_since: Moment,
     /// The oldest version in its copy of the overlay.
     alone_oldest: Position,
     /// Its run, if that has ended and is being staged.
@@ -52,6 +57,8 @@ struct Long {
     is_cancelled: Arc<AtomicBool>,
     /// Whether a run of it has been turned away for lack of memory.
     is_crowded_out: bool,
+    /// While it runs: when to stop waiting for the result.
+    abandon_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -86,6 +93,7 @@ impl LongRuns {
             running: 0,
             alone: None,
             alone_from: Moment(0),
+            alone_since: Moment(0),
             alone_oldest: Position::MAX,
             alone_staging: None,
         }
@@ -115,6 +123,19 @@ impl LongRuns {
             if self.alone.take_if(|alone| *alone == id).is_some() {
                 self.alone_staging = None;
             }
+        }
+    }
+
+    /// The transactions whose runs are no longer worth waiting for.
+    pub fn overdue(&self, now: Moment) -> Vec<TransactionId> {
+        let is_overdue = |long: &Long| long.abandon_at.is_some_and(|at| now >= at);
+        self.transactions.iter().filter(|(_, long)| is_overdue(long)).map(|(&id, _)| id).collect()
+    }
+
+    /// Counts the time for which a run has had the site so far, in case it is cancelled or abandoned and never finishes.
+    pub fn note_time(&mut self, now: Moment) {
+        if self.has_site() && self.alone_staging.is_none() {
+            self.alone_from = now + 4 * now.since(self.alone_since);
         }
     }
 
@@ -166,7 +187,7 @@ impl LongRuns {
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
-            (self.alone, self.alone_oldest) = (Some(id), ahead.overlay.oldest());
+            (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, ahead.overlay.oldest());
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
             let (keys, large_updates) = (ahead.overlay.keys().cloned().collect(), ahead.overlay.large_updates.clone());
@@ -174,6 +195,7 @@ impl LongRuns {
             client_deadline.unwrap_or(now + tuning.aside_time_max)
         };
         self.running += 1;
+        long.abandon_at = Some(deadline + tuning.exclusive_time_max / 2);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,
             program: transaction.program.clone(),
@@ -200,6 +222,7 @@ impl LongRuns {
         self.running -= 1;
         self.follow_writes(ahead);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
+        long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
         let is_crowded_out_again = is_crowded_out && long.is_crowded_out;
         if !transaction.has_timeout && !is_crowded_out_again {

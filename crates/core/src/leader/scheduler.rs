@@ -713,6 +713,11 @@ impl Scheduler {
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
         self.transactions.waiting.wake(Blocker::Room);
         self.refuse_where(env, |_, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it)));
+        self.execution.long.note_time(env.now);
+        for id in self.execution.long.overdue(env.now) {
+            let taken = self.transactions.take(id).expect("a long run is forgotten with its transaction");
+            self.carry_out(env, taken, Decision::End(Outcome::Refused(Refusal::TimedOut)));
+        }
         let (outlook, open) = (env.outlook(), &self.transactions);
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.

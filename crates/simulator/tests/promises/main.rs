@@ -10,6 +10,7 @@ mod disks;
 mod hot_rows;
 mod large_updates;
 mod leaders_links;
+mod long_runs;
 mod reseeds;
 mod resending;
 mod restarts;
