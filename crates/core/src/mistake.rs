@@ -81,6 +81,8 @@ pub enum Mistake {
     ReseedDropsAnnouncedFences,
     /// An early write is answered before the site's present has passed it.
     AnswerBeforePresent,
+    /// A reseed starts again whenever the stream is trimmed past the point at which it began.
+    ReseedNeedsItsBase,
     /// A reseed leaves out what its writer commits while it runs.
     ReseedSkipsStream,
     /// A reseed whose step ends between two versions of a row goes on with the next row.

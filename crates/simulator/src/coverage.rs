@@ -29,7 +29,7 @@ paths! {
     OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,
     ReadMetDamage, WriteMetDamage, StoreSetAside, EverythingSetAside, SetAsideDeleted, DamagedLogTrimmed, TornLogCaughtUp,
     ForeignDiskCaughtUp, MajorityOfDisksAtFault, MajorityHealedUnaided, OperatorMendedDisks,
-    RestartedBesideDeadNode, MemberDeclaredLost, RollbackFoundOut, SiteEmptied,
+    RestartedBesideDeadNode, MemberDeclaredLost, RollbackFoundOut, SiteEmptied, CaughtUpWhileWriting,
     WriteHung, WriteRefused, WriteFailed, OutcomesReleased,
     SnapshotFromFollower, SnapshotDiscarded, SnapshotHung, SnapshotDamaged, SnapshotBehindLog,
     ComparedUnderFaults, MemberOutvoted, CopyKept,

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId};
-use tidemark_core::Outcome;
+use tidemark_base::{Mode, NodeId, SiteId};
+use tidemark_core::{Freshness, Outcome};
 
 use crate::check::{Violation, ensure};
 use crate::coverage::Path;
@@ -21,9 +21,10 @@ impl Simulation {
         let site = self.dice.pick(&self.nodes()).site;
         let mut members: Vec<_> = self.placement().nodes(site).collect();
         self.dice.shuffle(&mut members);
-        match (self.dice.below(3), &members[..]) {
+        match (self.dice.below(4), &members[..]) {
             (0, &[dead, restarted, _]) => self.restart_beside_dead_node(dead, restarted),
             (1, _) => self.lose_one_and_damage_the_rest(&members),
+            (2, _) => self.reseed_while_writing(members[0]),
             _ => self.empty_site(site),
         }
     }
@@ -89,6 +90,35 @@ impl Simulation {
         remaining.iter().try_for_each(|&node| self.inject(Fault::Start(node, Return::Intact)))?;
         self.coverage.reach(if is_declared { Path::MemberDeclaredLost } else { Path::RollbackFoundOut });
         self.expect_to_wait(site)
+    }
+
+    /// A holder that has missed many rows must catch up although their writer never pauses.
+    fn reseed_while_writing(&mut self, writer: NodeId) -> Result<(), Violation> {
+        let lazy_holder = |fragment| {
+            let holding = self.placement().holding(writer.site, fragment)?;
+            let &site =
+                holding.audience.first().filter(|_| holding.mode == Mode::Own && holding.eager_peers.is_empty())?;
+            Some((Place::Fixed(fragment), NodeId { site, member: 0 }))
+        };
+        let held = &self.workload.holdings[writer.site.index()];
+        let Some((place, holder)) = held.iter().find_map(|&(fragment, _)| lazy_holder(fragment)) else { return Ok(()) };
+        let [from, to] = [writer, holder].map(|node| self.placement().nodes(node.site).collect::<Vec<_>>());
+        self.inject(Fault::Cut(from, to))?;
+        let mut last_missed = None;
+        for key in 0..=250 {
+            if let Outcome::Finished(finished) = self.write(writer, vec![Op::Put { place, key, padding: 100 }])? {
+                last_missed = Some(finished.position);
+            }
+        }
+        self.network.heal();
+        let (freshness, deadline) = (Freshness { max_lag: None, after: last_missed }, self.now + PATIENCE);
+        while self.read(holder, vec![Op::scan_all(place)], freshness).is_err() {
+            ensure!(self.now < deadline, Progress, "{} never catches up while its writer writes", self.name(holder));
+            self.write(writer, vec![Op::Put { place, key: 0, padding: 100 }])?;
+            self.run_for(Duration::from_millis(50))?;
+        }
+        self.coverage.reach(Path::CaughtUpWhileWriting);
+        Ok(())
     }
 
     /// A site loses every disk while another holds copies of its rows. The whole cluster may restart at the same time.

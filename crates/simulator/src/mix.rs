@@ -91,6 +91,13 @@ impl Mix {
         Self { has_sql: true, habits: Habits::default(), tuning, ..self }
     }
 
+    /// Whether snapshots are often held up here, while some members keep more log than others.
+    pub fn favours_late_snapshots(&self) -> bool {
+        self.faults.kinds.contains(&Kind::LateSnapshot)
+            && self.faults.long_logs > 0.0
+            && self.tuning.log_bytes_max <= 1000
+    }
+
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(seed);
         let others = [Theme::Anything, Theme::Anything, Theme::HotRows, Theme::Lanes, Theme::Outages, Theme::Restarts];

@@ -126,7 +126,9 @@ mod disks {
 
     #[test]
     fn going_on_from_before_a_late_snapshot_is_caught() {
-        check_among_disk_seeds(Mistake::InstallLateSnapshot, &[Serializability, Versions, Feed, Durability]);
+        // The original defect showed as a wrong row or as a panic, and a comparison of copies now shows it too.
+        let concerns = [Serializability, Versions, Feed, Durability, Concern::Comparison, Concern::Stopped];
+        check_where(Mix::favours_late_snapshots, Mistake::InstallLateSnapshot, &concerns);
     }
 
     #[test]
@@ -160,6 +162,12 @@ mod disks {
     }
 
     #[test]
+    fn a_reseed_that_never_ends_is_caught() {
+        let is_slow = |mix: &Mix| mix.tuning.stream_bytes_max <= 5000 && mix.tuning.in_flight_bytes_max <= 4000;
+        check_where(is_slow, Mistake::ReseedNeedsItsBase, &[Progress]);
+    }
+
+    #[test]
     fn deleting_damaged_data_too_soon_is_caught() {
         check_among_disk_seeds(Mistake::DeleteSetAsideEarly, &[Durability]);
     }
@@ -181,7 +189,7 @@ mod disks {
 
     #[test]
     fn filling_disks_with_log_for_a_hung_member_is_caught() {
-        check_among_disk_seeds(Mistake::KeepLogRegardlessOfRoom, &[Availability]);
+        check_where(|mix| mix.disk_bytes.is_some(), Mistake::KeepLogRegardlessOfRoom, &[Availability]);
     }
 
     #[test]
@@ -195,7 +203,12 @@ mod disks {
     }
 
     fn check_among_disk_seeds(mistake: Mistake, concerns: &[Concern]) {
-        check_among((0..).filter(|&seed| Mix::is_about_disks(seed)), mistake, concerns);
+        check_where(|_| true, mistake, concerns);
+    }
+
+    /// To save time, skips the seeds whose mix could hardly show the mistake.
+    fn check_where(is_suited: impl Fn(&Mix) -> bool, mistake: Mistake, concerns: &[Concern]) {
+        check_among((0..).filter(|&seed| Mix::is_about_disks(seed) && is_suited(&Mix::draw(seed))), mistake, concerns);
     }
 }
 

@@ -99,6 +99,10 @@ impl Reseed {
         let cut = state.outbox.holders.get(&self.holder).and_then(|holder| holder.cut_short);
         // The holder was away, or too slow, for so long that the stream has been trimmed past the reseed as well.
         self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.followed < cut.through));
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReseedNeedsItsBase.is_planted() {
+            self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.progress.base < cut.through));
+        }
         let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(around.now, self.holder));
         let Some(leader) = leader.filter(|_| around.replica.stored >= self.barrier) else { return Ok(false) };
         let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
