@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 **Faults, and the evidence**
 
 - [Damaged disks and snapshots](damaged-disks.md)
+- [One driver, and a disk that misbehaves](one-driver.md)
 - [Checking files, and disk quotas](checking-files.md)
 - [Comparing copies](comparing-copies.md)
 - [Ten minutes without a port, and a power cut](long-outages.md)

@@ -1,5 +1,7 @@
 # Damaged disks and snapshots
 
+This is the first design. What a node does about damage [has since changed](one-driver.md): it no longer waits to be spared, and keeps every damaged folder.
+
 **The problem.** A node that found corruption emptied its folder. One bug that made all three nodes of a site do so would
 have lost the site. This came from reading the code, not from a run.
 

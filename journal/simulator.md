@@ -119,4 +119,4 @@ so the window there is far narrower, but it was open.
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but
-no batch lands in the middle of a statement. Disks lose and revert, but do not rot. Work is free, so it says nothing of speed.
+no batch lands in the middle of a statement. Disks [now rot, hang and fill too](one-driver.md). Work is free, so it says nothing of speed.
