@@ -103,8 +103,6 @@ so the nemesis now strikes at those moments. The late snapshot is still caught b
 weak evidence, since the simulator plays both the cache and the check; that one, and the quota that RocksDB takes for fatal, are
 [tested on real files](checking-files.md).
 
-SWEEP
-
 ## Left open
 
 - A store that is slow, but finishes a write every second, keeps its node in the lead.

@@ -198,7 +198,7 @@ impl Simulation {
 
     /// `node` has just voted, caught up, swapped its store or the like. Chance alone seldom strikes at such moments.
     pub(crate) fn tempt_fate(&mut self, node: NodeId) {
-        if self.is_healed || self.now < self.mix.faults.calm || !self.dice.chance(self.mix.faults.spite) {
+        if self.is_calm() || !self.dice.chance(self.mix.faults.spite) {
             return;
         }
         let victim = self.leader(node.site).filter(|_| self.dice.chance(0.3)).unwrap_or(node);
@@ -296,7 +296,7 @@ impl Simulation {
 
     /// `source` has just been asked for a snapshot. Its disk may hang, or it may lose its lead while the transfer waits.
     pub(crate) fn tempt_fate_of_source(&mut self, source: NodeId) {
-        if self.is_healed || !self.mix.faults.kinds.contains(&Kind::LateSnapshot) {
+        if self.is_calm() || !self.mix.faults.kinds.contains(&Kind::LateSnapshot) {
             return;
         }
         let length = self.dice.millis(700..=2000);
@@ -309,7 +309,7 @@ impl Simulation {
 
     /// `node` has just written to a disk that was emptied, and may have only part of the log.
     pub(crate) fn tempt_fate_while_filling(&mut self, node: NodeId) {
-        if !self.is_healed
+        if !self.is_calm()
             && self.mix.faults.kinds.contains(&Kind::HalfFilled)
             && let Some(leader) = self.leader(node.site)
             && self.dice.chance(0.3)
@@ -317,6 +317,10 @@ impl Simulation {
             self.schedule(Duration::ZERO, Event::Fault(Fault::Damage(leader, Harm::LogEntry)));
             self.restart(leader, Duration::ZERO, Duration::ZERO, Return::Intact);
         }
+    }
+
+    fn is_calm(&self) -> bool {
+        self.is_healed || self.now < self.mix.faults.calm
     }
 
     fn draw_length(&mut self) -> Duration {

@@ -129,7 +129,9 @@ impl Simulation {
             // Making the schema needs every site, so the faults and the loss of packets begin only after that.
             let weather = std::mem::take(&mut simulation.network.weather);
             simulation.schedule(WATCH_INTERVAL, Event::Watch);
+            let calm = std::mem::replace(&mut simulation.mix.faults.calm, Duration::MAX);
             simulation.start_sql()?;
+            simulation.mix.faults.calm = calm;
             simulation.network.weather = weather;
             simulation.schedule(simulation.mix.faults.calm, Event::DrawFault);
         } else {
