@@ -3,7 +3,7 @@
 **The problem.** A node limited work by counting rows and steps, and counted most of it after it was done. Outside scripts
 showed what that costs at 6632af8:
 
-- One call of `format()`, in a statement of 120 bytes, computed for hours on the thread that owns the node. The gateway then
+- One call of `format()`, in a statement of 120 bytes, computed for as long as anyone waited on the thread that owns the node. The gateway then
   sent the statement to the next leader, and the site lost its majority.
 - A scan took 512 rows at once, whatever their size. An `UPDATE` of one row in a table of 2 MB rows read a gigabyte on that
   thread, and deposed leader after leader. `SELECT count(*)` took a node with a budget of 512 MiB to several times that.
@@ -73,7 +73,8 @@ reserves memory as its plan grows. Two quadratic paths were closed too: 30,000 a
 ## Memory
 
 The core and the sessions each had a pool of their own design. Both are now `base::MemoryPool`, and each exists twice: once for
-reads and once for writes. A role that may not write never draws on the second, and has its own background threads as well. On the
+reads and once for writes. A role that may not write never draws on the second, has its own background threads, and cannot
+take the last eighth of the connections. On the
 client threads, which all share, a reader that has computed for half a millisecond waits in a queue that releases two at a time.
 
 ## A request that silenced a leader
@@ -93,13 +94,39 @@ rows passes it. A request that crashes the process would crash the node that tri
 
 ## The hostile test
 
-`crates/tidemark/tests/hostile` attacks a site of three nodes, beside a small write on each.
+`crates/tidemark/tests/hostile` attacks a site of three nodes of 1,536 MiB, whose table of large rows is larger than its cache. A
+stranger pesters every port. A reader and a writer send about 50 kinds of statement, and endless calls of every built-in and cast
+in the registry. Beside them a client on each node writes a row every 5 ms. Each of those writes must commit, with no election and no
+node over its budget. Large updates need no excuse, now that they travel in pieces.
+
+Its first runs, made after the fixes above, still found two faults:
+
+- A reader's unread answers filled the sessions' one pool, and a write of 40 KB then lost its connection with `53200`. That is why
+  the sessions' pool is split too.
+- **A query string of several statements is parsed once before any of them runs**, to report syntax errors first, and nothing
+  metered that. A reader's 8 MB of text took a node to 5.2 GB, long after its timeout had ended the statement. We first blamed the
+  estimate above, which was indeed too low, but mending it changed nothing. The node now stays at 0.6 GB.
+
+The long form found a third. A writer with a timeout of 3 s got its answer after 7.6, because the leader waited for a call that had
+been paid for. Had that run been given the site to itself, every other write would have waited too. The leader now abandons a run
+that is half a second overdue. Otherwise the long form passed: 139 attacks or batches in 6 minutes, with three rounds of built-ins.
+The most memory was 1,023 MiB. The slowest small write took 594 ms, beside an update with an answer of 30 MB.
+
+With four fixes undone in one build, it caught these:
+
+| undone | attack | what it reported |
+| --- | --- | --- |
+| Pages bounded in bytes | four scans by a writer | An election each time, and up to 1,953 MiB. |
+| The meter's allowance | `format()`'s width, by a writer | Nothing came back, and we stopped the test after 100 s. |
+| Bounded errors, and separate pools for sessions | unread errors | A small write got `53200`. |
 
 ## Left as it is
 
 - A writer's single statement may take 1,400 MiB to compile, on any budget. That is what 100,000 rows of ten literals need, and
-  users are promised those. Parsing `VALUES` a row at a time would remove it.
+  users are promised those. We measured 886 MiB for them. Parsing `VALUES` a row at a time would remove it. The hostile
+  test sends no statement of that size, and would report one.
 - Clients whose roles may write share their pools. A hostile one can make the others' messages of over 16 KiB fail with `53200`, and
   their long transactions wait. It cannot affect a smaller transaction.
+- Readers and writers share the caches of rows and of plans, so a reader can make writes slower, though not fail.
 - A sort, a parse or one call cannot be interrupted once it is paid for, so a cancelled statement may keep its background thread for
   some seconds.

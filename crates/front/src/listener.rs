@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_base::Workload;
 use tidemark_session::{Location, Login};
 use tidemark_value::{SqlError, sqlstate};
 use tokio::net::{TcpListener, TcpStream};
@@ -153,7 +154,10 @@ async fn log_in(front: &Front, socket: &mut Socket, origin: Origin) -> Result<(L
     proof?;
     front.accounts.note_proved(&user, origin);
     let settings = Settings::at_startup(&parameters)?;
-    let registration = front.registry.register(front.limits.connections_max).ok_or_else(|| refuse_as_full(front))?;
+    // Readers cannot take the last eighth of the connections, so a writer can always log in.
+    let kept_for_writers = if workload == Workload::Read { front.limits.connections_max / 8 } else { 0 };
+    let connections_max = front.limits.connections_max - kept_for_writers;
+    let registration = front.registry.register(connections_max).ok_or_else(|| refuse_as_full(front))?;
     front.tally.count_login(LoginOutcome::Accepted);
     Ok((
         Login {
