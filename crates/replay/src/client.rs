@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
-use crate::cluster::{Cluster, Node, RECOVERY_TIME_MAX};
+use crate::cluster::{Cluster, Node, RECOVERY_TIME_MAX, User};
 use crate::history::{Attempt, Outcome, Record};
 use crate::script::{Action, Position, Request, Statement};
 use crate::wire::{Connection, Reply, Response};
@@ -21,6 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Client<'a> {
     pub workload: Workload<'a>,
     pub records: Vec<Record>,
+    pub user: User,
     cluster: &'a Cluster,
     /// The highest position that any client has been told.
     latest: &'a Mutex<Position>,
@@ -53,7 +54,16 @@ impl<'a> Client<'a> {
         workload: Workload<'a>,
         latest: &'a Mutex<Position>,
     ) -> Self {
-        Self { workload, records: Vec::new(), cluster, latest, nodes, session: None, silence_max: SILENCE_MAX }
+        Self {
+            workload,
+            records: Vec::new(),
+            user: User::Administrator,
+            cluster,
+            latest,
+            nodes,
+            session: None,
+            silence_max: SILENCE_MAX,
+        }
     }
 
     pub fn send_random(&mut self) {
@@ -124,7 +134,7 @@ impl<'a> Client<'a> {
         if twist == Twist::UnderAt {
             settings += &format!("SET tidemark.at = '{}';", self.latest.lock());
         }
-        if request.has_id {
+        if request.has_id && !request.statements().any(|statement| statement.kind == "id-in-request") {
             settings += &format!("SET tidemark.request_id = 'r{id}';");
         }
         if !settings.is_empty() {
@@ -169,14 +179,15 @@ impl<'a> Client<'a> {
             Some(error) => Outcome::Refused(error),
             None if request.statements().any(|statement| statement.text == "ROLLBACK") => Outcome::Abandoned,
             None => {
-                let position = session.connection.rows("SHOW tidemark.position").ok();
-                let position = position.and_then(|mut rows| rows.pop()?.pop()?);
+                let shown = session.connection.rows("SHOW tidemark.position; SHOW tidemark.waited_for");
+                let mut shown = shown.into_iter().flatten().flatten().flatten();
+                let (position, was_local) = (shown.next(), shown.next().is_some_and(|sites| sites.is_empty()));
                 is_usable &= position.is_some();
                 self.remember(request, &response.replies, position.as_ref());
-                Outcome::Committed { position, replies: std::mem::take(&mut response.replies) }
+                Outcome::Committed { position, was_local, replies: std::mem::take(&mut response.replies) }
             }
         };
-        if has_settings || request.statements().any(|statement| statement.text.starts_with("SET")) {
+        if has_settings || request.has_id || request.statements().any(|statement| statement.text.starts_with("SET")) {
             is_usable = is_usable && session.connection.rows("RESET ALL").is_ok();
         }
         self.session = is_usable.then_some(session);
@@ -205,7 +216,8 @@ impl<'a> Client<'a> {
 
     fn connect(&mut self) -> Option<Session> {
         let node = self.workload.dice.pick(&self.nodes).expect("a site has a node");
-        let connection = self.cluster.connect(node, self.silence_max).inspect_err(|_| sleep(RETRY_PAUSE)).ok()?;
+        let connection =
+            self.cluster.connect(node, self.user, self.silence_max).inspect_err(|_| sleep(RETRY_PAUSE)).ok()?;
         Some(Session { connection, node: node.name.clone(), number: self.workload.dice.fresh_numbers(1) })
     }
 }

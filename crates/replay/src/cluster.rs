@@ -15,12 +15,22 @@ use crate::wire::Connection;
 /// Long enough to tell a cluster that is stuck from a machine that is busy.
 pub const RECOVERY_TIME_MAX: Duration = Duration::from_secs(60);
 
+/// Whom a client logs in as. Only for a role in the catalog does each transaction also check its rights.
+#[derive(Clone, Copy)]
+pub enum User {
+    Administrator,
+    Writer,
+}
+
+const WRITER: &str = "desk";
+
 pub struct Cluster {
     pub topology: Topology,
     pub nodes: Vec<Node>,
     program: PathBuf,
     folder: TempDir,
     started: Instant,
+    writer_password: String,
 }
 
 pub struct Node {
@@ -34,9 +44,12 @@ impl Cluster {
     pub fn start(program: &Path, cluster_file: &str, schema: &str, memory_mib: u64) -> Result<Self> {
         let folder = tempfile::Builder::new().prefix("tidemark-replay-").tempdir()?;
         std::fs::write(folder.path().join("cluster.toml"), cluster_file)?;
-        std::fs::write(folder.path().join("schema.sql"), schema)?;
+        let writer_password = format!("{:032x}", rand::random::<u128>());
+        let role = format!("CREATE ROLE {WRITER} LOGIN PASSWORD '{writer_password}' IN ROLE tidemark_writer;\n");
+        std::fs::write(folder.path().join("schema.sql"), role + schema)?;
         let (topology, program) = (Topology::parse(cluster_file)?, std::path::absolute(program)?);
-        let mut cluster = Self { topology, nodes: Vec::new(), program, folder, started: Instant::now() };
+        let mut cluster =
+            Self { topology, nodes: Vec::new(), program, folder, started: Instant::now(), writer_password };
         let process = std::process::id();
         cluster.run(&format!(
             "up cluster.toml --schema schema.sql --memory {memory_mib} --detach --stop-with {process}"
@@ -62,8 +75,12 @@ impl Cluster {
         self.nodes.iter().filter(|node| node.site == site).collect()
     }
 
-    pub fn connect(&self, node: &Node, timeout: Duration) -> std::io::Result<Connection> {
-        Connection::open(&node.address, &node.login, Dialect::Tidemark, timeout)
+    pub fn connect(&self, node: &Node, user: User, timeout: Duration) -> std::io::Result<Connection> {
+        let login = match user {
+            User::Administrator => node.login.clone(),
+            User::Writer => Login { user: WRITER.into(), password: self.writer_password.clone(), ..node.login.clone() },
+        };
+        Connection::open(&node.address, &login, Dialect::Tidemark, timeout)
     }
 
     /// Runs `tidemark WORDS` on this cluster.

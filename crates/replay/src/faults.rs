@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, User};
 use crate::wire::Connection;
 
 const CALM: Duration = Duration::from_millis(1500);
@@ -110,7 +110,7 @@ fn hold_memory(cluster: &Cluster, node: &Node) -> Vec<Connection> {
     for bytes in [16 << 20, 2 << 20, 256 << 10, 32 << 10] {
         let text = format!("BEGIN; SELECT 1 /*{}*/", "x".repeat(bytes));
         while held_bytes + bytes <= HELD_BYTES_MAX
-            && let Ok(mut connection) = cluster.connect(node, Duration::from_secs(4))
+            && let Ok(mut connection) = cluster.connect(node, User::Writer, Duration::from_secs(4))
             && connection.rows(&text).is_ok()
         {
             held_bytes += bytes;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Node, RECOVERY_TIME_MAX};
+use crate::cluster::{Cluster, Node, RECOVERY_TIME_MAX, User};
 use crate::layout::{Holdings, TABLES};
 use crate::script::Position;
 use crate::wire::Reply;
@@ -55,7 +55,7 @@ pub fn collect(cluster: &Cluster, position: &Position) -> Result<Feeds> {
 
 /// `None` if the first changes are gone, as they may be from a copy that has been reseeded.
 fn read(cluster: &Cluster, node: &Node, table: &str, owner: &str, position: &Position) -> Result<Option<Vec<Change>>> {
-    let (mut connection, began) = (cluster.connect(node, RECOVERY_TIME_MAX)?, Instant::now());
+    let (mut connection, began) = (cluster.connect(node, User::Administrator, RECOVERY_TIME_MAX)?, Instant::now());
     connection.rows(&format!("SET tidemark.after = '{position}'"))?;
     let mut feed: Vec<Change> = Vec::new();
     loop {

@@ -29,6 +29,7 @@ pub enum Outcome {
     /// It has no position if the connection was lost before the client could ask.
     Committed {
         position: Option<Position>,
+        was_local: bool,
         replies: Vec<Reply>,
     },
     /// `55T05`: an earlier attempt committed.

@@ -33,7 +33,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::client::Client;
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, User};
 use crate::faults::Fault;
 use crate::history::Record;
 use crate::judge::Anomalies;
@@ -149,6 +149,9 @@ impl Run<'_> {
                 let changes_schema = stream <= sites.len() as u64;
                 scope.spawn(move || {
                     let mut client = self.client(self.cluster.nodes_of(site), stream);
+                    if !changes_schema && client.workload.dice.chance(0.5) {
+                        client.user = User::Writer;
+                    }
                     while !is_over.load(Ordering::Relaxed) {
                         if changes_schema { self.change_schema_sometimes(&mut client) } else { client.send_random() }
                     }

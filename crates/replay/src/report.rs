@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::history::{Outcome, Record};
+use crate::history::{Attempt, Outcome, Record};
 use crate::judge::{Anomalies, Commit};
 
 pub fn print_coverage(records: &[Record], commits: &[Commit]) {
@@ -11,6 +11,13 @@ pub fn print_coverage(records: &[Record], commits: &[Commit]) {
     print_counts("replayed, by style", commits.iter().map(|commit| commit.record.request.style));
     let kinds = |commit: &Commit| BTreeSet::from_iter(commit.record.request.statements().map(|one| one.kind));
     print_counts("replayed, by kind", commits.iter().flat_map(kinds).filter(|kind| !kind.is_empty()));
+    let is_booking = |commit: &&Commit| commit.record.request.statements().map(|one| one.kind).eq(["book"]);
+    let bookings = commits.iter().filter(is_booking).filter_map(|commit| commit.record.attempts.first());
+    let wait = |attempt: &Attempt| match attempt.outcome {
+        Outcome::Committed { was_local, .. } => Some(if was_local { "local" } else { "waited for another site" }),
+        _ => None,
+    };
+    print_counts("bookings sent alone", bookings.filter_map(wait));
     let is_unheard = |commit: &&Commit| commit.record.attempts.iter().all(|one| one.outcome.position().is_none());
     let is_repeat = |commit: &&Commit| {
         let earlier = commit.record.attempts.iter().rev().skip(1);

@@ -38,7 +38,7 @@ fn record(number: i64, effect: Effect, text: &str, outcome: Outcome) -> Record {
 }
 
 fn committed(position: &str, replies: Vec<Reply>) -> Outcome {
-    Outcome::Committed { position: Some(position.into()), replies }
+    Outcome::Committed { position: Some(position.into()), was_local: true, replies }
 }
 
 fn counted(position: &str, count: &str) -> Outcome {

@@ -136,10 +136,19 @@ impl Workload<'_> {
         if always_stamps {
             statements.push(statements::stamp(&mut self.dice));
         }
+        let has_id = self.dice.chance(0.3);
+        // Otherwise the client sets the id in an exchange of its own.
+        if has_id && self.dice.chance(0.4) {
+            let (id, text) = (format!("r{}", self.dice.request), "SELECT set_config('tidemark.request_id', $1, false)");
+            let statement = match self.dice.chance(0.5) {
+                true => set("request_id", &id),
+                false => Statement::new(Effect::Reads, text, [id.into()]),
+            };
+            statements.insert(0, Statement { kind: "id-in-request", ..statement });
+        }
         let is_read_only = effect == Some(Effect::Reads) && self.dice.chance(0.5);
         let begin = Statement::plain(if is_read_only { "BEGIN READ ONLY" } else { "BEGIN" });
         let (style, exchanges) = self.choose_style(statements, begin, bound == Bound::None);
-        let has_id = self.dice.chance(0.3);
         Request { has_id, always_stamps, bound, ..self.request(style, exchanges) }
     }
 
@@ -154,8 +163,9 @@ impl Workload<'_> {
         let is_mostly_one_piece = self.mix == Mix::Bookings && self.dice.chance(0.8);
         let style = self.dice.between(0, if is_mostly_one_piece { 4 } else { 11 });
         let may_add_portal = may_add_portal && !begin.text.ends_with("ONLY");
-        // PostgreSQL does not change a table that an open portal uses.
-        let may_add_portal = may_add_portal && statements.iter().all(|statement| statement.kind != "ddl");
+        // PostgreSQL does not change a table that an open portal uses, and an id must come before the first query.
+        let may_add_portal =
+            may_add_portal && statements.iter().all(|one| !["ddl", "id-in-request"].contains(&one.kind));
         match style {
             10 if may_add_portal && self.uses("portal", 1.0) => ("portal", self.beside_portal(statements)),
             7..=10 => ("block", in_block(statements).into_iter().map(|one| self.alone(one)).collect()),
