@@ -49,6 +49,9 @@ parameters of a Bind.
 `cargo run -p tidemark-value --example costs` times every built-in and cast on hostile values, against what it is charged. The
 worst is `exp(999)`, at 7 times its charge, and it takes 0.16 ms. No other reached 3 times.
 
+The meter is not free. In `booking_cost`, the best of three runs went from 4.47 to 4.69 microseconds for a booking, and from 2.79 to
+2.88 for a quote.
+
 We kept the stopwatch in `executor`, which charges a tenth of real time. It is the only guard against a step that nobody thought of.
 
 ## Parsing
@@ -110,7 +113,8 @@ Its first runs, made after the fixes above, still found two faults:
 The long form found a third. A writer with a timeout of 3 s got its answer after 7.6, because the leader waited for a call that had
 been paid for. Had that run been given the site to itself, every other write would have waited too. The leader now abandons a run
 that is half a second overdue. Otherwise the long form passed: 139 attacks or batches in 6 minutes, with three rounds of built-ins.
-The most memory was 1,023 MiB. The slowest small write took 594 ms, beside an update with an answer of 30 MB.
+The most memory was 1,023 MiB. The slowest small write took 594 ms, beside an update with an answer of 30 MB. That run
+still excused refusals during the three large updates. The short form has since passed without the excuse, in 90 s.
 
 With four fixes undone in one build, it caught these:
 
