@@ -35,10 +35,11 @@ mod tests {
     use tidemark_base::{Fragment, Operation, Placement, PlacementSpec, Position, SiteId, Tick};
 
     use super::*;
-    use crate::site::{Event, SiteState, Tidy};
-    use crate::stream::{Item, Lineage, StreamNumber, Update, Write};
+    use crate::site::SiteState;
     use crate::{Batch, EntryId, LogIndex, MemoryStore, Term};
     use tidemark_consensus::Incarnation;
+    use tidemark_wire::event::{Event, Tidy};
+    use tidemark_wire::stream::{Item, Lineage, StreamNumber, Update, Write};
 
     const ADVICE: &str = "the format on disk has changed: see VERSION, and the peer protocol's";
 
@@ -58,7 +59,7 @@ mod tests {
                 lineage: Lineage(8),
                 items: Vec::new(),
                 through: StreamNumber(3),
-                marks: crate::stream::Marks::all(Tick(200)),
+                marks: tidemark_wire::promises::Marks::all(Tick(200)),
             },
             Event::Tidy(Tidy {
                 elapsed: seconds(1),

@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidemark_base::{Direction, Position, Span};
+use tidemark_wire::stream::Version;
 
 use crate::{DiskError, LogIndex, Retention};
 
@@ -58,16 +58,6 @@ impl Remedy {
             DiskError::Corrupt(_) | DiskError::Foreign(_) | DiskError::Failed(_) => Self::Stop,
         }
     }
-}
-
-/// A row as one transaction left it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Version {
-    pub position: Position,
-    /// The hidden column `_version`.
-    pub number: u64,
-    /// `None` marks a deletion.
-    pub value: Option<Bytes>,
 }
 
 /// Is shown keys in order, with what is stored under each, until it breaks.

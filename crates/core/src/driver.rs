@@ -13,14 +13,20 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
+use tidemark_wire::message::Body;
 
 #[cfg(doc)]
 use crate::DiskError;
 use crate::{
     AsideJob, AsideResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, LateTables, Log, LogIndex, LogWrite,
-    LostLog, Message, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
+    LostLog, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
 };
+
+/// A message between two nodes. Drivers only carry it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
 
 /// All that a node starts from.
 pub struct Setup {
@@ -147,4 +153,10 @@ pub struct Apply {
     /// `None` until the node has caught up: it must not answer reads before.
     pub view: Option<Arc<View>>,
     pub outcomes: Vec<(Ticket, Outcome)>,
+}
+
+impl Output {
+    pub(crate) fn send(to: NodeId, body: Body) -> Self {
+        Self::Send { to, message: Message(body) }
+    }
 }

@@ -12,17 +12,19 @@
 //! A probe cannot tell what a long transaction does later on, so one of those goes to a second leader but not to a third.
 
 mod answers;
+mod reach;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Moment, Position, Tick};
+use tidemark_wire::message::{Forwarded, GatewayMessage};
 
 use self::answers::Answers;
+pub(crate) use self::reach::Reach;
 use crate::aside::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
-use crate::message::{Forwarded, GatewayMessage};
 use crate::{AsideJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
@@ -41,21 +43,6 @@ pub(crate) struct Gateway {
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
     sweep_at: Moment,
-}
-
-/// How this node stands with its site.
-#[derive(Clone, Copy)]
-pub(crate) struct Reach {
-    /// The term of a leader that can be reached.
-    pub leader: Option<Term>,
-    /// Counting only members that could help to commit.
-    pub has_majority: bool,
-    /// Then the log may not get here, nor the outcomes in it.
-    pub is_disk_full: bool,
-    /// The store is hung, out of room or damaged, so the published view will not move for a long time.
-    pub is_store_blocked: bool,
-    /// How far the published view has got. No answer may be ahead of it.
-    pub published: Position,
 }
 
 struct Open {

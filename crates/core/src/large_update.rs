@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Position, Span};
+use tidemark_wire::piece::{Block, Piece, RowRef};
+use tidemark_wire::stream::Write;
 
 use crate::Version;
-use crate::piece::{Block, Piece, RowRef};
-use crate::stream::Write;
 
 /// Its rows are numbered from zero, in key order. It shares its buffers with the pieces that it was made of.
 #[derive(Debug)]

@@ -5,7 +5,6 @@
 //! Read-only transactions do not pass through the node at all: they run on a published [`View`].
 
 mod aside;
-mod client;
 mod codec;
 mod compare;
 mod context;
@@ -16,12 +15,10 @@ mod large_update;
 mod leader;
 mod link_survey;
 mod memory;
-mod message;
 #[cfg(debug_assertions)]
 mod mistake;
 mod network_time;
 mod node;
-mod piece;
 mod read;
 mod replica;
 mod retention;
@@ -30,17 +27,13 @@ mod run;
 mod site;
 mod status;
 mod storage;
-mod stream;
-mod traffic;
 mod tuning;
 
 pub use aside::{AsideJob, AsideResult};
-pub use client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
-pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Version, Visit, WriteKind};
-pub use driver::{Apply, Input, Output, Replacement, Setup};
+pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
+pub use driver::{Apply, Input, Message, Output, Replacement, Setup};
 pub use memory::{MemoryLog, MemoryStore};
-pub use message::Message;
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
@@ -53,5 +46,7 @@ pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,
     Term,
 };
-pub use traffic::LateTables;
+pub use tidemark_wire::client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
+pub use tidemark_wire::stream::Version;
+pub use tidemark_wire::traffic::LateTables;
 pub use tuning::Tuning;

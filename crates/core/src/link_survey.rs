@@ -16,12 +16,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidemark_base::{Moment, NodeId, SiteId};
+use tidemark_wire::message::Body;
+use tidemark_wire::survey::{Link, Report, SurveyMessage};
 
 use crate::Output;
 use crate::context::Context;
-use crate::message::Body;
 
 const ROUND: Duration = Duration::from_millis(250);
 /// How long an echo counts for. One or two lost probes change nothing.
@@ -35,37 +35,6 @@ const ROUNDS_TO_WIN_SECOND: u32 = 6;
 /// A leader's own traffic can be what slows its links, and would slow its successor's as well. So a member that has
 /// handed over for slowness does not take over for slowness within this time.
 const SLOWNESS_BACKOFF: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SurveyMessage {
-    /// From the leader to its followers: probe these sites, and report.
-    Round {
-        sites: Vec<SiteId>,
-    },
-    Report(Report),
-    /// To each node of another site.
-    Probe {
-        sent: Moment,
-    },
-    Echo {
-        sent: Moment,
-        is_leader: bool,
-    },
-}
-
-/// How well one member reaches other sites. Those that it does not reach at all are left out.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Report {
-    links: BTreeMap<SiteId, Link>,
-    was_lately_slow: bool,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Link {
-    reaches_leader: bool,
-    /// The least to any of the site's nodes. The connection to its leader may have data queued on it.
-    round_trip: Duration,
-}
 
 pub(crate) struct LinkSurvey {
     context: Arc<Context>,
@@ -109,11 +78,11 @@ impl LinkSurvey {
         match (message, from.site == self.node.site) {
             (SurveyMessage::Round { sites }, true) => {
                 self.probe(now, &sites, outputs);
-                outputs.push(Body::Survey(SurveyMessage::Report(self.report(now))).to(from));
+                outputs.push(Output::send(from, Body::Survey(SurveyMessage::Report(self.report(now)))));
             }
             (SurveyMessage::Report(report), true) => drop(self.reports.insert(from.member, report)),
             (SurveyMessage::Probe { sent }, false) => {
-                outputs.push(Body::Survey(SurveyMessage::Echo { sent, is_leader }).to(from));
+                outputs.push(Output::send(from, Body::Survey(SurveyMessage::Echo { sent, is_leader })));
             }
             (SurveyMessage::Echo { sent, is_leader }, false) if sent <= now => {
                 let echoes = self.echoes.entry(from.site).or_default();
@@ -147,7 +116,7 @@ impl LinkSurvey {
 
         let mut winners = Vec::new();
         for (member, report) in reports.iter().filter(|_| is_consecutive) {
-            let Some(advantage) = report.advantage_over(&self.own, self.node.site) else { continue };
+            let Some(advantage) = advantage_over(report, &self.own, self.node.site) else { continue };
             let streak = streaks.get(member).unwrap_or(&0) + 1;
             let needed = if advantage == Advantage::ReachOfLeaders { ROUNDS_TO_WIN_SECOND } else { ROUNDS_TO_WIN };
             if streak < needed {
@@ -165,7 +134,9 @@ impl LinkSurvey {
         self.own = self.report(now);
         self.probe(now, &sites, outputs);
         let followers = self.context.placement().nodes(self.node.site).filter(|&node| node != self.node);
-        outputs.extend(followers.map(|node| Body::Survey(SurveyMessage::Round { sites: sites.clone() }).to(node)));
+        outputs.extend(
+            followers.map(|node| Output::send(node, Body::Survey(SurveyMessage::Round { sites: sites.clone() }))),
+        );
         winners
     }
 
@@ -173,7 +144,7 @@ impl LinkSurvey {
         let placement = self.context.placement();
         let others = placement.sites().filter(|site| *site != self.node.site && sites.contains(site));
         let nodes = others.flat_map(|site| placement.nodes(site));
-        outputs.extend(nodes.map(|node| Body::Survey(SurveyMessage::Probe { sent: now }).to(node)));
+        outputs.extend(nodes.map(|node| Output::send(node, Body::Survey(SurveyMessage::Probe { sent: now }))));
     }
 
     fn report(&self, now: Moment) -> Report {
@@ -189,39 +160,37 @@ impl LinkSurvey {
     }
 }
 
-impl Report {
-    /// Compares two members of `site`: first by how much they reach, and if that is equal, by speed.
-    fn advantage_over(&self, leader: &Self, site: SiteId) -> Option<Advantage> {
-        #[cfg(debug_assertions)]
-        if crate::Mistake::HandOverWhenCutOff.is_planted() {
-            return Some(Advantage::Reach);
+/// Compares two members of `site`: first by how much they reach, and if that is equal, by speed.
+fn advantage_over(report: &Report, leader: &Report, site: SiteId) -> Option<Advantage> {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::HandOverWhenCutOff.is_planted() {
+        return Some(Advantage::Reach);
+    }
+    match reach(report).cmp(&reach(leader)) {
+        Ordering::Less => None,
+        Ordering::Greater => {
+            let is_ours_to_mend = |(other, link): (&SiteId, &Link)| match leader.links.get(other) {
+                None => true,
+                Some(leaders) => link.reaches_leader && !leaders.reaches_leader && site < *other,
+            };
+            Some(if report.links.iter().any(is_ours_to_mend) { Advantage::Reach } else { Advantage::ReachOfLeaders })
         }
-        match self.reach().cmp(&leader.reach()) {
-            Ordering::Less => None,
-            Ordering::Greater => {
-                let is_ours_to_mend = |(other, link): (&SiteId, &Link)| match leader.links.get(other) {
-                    None => true,
-                    Some(leaders) => link.reaches_leader && !leaders.reaches_leader && site < *other,
-                };
-                Some(if self.links.iter().any(is_ours_to_mend) { Advantage::Reach } else { Advantage::ReachOfLeaders })
-            }
-            Ordering::Equal => {
-                let is_faster = leader.is_far_slower_than(self) && !self.is_far_slower_than(leader);
-                (is_faster && !self.was_lately_slow).then_some(Advantage::Speed)
-            }
+        Ordering::Equal => {
+            let is_faster = has_far_slower_link(leader, report) && !has_far_slower_link(report, leader);
+            (is_faster && !report.was_lately_slow).then_some(Advantage::Speed)
         }
     }
+}
 
-    /// One point for each site that it reaches, and one more if it reaches that site's leader.
-    fn reach(&self) -> usize {
-        self.links.values().map(|link| 1 + usize::from(link.reaches_leader)).sum()
-    }
+/// One point for each site that a member reaches, and one more if it reaches that site's leader.
+fn reach(report: &Report) -> usize {
+    report.links.values().map(|link| 1 + usize::from(link.reaches_leader)).sum()
+}
 
-    /// Whether that is so on the way to any site.
-    fn is_far_slower_than(&self, other: &Self) -> bool {
-        let mut both = self.links.iter().filter_map(|(site, link)| Some((link, other.links.get(site)?)));
-        both.any(|(link, others)| is_far_slower(link.round_trip, others.round_trip))
-    }
+/// Whether its round trip to any site is far longer than the other member's.
+fn has_far_slower_link(report: &Report, other: &Report) -> bool {
+    let mut both = report.links.iter().filter_map(|(site, link)| Some((link, other.links.get(site)?)));
+    both.any(|(link, others)| is_far_slower(link.round_trip, others.round_trip))
 }
 
 /// Whether a round trip is longer than the `usual` one by more than jitter and a busy machine would explain.

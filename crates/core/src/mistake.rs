@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use tidemark_base::{Position, Tick};
 use tidemark_consensus::Mistake as ConsensusMistake;
+use tidemark_wire::promises::Promises;
+use tidemark_wire::stream::{Item, Notice, Packet, StreamNumber};
 
 use crate::context::Context;
-use crate::site::Inbox;
-use crate::stream::{Item, Notice, Packet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mistake {
@@ -151,11 +151,11 @@ pub(crate) fn overlook_changes(at: Position) -> Position {
 /// The mistakes that a holder can make with a packet that came straight from its writer or not, and its new `items`.
 pub(crate) fn misread(
     context: &Context,
-    inbox: &Inbox,
+    (received, promises): (StreamNumber, &Promises),
     is_direct: bool,
     (mut packet, mut items): (Packet, Vec<Item>),
 ) -> (Packet, Vec<Item>) {
-    let is_open = |id| inbox.promises.fence(id).is_some();
+    let is_open = |id| promises.fence(id).is_some();
     let lifts = |item: &Item| matches!(item, Item::Notice { notice: Notice::Lift(id), .. } if is_open(*id));
     match PLANTED.get() {
         Some(Mistake::SkipClockWait) => {
@@ -172,7 +172,7 @@ pub(crate) fn misread(
         }
         Some(Mistake::LiftBeforeUpdate) if items.iter().any(lifts) => {
             items.retain(lifts);
-            (packet.through, packet.marks) = (inbox.received, inbox.promises.marks);
+            (packet.through, packet.marks) = (received, promises.marks);
         }
         _ => {}
     }

@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use tidemark_base::Position;
+use tidemark_wire::event::Event;
+use tidemark_wire::stream::Record;
 
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
 use crate::read::Readers;
-use crate::site::{Event, SiteState};
-use crate::stream::Record;
-use crate::{Batch, DiskError, EntryId, LogIndex, Retention, Store, View};
+use crate::site::SiteState;
+use crate::{Batch, DiskError, EntryId, LogIndex, MemoryStore, Retention, Store, View};
 
 pub(crate) struct Replica {
     pub state: SiteState,
@@ -128,5 +129,19 @@ impl Replica {
     /// The index of the batch that the store is working on.
     pub fn storing(&self) -> Option<LogIndex> {
         self.unstored.front().map(|oldest| oldest.applied)
+    }
+}
+
+/// Loads the site's state. If the store is damaged, that is returned beside an empty state, to stand in until it is replaced.
+pub(crate) fn load_replica(
+    context: &Arc<Context>,
+    store: Arc<dyn Store>,
+    time: NetworkTime,
+) -> Result<(Replica, Option<DiskError>), DiskError> {
+    match Replica::load(context.clone(), store, time) {
+        Err(damage @ DiskError::Corrupt(_)) => {
+            Ok((Replica::load(context.clone(), Arc::<MemoryStore>::default(), time)?, Some(damage)))
+        }
+        loaded => Ok((loaded?, None)),
     }
 }

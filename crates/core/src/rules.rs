@@ -47,34 +47,11 @@
 //!
 //! Any write that A lacks when it asks leaves the summary as it was, so A gets the answer that it would have got with it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Keys, Lane, LayoutId, Position, SiteId, Span, Summary, Tick};
-
-use crate::stream::{FenceId, FenceKind, LateFragment, Marks, Sites};
-
-/// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
-/// holds it to that, and its early lane reads by it as if the late lane were another writer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Promises {
-    pub marks: Marks,
-    /// The fragments that it writes in its late lane. All others are early.
-    pub late: Arc<BTreeMap<Fragment, LateFragment>>,
-    /// The fences that are not lifted. Among a site's own promises, only those that it has announced.
-    pub fences: Arc<Vec<Fence>>,
-}
-
-/// A fence as its holder knows it: from `start` on, the holder will not read `spans` until the writer lifts it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Fence {
-    pub id: FenceId,
-    pub start: Position,
-    pub spans: Arc<[Span]>,
-    pub kind: FenceKind,
-}
+use tidemark_wire::promises::{Fence, FenceId, LateFragment, Marks, Promises, Sites};
 
 /// A fence that a writer has asked for, as the writer knows it.
 pub(crate) struct HeldFence {
@@ -125,7 +102,7 @@ pub(crate) struct Covered(Position);
 /// **The read rule**, for one writer of the rows. Returns `None` if every write of its below `at` that could change what
 /// `read` finds has arrived, and otherwise the lowest obstacle. `is_lazy` is false if the writer is on a backedge.
 pub(crate) fn read_rule(promises: &Promises, is_lazy: bool, read: Read, at: Position) -> Option<Obstacle> {
-    let mark = promises.mark_for(read.keys.fragment(), is_lazy, read.summary);
+    let mark = mark_for(promises, read.keys.fragment(), is_lazy, read.summary);
     let by_mark = mark.map(|(mark, lane)| Obstacle { through: Position::end_of(mark), fence: None, lane });
     // A fence starts just before its writer's first commit in a tick, so a read at the start itself is safe.
     let in_the_way = |fence: &&Fence| fence.start < at && fence.spans.iter().any(|span| read.keys.overlaps(span));
@@ -146,7 +123,7 @@ pub(crate) fn write_rule<'a>(
 ) -> Option<Covered> {
     let is_allowed = |Written { fragment, eager_peers, keys, range }: Written| {
         let keys = || keys.iter().map(|key| Keys::One(key)).chain(range.map(|it| Keys::Span(&it.start, &it.end)));
-        let is_behind_announced = || keys().all(|keys| own.is_fenced(keys, at));
+        let is_behind_announced = || keys().all(|keys| is_fenced(own, keys, at));
         if let Some(late) = own.late.get(&fragment) {
             let has_begun = at.lane() == Lane::Late && late.missing.is_empty() && at.tick >= late.from;
             return has_begun && (at.tick > own.marks.summary || is_behind_announced());
@@ -159,41 +136,29 @@ pub(crate) fn write_rule<'a>(
     writes.into_iter().all(is_allowed).then_some(Covered(at))
 }
 
-impl Promises {
-    /// The mark that a read of `fragment` goes by, if any, and the lane that moves it.
-    pub fn mark_for(&self, fragment: Fragment, is_lazy: bool, needed: Option<&Summary>) -> Option<(Tick, Lane)> {
-        let Some(late) = self.late.get(&fragment) else { return is_lazy.then_some((self.marks.early, Lane::Early)) };
-        let is_summarized = late.summary.as_ref().zip(needed).is_some_and(|(kept, needed)| kept.covers(needed));
-        #[cfg(debug_assertions)]
-        let is_summarized =
-            is_summarized || late.summary.is_some() && crate::Mistake::ReadRowBySummaryMark.is_planted();
-        let mark = if is_summarized { self.marks.summary } else { self.marks.late };
-        Some((mark.max(late.from.previous()), Lane::Late))
-    }
+/// The last tick at which the writer must not write if it changes the terms `old` to `new`. Holders may have read the old
+/// summary as far as its mark, and a narrower one would no longer protect them.
+pub(crate) fn binds_through(old: &LateFragment, new: &LateFragment, marks: Marks) -> Tick {
+    let is_kept = old.summary.as_ref().is_none_or(|old| new.summary.as_ref().is_some_and(|new| new.covers(old)));
+    #[cfg(debug_assertions)]
+    let is_kept = is_kept || crate::Mistake::NarrowSummaryAtOnce.is_planted();
+    if is_kept { old.from.previous() } else { old.from.previous().max(marks.summary) }
+}
 
-    /// Every position at which these promises now stop some read. Whatever is still to come is after the lowest.
-    /// `is_lazy` says whether any fragment of the writer's comes by a lazy edge.
-    pub fn stops(&self, is_lazy: bool) -> impl Iterator<Item = Position> {
-        let of_late =
-            |late: &LateFragment| [self.marks.late, self.marks.summary].map(|it| it.max(late.from.previous()));
-        let marks = self.late.values().flat_map(of_late).chain(is_lazy.then_some(self.marks.early));
-        marks.map(Position::end_of).chain(self.fences.iter().map(|fence| fence.start))
-    }
+/// The mark that a read of `fragment` goes by, if any, and the lane that moves it.
+fn mark_for(promises: &Promises, fragment: Fragment, is_lazy: bool, needed: Option<&Summary>) -> Option<(Tick, Lane)> {
+    let Some(late) = promises.late.get(&fragment) else {
+        return is_lazy.then_some((promises.marks.early, Lane::Early));
+    };
+    let is_summarized = late.summary.as_ref().zip(needed).is_some_and(|(kept, needed)| kept.covers(needed));
+    #[cfg(debug_assertions)]
+    let is_summarized = is_summarized || late.summary.is_some() && crate::Mistake::ReadRowBySummaryMark.is_planted();
+    let mark = if is_summarized { promises.marks.summary } else { promises.marks.late };
+    Some((mark.max(late.from.previous()), Lane::Late))
+}
 
-    /// Only those that bear on the fragments for which `is_held` holds.
-    pub fn concerning(&self, is_held: impl Fn(Fragment) -> bool) -> Self {
-        let late = self.late.iter().filter(|(fragment, _)| is_held(**fragment)).map(|(&it, late)| (it, late.clone()));
-        let fences = self.fences.iter().filter(|fence| fence.spans.iter().any(|span| is_held(span.fragment())));
-        Self { marks: self.marks, late: Arc::new(late.collect()), fences: Arc::new(fences.cloned().collect()) }
-    }
-
-    pub fn fence(&self, id: FenceId) -> Option<&Fence> {
-        self.fences.iter().find(|fence| fence.id == id)
-    }
-
-    fn is_fenced(&self, keys: Keys, at: Position) -> bool {
-        self.fences.iter().any(|fence| fence.start <= at && fence.spans.iter().any(|span| keys.is_within(span)))
-    }
+fn is_fenced(promises: &Promises, keys: Keys, at: Position) -> bool {
+    promises.fences.iter().any(|fence| fence.start <= at && fence.spans.iter().any(|span| keys.is_within(span)))
 }
 
 impl HeldFence {
@@ -224,6 +189,7 @@ mod tests {
 
     use super::*;
     use crate::Term;
+    use tidemark_wire::promises::FenceKind;
 
     const A: SiteId = SiteId(0);
     const B: SiteId = SiteId(1);

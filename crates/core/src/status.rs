@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
+use tidemark_wire::promises::FenceKind;
 
-use crate::stream::FenceKind;
 use crate::{ComparisonStatus, Role, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

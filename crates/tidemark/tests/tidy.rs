@@ -1,5 +1,8 @@
 //! The house rules of CONTRIBUTING.md that neither rustfmt nor clippy can check.
 
+#[path = "tidy/imports.rs"]
+mod imports;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,7 +11,7 @@ const CRATES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 /// Most files have about 300. One of this length has more than one idea.
 const LINES_MAX: usize = 800;
 /// The crates that the simulator runs.
-const DETERMINISTIC: [&str; 6] = ["consensus", "core", "value", "sql", "executor", "session"];
+const DETERMINISTIC: [&str; 7] = ["consensus", "wire", "core", "value", "sql", "executor", "session"];
 
 #[test]
 fn every_file_opens_with_its_purpose() {
@@ -32,7 +35,8 @@ fn the_layers_stay_apart() {
         ("base", &[]),
         ("plan", &["base"]),
         ("consensus", &["base"]),
-        ("core", &["base", "consensus"]),
+        ("wire", &["base", "consensus"]),
+        ("core", &["base", "consensus", "wire"]),
         ("value", &[]),
         ("sql", &["base", "value"]),
         ("executor", &["base", "value", "sql"]),
@@ -60,6 +64,29 @@ fn the_layers_stay_apart() {
             "only one crate knows raft-rs: {name}"
         );
     }
+}
+
+/// Each file of the core can be understood from those below it. A parent that only passes a name on does not count as
+/// using it, and neither do tests.
+#[test]
+fn no_files_of_the_core_import_each_other_in_a_circle() {
+    for name in ["core", "wire"] {
+        let imports = imports::graph(&Path::new(CRATES).join(name).join("src"));
+        assert!(imports.values().any(|used| !used.is_empty()), "no imports were found in {name}");
+        assert_eq!(imports::circle(&imports), None, "in {name}");
+    }
+}
+
+#[test]
+fn a_circle_is_found_through_a_parent_that_passes_names_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |path: &str, text: &str| fs::write(folder.path().join(path), text).unwrap();
+    write("lib.rs", "mod a; mod b; pub use a::A; pub use b::B;");
+    write("a.rs", "use crate::{B}; pub struct A(B);");
+    write("b.rs", "pub struct B; #[cfg(test)] mod tests { use crate::A; }");
+    assert_eq!(imports::circle(&imports::graph(folder.path())), None);
+    write("b.rs", "pub struct B(Box<crate::A>);");
+    assert_eq!(imports::circle(&imports::graph(folder.path())).as_deref(), Some("a -> b -> a"));
 }
 
 /// A seed replays exactly only if time, chance, threads and bytes all come in from the driver.

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, OwnerId, Position, SiteId};
+use tidemark_wire::compare::Answer;
+use tidemark_wire::event::{Event, KeptCopy};
 
-use super::message::Answer;
 use super::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind, table_name};
 use super::walk::{Finding, Walk};
 use super::{Effect, NodeState, QuestionIds};
-use crate::site::{Event, KeptCopy};
 
 /// Even a step that finds no row takes some messages and a seek.
 const STEP_COST_MIN: u64 = 250;

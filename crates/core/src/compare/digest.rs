@@ -9,8 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 use tidemark_base::{Fragment, NodeId, OwnerId, Span, TableId};
+use tidemark_wire::compare::{Answer, Digest, Question};
 
-use super::message::{Answer, Digest, Question};
 use crate::read::Pin;
 use crate::{DiskError, Store, Version, View};
 

@@ -13,29 +13,27 @@
 //! | --- | --- |
 //! | A majority of the site agrees against a member. | The member checks that for itself, stops serving and is rebuilt. |
 //! | Members differ, and no digest has a majority. | It is reported. Nobody is taken to be wrong. |
-//! | The site's majority differs from the owner's. | Either may be right. The site logs a [`crate::site::KeptCopy`], which keeps its rows as they were until an operator releases them. |
+//! | The site's majority differs from the owner's. | Either may be right. The site logs a `KeptCopy`, which keeps its rows as they were until an operator releases them. |
 //!
 //! Apart from kept copies nothing here is durable, and no transaction waits for any of it.
 
+mod context;
 mod coordinator;
 mod digest;
-mod message;
 mod report;
 mod responder;
 mod walk;
 
-use std::sync::Arc;
-
 use tidemark_base::{Moment, NodeId};
+use tidemark_wire::compare::CompareMessage;
 
+use self::context::QuestionIds;
+pub(crate) use self::context::{Effect, NodeState};
 use self::coordinator::Coordinator;
 pub use self::digest::{DigestJob, DigestResult};
-pub(crate) use self::message::CompareMessage;
 pub use self::report::{CheckReport, CheckRequest, ComparisonStatus, Mismatch, MismatchKind};
 use self::responder::Responder;
-use crate::context::Context;
-use crate::site::{Event, SiteState};
-use crate::{DiskError, View};
+use crate::DiskError;
 
 /// One node's part in comparing copies.
 pub(crate) struct Comparison {
@@ -44,33 +42,6 @@ pub(crate) struct Comparison {
     responder: Responder,
     question_ids: QuestionIds,
 }
-
-/// What the comparison may see of its node.
-#[derive(Clone, Copy)]
-pub(crate) struct NodeState<'a> {
-    pub now: Moment,
-    pub id: NodeId,
-    pub is_serving: bool,
-    pub is_leading: bool,
-    /// What the store is known to hold.
-    pub view: &'a Arc<View>,
-    /// As of the last entry applied, which the store may not have reached. The store is never ahead of it.
-    pub site: &'a SiteState,
-}
-
-/// What the comparison asks of its node.
-pub(crate) enum Effect {
-    /// It may be addressed to this node itself.
-    Send(NodeId, CompareMessage),
-    Digest(DigestJob),
-    /// Put this in the site's log.
-    Propose(Event),
-    /// This node's store is wrong, for this reason.
-    Outvoted(String),
-}
-
-/// Counts on from a random number, so that a late answer to an earlier run of this node matches no question.
-struct QuestionIds(u64);
 
 impl Comparison {
     pub fn new(random: u64) -> Self {
@@ -138,18 +109,5 @@ impl Comparison {
             coordinator.describe(node, &mut status);
         }
         status
-    }
-}
-
-impl NodeState<'_> {
-    fn context(&self) -> &Context {
-        &self.view.context
-    }
-}
-
-impl QuestionIds {
-    fn next(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(1);
-        self.0
     }
 }

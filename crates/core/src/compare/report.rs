@@ -5,10 +5,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Position, Workload};
+use tidemark_wire::event::KeptCopy;
 
 use super::NodeState;
 use crate::context::Context;
-use crate::site::KeptCopy;
 use crate::{Attempt, Budget, ReadRequest};
 
 /// Asks a site's leader to compare all that the site holds now, as fast as it can.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Keys, LayoutId, Moment, NodeId, Position};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, Question};
 
 use super::digest::{DigestJob, DigestResult, Task};
-use super::message::{Answer, CompareMessage, Digest, Question};
 use super::report::{ComparisonStatus, Mismatch, MismatchKind};
 use super::{Effect, NodeState};
 use crate::rules::Read;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, LayoutId, Moment, NodeId, OwnerId, Placement, Position, SiteId, Span, TableId};
+use tidemark_wire::compare::{Answer, CompareMessage, Digest, Question};
 
 use super::digest::BYTES_PER_ROW;
-use super::message::{Answer, CompareMessage, Digest, Question};
 use super::responder::written_from;
 use super::{Effect, NodeState};
 

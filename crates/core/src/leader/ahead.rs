@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, Reservation};
+use tidemark_wire::event::Event;
+use tidemark_wire::piece::Manifest;
+use tidemark_wire::promises::{FenceId, Sites};
+use tidemark_wire::stream::{Item, Notice, Update, Write};
 
 use crate::large_update::LargeUpdate;
-use crate::piece::Manifest;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
-use crate::site::{Event, Frontier, SiteState, StageChange, Stages};
-use crate::stream::{FenceId, Item, Notice, Sites, Update, Write};
+use crate::site::{Frontier, SiteState, StageChange, Stages};
 use crate::{LogIndex, Tuning};
 
 pub(super) struct Ahead {

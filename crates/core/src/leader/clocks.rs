@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, SiteId, Tick};
+use tidemark_wire::event::Event;
 
 use super::clock::Clock;
 use super::contacts::Contacts;
@@ -13,7 +14,7 @@ use super::late::lead::Lead;
 use super::tides::Tides;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
-use crate::site::{Event, Frontier};
+use crate::site::Frontier;
 
 pub(super) struct Clocks {
     context: Arc<Context>,

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{FencePolicy, Fragment, Lane, Moment, Position, SiteId, Span, Tick};
+use tidemark_wire::promises::{FenceId, FenceKind, Sites};
+use tidemark_wire::stream::Notice;
 
 use super::ahead::Ahead;
 use super::contacts::Contacts;
@@ -20,7 +22,6 @@ use super::waiting::{Blocker, Waiting};
 use crate::Status;
 use crate::context::Context;
 use crate::rules::{Covered, HeldFence, write_rule};
-use crate::stream::{FenceId, FenceKind, Notice, Sites};
 
 pub(super) struct Fences {
     context: Arc<Context>,

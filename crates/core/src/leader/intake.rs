@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_consensus::Incarnation;
-
-use crate::message::{Forwarded, Origin};
+use tidemark_wire::message::{Forwarded, Origin};
 
 #[derive(Default)]
 pub(super) struct Intake {

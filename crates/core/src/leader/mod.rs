@@ -30,6 +30,7 @@ mod route;
 mod row_queues;
 mod scheduler;
 mod sender;
+mod surroundings;
 mod tide_demand;
 mod tides;
 mod timetable;
@@ -43,6 +44,11 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::Incarnation;
+use tidemark_wire::event::{Event, Tidy};
+use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
+use tidemark_wire::promises::Sites;
+use tidemark_wire::stream::{Lineage, Notice, Record};
+use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use self::ahead::Ahead;
 use self::chooser::decider::Decider;
@@ -54,15 +60,11 @@ use self::pacing::Installer;
 use self::recognition::Recognition;
 use self::scheduler::{Environment, Scheduler};
 use self::sender::Sender;
-pub(crate) use self::timetable::News as TimetableNews;
+pub(crate) use self::surroundings::Surroundings;
 use crate::aside::Done;
 use crate::context::Context;
-use crate::message::{Body, GatewayMessage, Origin, Ping};
-use crate::network_time::NetworkTime;
 use crate::replica::Replica;
-use crate::site::{Event, SiteState, Tidy};
-use crate::stream::{Lineage, Notice, Record, Sites};
-use crate::traffic::{LaneChoice, LateTables, Traffic};
+use crate::site::SiteState;
 use crate::{AsideResult, DiskError, EntryId, LogIndex, Output, Status, Term};
 
 pub(crate) struct Leader {
@@ -85,20 +87,6 @@ pub(crate) struct Leader {
     beat_at: Moment,
     tidied_at: Moment,
     wake_at: Moment,
-}
-
-/// The rest of the node, as the leader needs it for one call.
-pub(crate) struct Surroundings<'a> {
-    pub now: Moment,
-    pub time: NetworkTime,
-    pub replica: &'a Replica,
-    pub can_propose: bool,
-    /// When a majority of the site last showed that it is there.
-    pub majority_at: Moment,
-    /// Too much is on its way through the log, so nothing more should be taken on.
-    pub is_congested: bool,
-    pub is_disk_full: bool,
-    pub outputs: &'a mut Vec<Output>,
 }
 
 impl Leader {
@@ -380,7 +368,7 @@ impl Leader {
             Some(traffic) if chooser == self.context.site => self.handle_traffic(around.now, chooser, traffic),
             Some(traffic) => {
                 let nodes = self.context.placement().nodes(chooser);
-                around.outputs.extend(nodes.map(|node| Body::Traffic(traffic.clone()).to(node)));
+                around.outputs.extend(nodes.map(|node| Output::send(node, Body::Traffic(traffic.clone()))));
             }
             None => {}
         }

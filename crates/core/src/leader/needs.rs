@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Keys, SiteId, Span};
+use tidemark_wire::promises::Sites;
 
 use crate::context::Context;
 use crate::rules::Written;
-use crate::stream::Sites;
 
 /// A transaction that writes more rows than this fences ranges instead.
 const ROW_SPANS_MAX: usize = 16;

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment};
+use tidemark_wire::event::Event;
+use tidemark_wire::message::Origin;
+use tidemark_wire::piece::{Piece, StageId};
+use tidemark_wire::stream::Item;
 
 use super::ahead::Ahead;
 use super::waiting::TransactionId;
 use crate::context::Context;
-use crate::message::Origin;
-use crate::piece::{Piece, StageId};
 use crate::replica::Replica;
 use crate::run::Packed;
-use crate::site::Event;
-use crate::stream::Item;
 use crate::{LogIndex, Term, Tuning};
 
 /// How many pieces' worth of steps of each kind may be unstored. Installing takes the store far longer than staging.

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{Lane, SiteId};
+use tidemark_wire::event::Event;
+use tidemark_wire::message::Body;
+use tidemark_wire::promises::{FenceKind, Sites};
+use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
 use super::{Leader, Surroundings};
-use crate::message::Body;
-use crate::site::Event;
-use crate::stream::{Destination, FenceKind, Item, Notice, Packet, ReseedChunk, ReseedProgress, Sites, Update};
+use crate::Output;
 
 impl Leader {
     pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
@@ -43,7 +45,8 @@ impl Leader {
             packet.records.iter().filter(|record| record.number > inbox.received).flat_map(|record| &record.items);
         let items: Vec<_> = new.filter_map(|item| item.part_for(&[own], self.context.placement())).collect();
         #[cfg(debug_assertions)]
-        let (packet, items) = crate::mistake::misread(&self.context, inbox, from == writer, (packet, items));
+        let (packet, items) =
+            crate::mistake::misread(&self.context, (inbox.received, &inbox.promises), from == writer, (packet, items));
         let mut items = items;
         for item in &mut items {
             if let Item::Notice { notice, .. } = item {
@@ -148,9 +151,10 @@ impl Leader {
             let Some(leader) = self.contacts.leader(hop) else { continue };
             let sites: Sites = destinations.iter().map(|destination| destination.site).collect();
             let records = packet.records.iter().filter_map(|record| record.part_for(&sites, self.context.placement()));
-            around
-                .outputs
-                .push(Body::Packet(Packet { destinations, records: records.collect(), ..*packet }).to(leader));
+            around.outputs.push(Output::send(
+                leader,
+                Body::Packet(Packet { destinations, records: records.collect(), ..*packet }),
+            ));
         }
     }
 }

@@ -12,10 +12,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_wire::message::Acquaintance;
 
 use crate::DiskError;
 use crate::context::Context;
-use crate::message::Acquaintance;
 use crate::site::Frontier;
 
 pub(super) struct Recognition {

@@ -18,6 +18,9 @@ mod scan;
 mod window;
 
 use tidemark_base::{Fragment, Lane, Position, SiteId};
+use tidemark_wire::message::Body;
+use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
+use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
 
 use self::scan::Scan;
 use self::window::Window;
@@ -25,12 +28,9 @@ use super::Surroundings;
 use super::contacts::Contacts;
 use super::sender::Recent;
 use crate::context::Context;
-use crate::message::Body;
-use crate::piece::{Manifest, Packer, RowRef, StageId};
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
-use crate::{DiskError, LogIndex, Term};
+use crate::{DiskError, LogIndex, Output, Term};
 
 pub(super) struct Reseed {
     term: Term,
@@ -110,7 +110,7 @@ impl Reseed {
             pass.gather(context, around, self.holder, recent)?;
         }
         let chunks = pass.window.take_due(around.now, &context.tuning);
-        around.outputs.extend(chunks.into_iter().map(|chunk| Body::Reseed(chunk).to(leader)));
+        around.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
         Ok(pass.has_room(context.tuning.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
     }
 }

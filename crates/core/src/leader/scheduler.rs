@@ -10,6 +10,11 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Span, Stop, Tick};
+use tidemark_wire::event::Event;
+use tidemark_wire::message::{Forwarded, Origin};
+use tidemark_wire::piece::Manifest;
+use tidemark_wire::promises::{FenceKind, Sites};
+use tidemark_wire::stream::Notice;
 
 use super::admission::Admission;
 use super::ahead::Ahead;
@@ -37,13 +42,10 @@ use super::transactions::{Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
 use crate::aside::LongResult;
 use crate::context::Context;
-use crate::message::{Forwarded, Origin};
-use crate::piece::Manifest;
 use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::site::{Event, Frontier, Limit};
-use crate::stream::{FenceKind, Notice, Sites};
+use crate::site::{Frontier, Limit};
 use crate::{DiskError, Finished, LaneStatus, Outcome, Output, Queueing, Refusal, Status, Term, View};
 
 pub(super) struct Scheduler {

@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, Moment, SiteId, Tick};
+use tidemark_wire::message::{Body, Progress};
+use tidemark_wire::promises::Marks;
+use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
 use self::cursor::Cursor;
 pub(super) use self::recent::Recent;
@@ -18,10 +21,8 @@ use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
 use crate::context::Context;
-use crate::message::{Body, Progress};
 use crate::site::Outbox;
-use crate::stream::{Destination, Item, Marks, Packet, Record, StreamNumber};
-use crate::{DiskError, LogIndex, StreamStatus, Term};
+use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
 
 pub(super) struct Sender {
     context: Arc<Context>,
@@ -154,13 +155,13 @@ impl Sender {
             let Some(leader) = contacts.leader(hop) else { continue };
             let Some(packet) = self.fill(around, sent, &holders, has_room)? else { continue };
             has_more |= has_room && packet.through < state.outbox.last;
-            around.outputs.push(Body::Packet(packet).to(leader));
+            around.outputs.push(Output::send(leader, Body::Packet(packet)));
         }
         for (relay, destinations) in tests {
             let test = self.empty_packet(around, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
-            around
-                .outputs
-                .extend(test.zip(contacts.leader(relay)).map(|(packet, leader)| Body::Packet(packet).to(leader)));
+            around.outputs.extend(
+                test.zip(contacts.leader(relay)).map(|(packet, leader)| Output::send(leader, Body::Packet(packet))),
+            );
         }
         self.recent.trim(around.replica.stored, self.context.tuning.recent_bytes);
         Ok(has_more)

@@ -16,12 +16,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_wire::promises::FenceKind;
 
 use super::timetable::Timetable;
 use crate::TideStatus;
 use crate::context::Context;
 use crate::site::Frontier;
-use crate::stream::FenceKind;
 
 /// How many of an upstream site's tides are remembered while this site is behind it.
 const ANNOUNCED_MAX: usize = 256;

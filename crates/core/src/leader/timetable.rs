@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidemark_base::Tick;
+use tidemark_wire::message::TimetableNews;
 
 use crate::context::Context;
 
@@ -29,20 +29,7 @@ pub(super) struct Timetable {
     notice: Duration,
     /// The furthest ahead that anyone asks for brisk clocks, with as much again for clocks that disagree.
     brisk_max: Duration,
-    news: News,
-}
-
-/// What sites tell each other of the timetable. Merging takes the greater of everything.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct News {
-    /// By epoch: the longest round that any site expects.
-    rounds: BTreeMap<u64, Duration>,
-    /// By epoch: the longest lead that any site needs.
-    leads: BTreeMap<u64, Duration>,
-    /// Until when some early clock may be waiting for a late one. A longer lead would only make it wait longer.
-    lead_capped_until: Tick,
-    /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
-    brisk_until: Tick,
+    news: TimetableNews,
 }
 
 impl Timetable {
@@ -59,16 +46,16 @@ impl Timetable {
             brisk_step: micros(tuning.mark_interval),
             notice: tuning.stall,
             brisk_max: 2 * tuning.window,
-            news: News::default(),
+            news: TimetableNews::default(),
         }
     }
 
-    pub fn news(&self) -> &News {
+    pub fn news(&self) -> &TimetableNews {
         &self.news
     }
 
     /// Returns whether clocks have just become brisk, which should be passed on at once.
-    pub fn hear(&mut self, time: Tick, news: &News) -> bool {
+    pub fn hear(&mut self, time: Tick, news: &TimetableNews) -> bool {
         let current = time.0 / self.epoch;
         // News from further off is wrong, and every site would repeat it: it would crowd out the true, or never expire.
         for (known, heard) in [(&mut self.news.rounds, &news.rounds), (&mut self.news.leads, &news.leads)] {
@@ -169,16 +156,16 @@ mod tests {
             brisk_step: 10_000,
             notice: second / 2,
             brisk_max: 10 * second,
-            news: News::default(),
+            news: TimetableNews::default(),
         };
-        timetable.hear(time, &News { rounds: [(50, second / 5)].into(), ..News::default() });
+        timetable.hear(time, &TimetableNews { rounds: [(50, second / 5)].into(), ..TimetableNews::default() });
         let steps = timetable.steps_around(time);
         timetable.hear(
             time,
-            &News {
+            &TimetableNews {
                 rounds: (53..60).map(|epoch| (epoch, second)).collect(),
                 brisk_until: Tick(u64::MAX),
-                ..News::default()
+                ..TimetableNews::default()
             },
         );
         assert_eq!((timetable.period(time), timetable.steps_around(time)), (second / 5, steps));

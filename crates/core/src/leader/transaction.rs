@@ -13,14 +13,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Lane, Moment, Position, SiteId, Tick};
+use tidemark_wire::message::{Forwarded, Origin};
+use tidemark_wire::promises::Sites;
 
 use super::fences::Claim;
 use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
-use crate::message::{Forwarded, Origin};
 use crate::site::Limit;
-use crate::stream::Sites;
 use crate::{Party, Queueing};
 
 pub(super) struct Transaction {

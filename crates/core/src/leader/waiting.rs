@@ -6,9 +6,9 @@ use std::ops::RangeBounds;
 
 use bytes::Bytes;
 use tidemark_base::{Lane, SiteId, Tick};
+use tidemark_wire::promises::FenceId;
 
 use crate::Party;
-use crate::stream::FenceId;
 
 /// Transactions are numbered as they come, and the earliest goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

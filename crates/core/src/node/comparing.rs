@@ -1,10 +1,11 @@
 //! Joins [`crate::compare`] to the rest of the node.
 
 use tidemark_base::{Moment, NodeId};
+use tidemark_wire::compare::CompareMessage;
+use tidemark_wire::message::Body;
 
 use super::Node;
-use crate::compare::{CompareMessage, Comparison, Effect, NodeState};
-use crate::message::Body;
+use crate::compare::{Comparison, Effect, NodeState};
 use crate::{CheckRequest, ComparisonStatus, Damage, DigestResult, DiskError, Output};
 
 impl Node {
@@ -50,7 +51,7 @@ impl Node {
         for effect in effects {
             match effect {
                 Effect::Send(to, message) if to == self.id => self.handle_compare(now, to, message)?,
-                Effect::Send(to, message) => self.outbox.push(Body::Compare(message).to(to)),
+                Effect::Send(to, message) => self.outbox.push(Output::send(to, Body::Compare(message))),
                 Effect::Digest(job) => self.outbox.push(Output::Digest(job)),
                 Effect::Propose(event) => self.leader.as_mut().expect("only a leader coordinates").propose(event),
                 Effect::Outvoted(reason) => self.note_damage(Damage::Store, reason)?,

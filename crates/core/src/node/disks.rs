@@ -9,32 +9,16 @@ use tidemark_consensus::StoreCondition;
 use super::Node;
 #[cfg(debug_assertions)]
 use crate::Mistake;
-use crate::context::Context;
-use crate::network_time::NetworkTime;
-use crate::replica::Replica;
+use crate::replica::load_replica;
 use crate::storage::StoreState;
 use crate::{
-    Batch, Damage, DiskError, EntryId, LogEntry, LogIndex, MemoryStore, Output, Part, Replacement, SnapshotEvent,
-    SnapshotId, StorageStatus, Store, WriteKind,
+    Batch, Damage, DiskError, EntryId, LogEntry, LogIndex, Output, Part, Replacement, SnapshotEvent, SnapshotId,
+    StorageStatus, Store, WriteKind,
 };
 
 const NO_SOURCE: &str = "this node needs a copy of the site's store, and no member within reach has a sound one that is \
                          recent enough. Start or reconnect every member. If all are up, the site waits for an operator: \
                          delete nothing, and mend a damaged-store-* folder as docs/deploying.md describes";
-
-/// Loads the site's state. If the store is damaged, that is returned beside an empty state, to stand in until it is replaced.
-pub(super) fn load_replica(
-    context: &Arc<Context>,
-    store: Arc<dyn Store>,
-    time: NetworkTime,
-) -> Result<(Replica, Option<DiskError>), DiskError> {
-    match Replica::load(context.clone(), store, time) {
-        Err(damage @ DiskError::Corrupt(_)) => {
-            Ok((Replica::load(context.clone(), Arc::<MemoryStore>::default(), time)?, Some(damage)))
-        }
-        loaded => Ok((loaded?, None)),
-    }
-}
 
 impl Node {
     /// Whether it refuses clients' writes for lack of room.

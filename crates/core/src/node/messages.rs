@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId};
 use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
+use tidemark_wire::message::{Body, GatewayMessage};
 
 use super::Node;
-use crate::message::{Body, GatewayMessage};
 use crate::{DiskError, Output};
 
 impl Node {
@@ -87,7 +87,7 @@ impl Node {
             self.handle_gateway_message(now, member, self.consensus.incarnation(), message);
         } else if let Some(to) = self.consensus.incarnation_of(member) {
             let body = Body::Gateway { from: self.consensus.incarnation(), to, message };
-            self.outbox.push(body.to(NodeId { member, ..self.id }));
+            self.outbox.push(Output::send(NodeId { member, ..self.id }, body));
         }
     }
 
@@ -98,7 +98,7 @@ impl Node {
         outputs.extend(self.consensus_outputs.drain(..).map(|output| match output {
             ConsensusOutput::Send { to, envelope } => {
                 let time = time.filter(|_| envelope.is_hello());
-                Body::Member { envelope, time }.to(NodeId { member: to, ..self.id })
+                Output::send(NodeId { member: to, ..self.id }, Body::Member { envelope, time })
             }
             ConsensusOutput::WriteLog(write) => Output::WriteLog(write),
         }));

@@ -11,6 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
+use tidemark_wire::event::Event;
+use tidemark_wire::message::GatewayMessage;
+use tidemark_wire::stream::Lineage;
 
 use crate::aside::Done;
 use crate::codec::decode;
@@ -19,12 +22,10 @@ use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
 use crate::leader::Leader;
 use crate::link_survey::LinkSurvey;
-use crate::message::GatewayMessage;
 use crate::network_time::NetworkTime;
-use crate::replica::Replica;
-use crate::site::{Event, PieceRecords};
+use crate::replica::{Replica, load_replica};
+use crate::site::PieceRecords;
 use crate::storage::Storage;
-use crate::stream::Lineage;
 use crate::{
     Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Refusal, Setup,
     Status, Store, Term, TideStatus, WriteKind,
@@ -68,7 +69,7 @@ impl Node {
             memory: setup.tuning.memory_pool_bytes.map(MemoryPool::with_overdraft),
         });
         let time = NetworkTime::from_wall(setup.now, setup.wall);
-        let (replica, damage) = disks::load_replica(&context, setup.store.clone(), time)?;
+        let (replica, damage) = load_replica(&context, setup.store.clone(), time)?;
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
         let lineage = Lineage::new(setup.wall, random.random());
         let mut consensus =

@@ -4,11 +4,11 @@
 //! leaders committed.
 
 use tidemark_base::{Moment, Tick};
+use tidemark_wire::message::GatewayMessage;
 
 use super::Node;
 use crate::codec::encode;
 use crate::leader::{Leader, Surroundings};
-use crate::message::GatewayMessage;
 use crate::{DiskError, Term};
 
 impl Node {

@@ -1,16 +1,15 @@
-//! A node's committed state at one log entry, and read-only transactions on it.
+//! A node's committed state at one log entry.
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, CopyState, Fragment, Moment, Plan, Position, SiteId, Stop, Workload};
+use tidemark_base::{CopyState, Fragment, Moment, Plan, Position, SiteId, Workload};
 
-use super::{Answer, Attempt, ReadRequest, Readers};
+use super::Readers;
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
-use crate::run::Run;
-use crate::site::{Frontier, Limit};
-use crate::{Budget, Refusal, Retention, Store};
+use crate::site::Frontier;
+use crate::{Retention, Store};
 
 /// A node's committed state at one log entry, with its store. Any thread may read from it.
 ///
@@ -51,72 +50,9 @@ impl View {
         self.requests_ended
     }
 
-    /// Whether a run that got [`Stop::OutOfMemory`] should be tried again now.
+    /// Whether a run that got `Stop::OutOfMemory` should be tried again now.
     pub fn has_free_memory(&self, workload: Workload) -> bool {
         self.context.memory[workload].is_mostly_free()
-    }
-
-    /// Runs a read-only transaction, perhaps several times, at the newest position through which all that it reads
-    /// is complete.
-    pub fn read<T>(
-        &self,
-        now: Moment,
-        request: ReadRequest,
-        budget: Budget,
-        statements: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
-    ) -> Attempt<T> {
-        let (mut at, mut limit) = (self.position(), None);
-        loop {
-            if let Err(refusal) = self.accept(now, request, at, limit) {
-                return Attempt::Wait(refusal);
-            }
-            let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
-            let result = statements(&mut run);
-            let has_moved = run.at < at;
-            (at, limit) = (run.at, run.limit.or(limit));
-            match (result, self.accept(now, request, at, limit)) {
-                (Err(Stop::Incomplete), _) if has_moved => {}
-                (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
-                    return Attempt::Refused(Refusal::Stopped(stop));
-                }
-                (_, Err(refusal)) => return Attempt::Wait(refusal),
-                (Ok(value), Ok(())) => return Attempt::Answered(self.answer(request, at, limit, value)),
-            }
-        }
-    }
-
-    /// Whether a read at `at`, sent back there by `limit`, is good enough and can be trusted.
-    pub(super) fn accept(
-        &self,
-        now: Moment,
-        request: ReadRequest,
-        at: Position,
-        limit: Option<Limit>,
-    ) -> Result<(), Refusal> {
-        let lag = self.time.at(now).since(at.tick);
-        let has_stalled = self.has_stalled(now, at);
-        let floor = request.freshness.floor(self.time.at(request.began));
-        if at > Position::MIN && at >= floor && (at >= request.previous || has_stalled) && self.readers.is_kept(at) {
-            return Ok(());
-        }
-        Err(match limit {
-            Some(limit) => limit.refusal(self.time.at(now)),
-            None => Refusal::Behind { owner: None, site: self.site(), lag },
-        })
-    }
-
-    /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
-    pub(super) fn has_stalled(&self, now: Moment, at: Position) -> bool {
-        self.time.at(now).since(at.tick) > 2 * self.context.tuning.stall
-    }
-
-    pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
-        let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
-        let began = self.time.at(request.began);
-        let stalled =
-            limit.filter(|limit| limit.fragment.is_schema() && self.has_stalled(request.began, limit.through));
-        let stalled_schema = stalled.map(|limit| limit.refusal(began));
-        Answer { value, position: at, lag: began.since(at.tick), went_back_for, stalled_schema }
     }
 
     pub(crate) fn copy_state(&self, now: Moment, fragment: Fragment) -> Option<CopyState> {

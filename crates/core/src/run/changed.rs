@@ -10,8 +10,9 @@
 use std::collections::BTreeMap;
 
 use tidemark_base::{Fragment, Keys, Lane, Position};
+use tidemark_wire::event::Event;
 
-use crate::site::{Event, Frontier};
+use crate::site::Frontier;
 
 /// More writes than this in a period or two are a bulk load, which nobody is waiting to read.
 const KEYS_MAX: usize = 100_000;
@@ -99,7 +100,8 @@ mod tests {
     use tidemark_base::{LayoutId, Operation, OwnerId, SiteId, TableId, Tick};
 
     use super::*;
-    use crate::stream::{Item, Lineage, Marks, StreamNumber, Update, Write};
+    use tidemark_wire::promises::Marks;
+    use tidemark_wire::stream::{Item, Lineage, StreamNumber, Update, Write};
 
     #[test]
     fn a_write_counts_if_it_came_late_or_was_ahead_of_the_clock() {

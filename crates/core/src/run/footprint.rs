@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidemark_base::{
     Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, SiteId, Span, Summary,
 };
+use tidemark_wire::stream::Write;
 
 use super::rows::merge_by_key;
 use crate::context::Context;
@@ -14,7 +15,6 @@ use crate::large_update::LargeUpdate;
 use crate::memory::range;
 use crate::rules::Read;
 use crate::site::{Frontier, Limit};
-use crate::stream::Write;
 
 /// What a written row takes in a [`WriteSet`] beyond its own bytes, as measured.
 const PENDING_ROW_BYTES: usize = 240;

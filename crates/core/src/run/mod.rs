@@ -9,14 +9,14 @@ mod changed;
 mod footprint;
 mod memo;
 mod overlay;
-mod packed;
+mod ran;
 mod rows;
 mod summary_changes;
 
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LayoutId, Mode, Moment, OwnerId, Page, Placement,
-    Position, Row, SiteId, Span, Stop, Summary, TableId, Verdict, Workload,
+    Position, Row, SiteId, Span, Stop, Summary, TableId, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -24,7 +24,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
-pub(crate) use self::packed::Packed;
+pub(crate) use self::ran::{Packed, Ran};
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::context::Context;
@@ -108,21 +108,6 @@ struct OpenFeed {
     unstored: UnstoredChanges,
     /// The number and position of the last change that was returned.
     last: Option<(u64, Position)>,
-}
-
-/// All that came of a run at the leader.
-pub(crate) struct Ran {
-    pub result: Result<Verdict, Stop>,
-    pub writes: WriteSet,
-    /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
-    pub packed: Option<Box<Packed>>,
-    pub summary_changes: SummaryChanges,
-    pub reads: Reads,
-    pub memo: Option<Memo>,
-    pub newest_seen: Position,
-    /// A copy that was read but was not complete. If there is one, the rest is only a guess.
-    pub limit: Option<Limit>,
-    pub spent: u64,
 }
 
 impl<'a> Run<'a> {

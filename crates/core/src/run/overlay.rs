@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Direction, Fragment, Operation, Position};
+use tidemark_wire::stream::Write;
 
 use crate::Version;
 use crate::large_update::LargeUpdate;
 use crate::memory::range;
-use crate::stream::Write;
 
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {

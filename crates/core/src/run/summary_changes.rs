@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Executor, Fragment};
+use tidemark_wire::promises::{LateFragment, Promises};
 
 use super::WriteSet;
-use crate::rules::Promises;
-use crate::stream::LateFragment;
 use crate::{DiskError, Version};
 
 pub(crate) struct SummaryChanges {

@@ -14,11 +14,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Lane, LayoutId, Position, SiteId, Span};
+use tidemark_wire::event::Tidy;
+use tidemark_wire::stream::{FeedEnd, Update, Write};
 
-use super::Tidy;
 use crate::RecordWrite;
 use crate::codec::encode;
-use crate::stream::{Update, Write};
 
 /// Keeps pages small enough to decode many times in a search.
 const PAGE_CHANGES_MAX: usize = 256;
@@ -29,13 +29,6 @@ const SEGMENTS: u32 = 8;
 
 /// The changes that one lane of one writer makes to one fragment.
 pub(super) type Strand = (Fragment, SiteId, Lane);
-
-/// How many changes a strand has up to some point, and where the last of them is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct FeedEnd {
-    pub count: u64,
-    pub position: Position,
-}
 
 /// Consecutive changes of a strand, stored under the end that they reach.
 #[derive(Serialize, Deserialize)]

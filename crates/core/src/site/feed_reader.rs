@@ -14,11 +14,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Change, Changes, Direction, Fragment, Lane, Position, SiteId, Stop, Tick};
+use tidemark_wire::stream::{FeedEnd, Write};
 
-use super::feed::{self, FeedEnd, Page, Strand};
+use super::feed::{self, Page, Strand};
 use crate::codec::decode;
 use crate::large_update::LargeUpdate;
-use crate::stream::Write;
 use crate::{DiskError, Store};
 
 /// Asks for the changes after number `after_seq`. The answer is right only if the fragment is complete through `through`.

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Position, SiteId, TableId, Tick};
+use tidemark_wire::event::Event;
+use tidemark_wire::promises::{FenceId, Marks, Promises};
+use tidemark_wire::stream::{Item, Lineage, Notice, ReseedChunk, Update};
+use tidemark_wire::traffic::LaneChoice;
 
-use super::Event;
-use super::inboxes::Inboxes;
+use super::inboxes::{Inbox, Inboxes};
 use super::notices::{Holder, take_grant, take_own_notice};
-use crate::rules::{Obstacle, Promises, Read, read_rule};
-use crate::stream::{FenceId, Item, Lineage, Marks, Notice, ReseedChunk, ReseedProgress, StreamNumber, Update};
-use crate::traffic::LaneChoice;
+use crate::rules::{Obstacle, Read, read_rule};
 use crate::{Refusal, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,25 +36,6 @@ pub(crate) struct Frontier {
     /// Every version of every row of the schema, oldest first. The store has them too.
     #[serde(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
-}
-
-/// What has come from one other writer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Inbox {
-    pub lineage: Option<Lineage>,
-    pub received: StreamNumber,
-    pub promises: Promises,
-    /// By lane: the position of the last update that has come.
-    last_update: [Position; 2],
-    /// A reseed brings rows without their history, so no read may run strictly between these two positions.
-    pub gap: Option<(Position, Position)>,
-    /// Nor before this, which is where the gaps that no longer matter ended.
-    pub floor: Position,
-    /// The last chunk of a reseed that is under way.
-    pub reseed: Option<ReseedProgress>,
-    /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
-    #[serde(skip)]
-    pub reseed_chunks: u64,
 }
 
 /// Why a copy is not complete at some position.
@@ -313,22 +295,6 @@ impl Frontier {
                 Arc::make_mut(&mut self.deleted).insert(fragment, write.number);
             }
         }
-    }
-}
-
-impl Inbox {
-    /// Whether the writer's update at `position` has come, as far as its stream shows.
-    pub fn has_had(&self, position: Position) -> bool {
-        let lane = position.lane();
-        position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
-    }
-
-    /// If `at` is in a gap that a reseed left, the last position before the gap.
-    fn exact_before(&self, at: Position) -> Option<Position> {
-        if at < self.floor {
-            return Some(Position::MIN);
-        }
-        self.gap.filter(|&(from, to)| from < at && at < to).map(|(from, _)| from)
     }
 }
 

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Placement, Position, SiteId};
+use tidemark_base::{Fragment, Placement, Position};
+use tidemark_wire::event::{KeptCopy, Tidy};
 
-use super::{Frontier, Tidy};
+use super::Frontier;
 use crate::Retention;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,16 +22,6 @@ pub(crate) struct History {
     /// Where the site stood at some earlier ages, to tell which request ids are old enough to forget.
     milestones: VecDeque<(Duration, Position)>,
     pub kept_copies: BTreeMap<Fragment, KeptCopy>,
-}
-
-/// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a
-/// reseed would cover its rows. So the snapshot at `position` is pinned until an operator releases it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct KeptCopy {
-    /// Its name at the time, as the table may be dropped later.
-    pub table: String,
-    pub writer: SiteId,
-    pub position: Position,
 }
 
 impl History {

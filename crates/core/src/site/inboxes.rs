@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize, Serializer};
-use tidemark_base::SiteId;
-
-use super::frontier::Inbox;
+use tidemark_base::{Position, SiteId};
+use tidemark_wire::promises::Promises;
+use tidemark_wire::stream::{Lineage, ReseedProgress, StreamNumber};
 
 /// On disk it is a list with an inbox for every site.
 #[derive(Clone, Debug, Deserialize)]
@@ -17,7 +17,42 @@ pub(crate) struct Inboxes {
     site_count: usize,
 }
 
+/// What has come from one other writer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Inbox {
+    pub lineage: Option<Lineage>,
+    pub received: StreamNumber,
+    pub promises: Promises,
+    /// By lane: the position of the last update that has come.
+    pub(super) last_update: [Position; 2],
+    /// A reseed brings rows without their history, so no read may run strictly between these two positions.
+    pub gap: Option<(Position, Position)>,
+    /// Nor before this, which is where the gaps that no longer matter ended.
+    pub floor: Position,
+    /// The last chunk of a reseed that is under way.
+    pub reseed: Option<ReseedProgress>,
+    /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
+    #[serde(skip)]
+    pub reseed_chunks: u64,
+}
+
 static UNUSED: LazyLock<Inbox> = LazyLock::new(Inbox::default);
+
+impl Inbox {
+    /// Whether the writer's update at `position` has come, as far as its stream shows.
+    pub fn has_had(&self, position: Position) -> bool {
+        let lane = position.lane();
+        position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
+    }
+
+    /// If `at` is in a gap that a reseed left, the last position before the gap.
+    pub(super) fn exact_before(&self, at: Position) -> Option<Position> {
+        if at < self.floor {
+            return Some(Position::MIN);
+        }
+        self.gap.filter(|&(from, to)| from < at && at < to).map(|(from, _)| from)
+    }
+}
 
 impl Inboxes {
     pub fn new(site_count: usize) -> Self {

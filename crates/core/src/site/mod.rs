@@ -3,7 +3,6 @@
 //! Applying an entry is deterministic and reads no disk, and its writes can be made twice without harm. So the state
 //! is saved in the store only now and then, usually when the site is tidied, and a restart replays the log from there.
 
-mod event;
 mod feed;
 mod feed_reader;
 mod frontier;
@@ -20,21 +19,17 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableId};
+use tidemark_wire::event::{Event, Tidy};
+use tidemark_wire::stream::Record;
 
-pub(crate) use self::event::{Event, Tidy};
 use self::feed::Feed;
-pub(crate) use self::feed::FeedEnd;
 pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
-#[cfg(debug_assertions)]
-pub(crate) use self::frontier::Inbox;
 pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
-pub(crate) use self::history::KeptCopy;
 use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
-use crate::stream::Record;
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
 
 const STATE_KEY: &[u8] = b"s";

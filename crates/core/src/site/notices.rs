@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, Position, SiteId, Tick};
+use tidemark_wire::promises::{Fence, FenceId, FenceKind, LateFragment, Promises};
+use tidemark_wire::stream::{Item, Notice};
 
-use crate::rules::{Fence, Promises};
-use crate::stream::{FenceId, FenceKind, Item, LateFragment, Notice};
+use crate::rules::binds_through;
 
 /// The site that takes in a notice.
 pub(super) struct Holder<'a> {
@@ -81,7 +82,7 @@ pub(super) fn take_own_notice(site: SiteId, own: &mut Promises, notice: &Notice)
         }
         Notice::MoveToLate { fragment, late } => {
             let promised =
-                own.late.get(fragment).map_or(own.marks.early, |before| before.binds_through(late, own.marks));
+                own.late.get(fragment).map_or(own.marks.early, |before| binds_through(before, late, own.marks));
             assert!(late.from > promised, "a fragment's new terms start above what the old ones promised");
         }
         Notice::MoveToEarly(fragment) => {

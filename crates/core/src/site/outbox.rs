@@ -9,10 +9,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
+use tidemark_wire::event::Tidy;
+use tidemark_wire::promises::Marks;
+use tidemark_wire::stream::{Item, Notice, Record, StreamNumber};
 
-use super::Tidy;
 use crate::codec::{decode, encode};
-use crate::stream::{Item, Marks, Notice, Record, StreamNumber};
 use crate::{DiskError, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -24,11 +24,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Direction, Fragment, Position, SiteId};
+use tidemark_wire::event::Event;
+use tidemark_wire::piece::{Piece, StageId};
+use tidemark_wire::stream::{Item, StreamNumber, Update};
 
-use super::Event;
 use crate::codec::{decode, encode};
-use crate::piece::{Piece, StageId};
-use crate::stream::{Item, StreamNumber, Update};
 use crate::{DiskError, RecordWrite, Store};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

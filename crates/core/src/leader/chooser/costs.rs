@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Summary, TableId};
-
-use crate::traffic::{LateTables, RemoteRead, Shape};
+use tidemark_wire::traffic::{LateTables, RemoteRead, Shape};
 
 /// A summary that more of its table's writers change than this is not promised. Each would wait for a fence.
 const CHANGED_SHARE_MAX: f64 = 0.5;

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{LanePolicy, Moment, Summary, TableId};
+use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use super::costs::{Delays, Workload};
 use super::sampler::LISTED_MAX;
 use crate::context::Context;
-use crate::traffic::{LaneChoice, LateTables, Traffic};
 
 /// What is left of the counts after each look at them.
 const FADING: f64 = 0.7;

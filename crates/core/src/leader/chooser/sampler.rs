@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, LanePolicy, LayoutId, Mode, Moment, SiteId, Summary, TableId};
+use tidemark_wire::traffic::{LaneChoice, RemoteRead, Shape, Traffic};
 
 use crate::context::Context;
 use crate::run::Ran;
-use crate::traffic::{LaneChoice, RemoteRead, Shape, Traffic};
 
 /// About this many commits are looked at for each report.
 const SAMPLES: u32 = 200;

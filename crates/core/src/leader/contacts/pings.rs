@@ -4,13 +4,12 @@
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, SiteId, Tick};
+use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 
 use super::{Contact, Contacts, Heard};
-use crate::Term;
 use crate::leader::Surroundings;
-use crate::leader::timetable::News;
-use crate::message::{Acquaintance, Body, Ping, Progress, Reply};
 use crate::site::Frontier;
+use crate::{Output, Term};
 
 impl Contacts {
     pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
@@ -56,7 +55,7 @@ impl Contacts {
     }
 
     /// `ahead` is the frontier with all that this leader has accepted.
-    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &News, is_beat: bool) {
+    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &TimetableNews, is_beat: bool) {
         let (now, heartbeat) = (around.now, self.context.tuning.heartbeat);
         // A lineage that is not committed yet could still be replaced by another.
         let Some(lineage) = around.replica.view.frontier.lineage else { return };
@@ -91,7 +90,7 @@ impl Contacts {
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
-            around.outputs.extend(nodes.map(|node| Body::Ping(ping.clone()).to(node)));
+            around.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(ping.clone()))));
         }
     }
 }

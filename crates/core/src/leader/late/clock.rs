@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Lane, Mode, Moment, SiteId, Tick};
+use tidemark_wire::event::Event;
+use tidemark_wire::promises::FenceKind;
 
 use super::phases::Phases;
 use super::turns::Turns;
@@ -16,8 +18,7 @@ use crate::context::Context;
 use crate::leader::contacts::Contacts;
 use crate::leader::following::Following;
 use crate::network_time::NetworkTime;
-use crate::site::{Event, Frontier};
-use crate::stream::FenceKind;
+use crate::site::Frontier;
 
 pub(in crate::leader) struct LateClock {
     context: Arc<Context>,

@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Position, SiteId, Span, Tick};
+use tidemark_wire::promises::{FenceId, FenceKind, Sites};
+use tidemark_wire::stream::Notice;
 
 use super::needs::LateNeeds;
 use crate::context::Context;
 use crate::leader::ahead::Ahead;
 use crate::leader::waiting::{Blocker, Waiting};
 use crate::rules::{Covered, HeldFence, write_rule};
-use crate::stream::{FenceId, FenceKind, Notice, Sites};
 
 pub(in crate::leader) struct LateFences {
     context: Arc<Context>,

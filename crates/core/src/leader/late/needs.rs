@@ -2,12 +2,11 @@
 
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, LayoutId, Tick};
+use tidemark_wire::promises::{FenceId, Promises, Sites};
 
 use crate::context::Context;
 use crate::leader::needs::Needs;
-use crate::rules::Promises;
 use crate::run::Ran;
-use crate::stream::{FenceId, Sites};
 
 #[derive(Default)]
 pub(in crate::leader) struct LateNeeds {

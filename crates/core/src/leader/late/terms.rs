@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use tidemark_base::{Fragment, Lane, LanePolicy, Moment, Summary};
+use tidemark_wire::promises::LateFragment;
+use tidemark_wire::stream::{Notice, may_be_late};
 
 use crate::context::Context;
 use crate::leader::ahead::Ahead;
+use crate::rules::binds_through;
 use crate::site::Frontier;
-use crate::stream::{LateFragment, Notice, may_be_late};
 
 pub(in crate::leader) struct Terms {
     context: Arc<Context>,
@@ -55,7 +57,7 @@ impl Terms {
                 None => Notice::MoveToEarly(fragment),
                 Some(summary) if summary != late.summary || is_repeating && !late.missing.is_empty() => {
                     let mut new = LateFragment { summary, ..late.clone() };
-                    new.from = late.binds_through(&new, ahead.frontier.own.marks).next();
+                    new.from = binds_through(late, &new, ahead.frontier.own.marks).next();
                     Notice::MoveToLate { fragment, late: new }
                 }
                 Some(_) => continue,

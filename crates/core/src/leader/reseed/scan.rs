@@ -7,9 +7,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Operation, Position, SiteId, Span};
+use tidemark_wire::stream::Write;
 
 use crate::context::Context;
-use crate::stream::Write;
 use crate::{DiskError, Store, Version};
 
 /// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.

@@ -5,9 +5,9 @@
 use std::collections::VecDeque;
 
 use tidemark_base::Moment;
+use tidemark_wire::stream::{ReseedChunk, ReseedProgress};
 
 use crate::Tuning;
-use crate::stream::{ReseedChunk, ReseedProgress};
 
 /// Keeps a repeat of the whole window from holding up the node's thread.
 const CHUNKS_AT_ONCE_MAX: usize = 4;

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 
 use tidemark_base::{Moment, Position, SiteId, Tick};
+use tidemark_wire::message::Progress;
+use tidemark_wire::promises::Marks;
+use tidemark_wire::stream::{Packet, StreamNumber};
 
 use crate::Tuning;
 use crate::context::Context;
 use crate::leader::reseed::Reseed;
 use crate::leader::route::Route;
-use crate::message::Progress;
 use crate::site::Outbox;
-use crate::stream::{Marks, Packet, StreamNumber};
 
 pub(super) struct Cursor {
     pub confirmed: StreamNumber,

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
+use tidemark_wire::stream::{Record, StreamNumber};
+
 use crate::site::Outbox;
-use crate::stream::{Record, StreamNumber};
 use crate::{DiskError, LogIndex, Store};
 
 #[derive(Default)]

@@ -1,24 +1,20 @@
 //! What nodes say to each other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Moment, NodeId, Tick};
-use tidemark_consensus::{Envelope, Incarnation};
+use tidemark_base::{Fragment, Moment, Tick};
+use tidemark_consensus::{Envelope, Incarnation, Term};
 
+use crate::client::Request;
 use crate::compare::CompareMessage;
-use crate::leader::TimetableNews;
-use crate::link_survey::SurveyMessage;
 use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
+use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
-use crate::{Output, Request, Term};
-
-/// A message between two nodes. Drivers only carry it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Body);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub enum Body {
     /// Between the members of a site's Raft group. Those that are sent at each heartbeat also carry the network's time.
     Member {
         envelope: Envelope,
@@ -42,15 +38,9 @@ pub(crate) enum Body {
     Traffic(Traffic),
 }
 
-impl Body {
-    pub fn to(self, to: NodeId) -> Output {
-        Output::Send { to, message: Message(self) }
-    }
-}
-
 /// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ping {
+pub struct Ping {
     pub term: Term,
     pub lineage: Lineage,
     pub sent: Moment,
@@ -68,9 +58,22 @@ pub(crate) struct Ping {
     pub reply: Option<Reply>,
 }
 
+/// What sites tell each other of the timetable. Merging takes the greater of everything.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TimetableNews {
+    /// By epoch: the longest round that any site expects.
+    pub rounds: BTreeMap<u64, Duration>,
+    /// By epoch: the longest lead that any site needs.
+    pub leads: BTreeMap<u64, Duration>,
+    /// Until when some early clock may be waiting for a late one. A longer lead would only make it wait longer.
+    pub lead_capped_until: Tick,
+    /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
+    pub brisk_until: Tick,
+}
+
 /// What the sender of a ping durably remembers of its receiver.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Acquaintance {
+pub struct Acquaintance {
     /// The lineage that the receiver's stream came with.
     pub lineage: Option<Lineage>,
     /// Whether the receiver has ever confirmed part of the sender's stream.
@@ -78,7 +81,7 @@ pub(crate) struct Acquaintance {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Reply {
+pub struct Reply {
     /// The term of the leader that this is for. The moments below are on that leader's clock.
     pub term: Term,
     /// When its latest ping was sent, and how long the sender has held it.
@@ -90,7 +93,7 @@ pub(crate) struct Reply {
 
 /// How far a holder has got with a writer's stream.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub lineage: Option<Lineage>,
     /// Everything up to here is committed in the holder's log.
     pub confirmed: StreamNumber,
@@ -107,7 +110,7 @@ pub(crate) struct Progress {
 
 /// One try at a request, as the log and the leader know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origin {
+pub struct Origin {
     pub member: u8,
     pub incarnation: Incarnation,
     pub sequence: u64,
@@ -115,7 +118,7 @@ pub(crate) struct Origin {
 
 /// From a gateway to its leader, and back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum GatewayMessage {
+pub enum GatewayMessage {
     /// Only the leader of `term` may run these. No request below `oldest_open` is of interest any more.
     Run {
         term: Term,
@@ -132,7 +135,7 @@ pub(crate) enum GatewayMessage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Forwarded {
+pub struct Forwarded {
     pub sequence: u64,
     pub request: Request,
     pub began: Tick,

@@ -9,25 +9,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use tidemark_base::{
-    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Summary, Tick,
-};
+use tidemark_base::{Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick};
+use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
-use crate::rules::Promises;
-use crate::site::FeedEnd;
-use crate::{Term, Version};
-
-pub(crate) type Sites = SmallVec<[SiteId; 8]>;
+use crate::promises::{FenceId, FenceKind, LateFragment, Marks, Promises, Sites};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct StreamNumber(pub u64);
+pub struct StreamNumber(pub u64);
 
 /// Drawn at random when a site first starts. A site that has lost every disk draws another, and so cannot pass off
 /// its new stream as the old one. A site that was founded later has a greater one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Lineage(pub u64);
+pub struct Lineage(pub u64);
 
 impl Lineage {
     /// The wall clock in milliseconds, and then 20 random bits.
@@ -37,40 +31,15 @@ impl Lineage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub struct Record {
     pub number: StreamNumber,
     pub items: Vec<Item>,
     /// They bind all that the writer commits after this record.
     pub marks: Marks,
 }
 
-/// A writer's marks. They never go back, and none is above the next: `late <= summary <= early`. With one lane, all three
-/// are the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Marks {
-    /// It commits nothing more at or before this tick.
-    pub late: Tick,
-    /// It changes no summary of a late fragment at or before this tick, except behind a fence.
-    pub summary: Tick,
-    /// It writes no early fragment at or before this tick, except behind a fence.
-    pub early: Tick,
-}
-
-/// The terms on which a writer writes a fragment in its late lane. Every holder then goes by the late and summary marks
-/// for it, on a backedge too.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LateFragment {
-    /// Names one stay in the late lane, in the holders' grants.
-    pub id: FenceId,
-    /// The writer does not write it before this tick.
-    pub from: Tick,
-    /// The holders on a backedge that have yet to grant a start. Nor does it write it before they all have.
-    pub missing: Sites,
-    pub summary: Option<Summary>,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Item {
+pub enum Item {
     /// For every holder of each row.
     Update(Update),
     Notice {
@@ -91,7 +60,7 @@ pub(crate) enum Item {
 
 /// What one transaction wrote.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Update {
+pub struct Update {
     pub position: Position,
     pub writes: Vec<Write>,
     /// The rest of its writes, if they have gone ahead in pieces. Writes to the schema never do.
@@ -99,7 +68,7 @@ pub(crate) struct Update {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Write {
+pub struct Write {
     pub key: Bytes,
     pub operation: Operation,
     /// The row's `_version` afterwards.
@@ -109,7 +78,7 @@ pub(crate) struct Write {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Notice {
+pub enum Notice {
     /// Asks for a fence that starts no earlier than `wanted`.
     Ask {
         fence: FenceId,
@@ -144,27 +113,9 @@ pub(crate) enum Notice {
     MoveToEarly(Fragment),
 }
 
-/// What a fence is for. It tells a holder how to wait, and does not bear on safety.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum FenceKind {
-    /// For one transaction in the early lane.
-    Early,
-    /// For all of a fragment's writers in the early lane. It is postponed again and again.
-    Standing,
-    /// For transactions in the late lane.
-    Late,
-}
-
-/// Unique among one writer's fences, across failovers too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct FenceId {
-    pub term: Term,
-    pub serial: u64,
-}
-
 /// A stretch of one writer's stream, cut down to what its destinations hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Packet {
+pub struct Packet {
     pub writer: SiteId,
     pub lineage: Lineage,
     /// The term of the leader that sent it, and when, on that leader's clock.
@@ -178,7 +129,7 @@ pub(crate) struct Packet {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Destination {
+pub struct Destination {
     pub site: SiteId,
     /// The packet has all that is for this site after this number. `None` if it is only a test of the route.
     pub after: Option<StreamNumber>,
@@ -186,7 +137,7 @@ pub(crate) struct Destination {
 
 /// Part of what a holder has missed, taken from the writer's rows since the stream no longer has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ReseedChunk {
+pub struct ReseedChunk {
     pub lineage: Lineage,
     pub progress: ReseedProgress,
     /// No notices.
@@ -195,7 +146,7 @@ pub(crate) struct ReseedChunk {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ReseedProgress {
+pub struct ReseedProgress {
     /// With `base`, tells one reseed from another. A later one is greater.
     pub term: Term,
     /// Where the stream stood when the reseed began.
@@ -204,7 +155,7 @@ pub(crate) struct ReseedProgress {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ReseedEnd {
+pub struct ReseedEnd {
     /// The reseed stands in for the stream up to this number.
     pub through: StreamNumber,
     /// The writer's present there, and the position of its early lane.
@@ -218,37 +169,21 @@ pub(crate) struct ReseedEnd {
     pub feeds: Vec<(Fragment, Lane, FeedEnd)>,
 }
 
-impl Marks {
-    pub fn all(mark: Tick) -> Self {
-        Self { late: mark, summary: mark, early: mark }
-    }
-
-    pub fn raised_to(self, other: Self) -> Self {
-        let Self { late, summary, early } = other;
-        Self { late: self.late.max(late), summary: self.summary.max(summary), early: self.early.max(early) }
-    }
-
-    /// The tick at or before which the writer commits nothing more in `lane`.
-    pub fn of_lane(self, lane: Lane) -> Tick {
-        if lane == Lane::Late { self.late } else { self.early }
-    }
+/// How many changes one lane of one writer has made to a fragment up to some point, and where the last of them is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FeedEnd {
+    pub count: u64,
+    pub position: Position,
 }
 
-impl LateFragment {
-    /// The last tick at which the writer must not write if it changes these terms to `new`. Holders may have read the old
-    /// summary as far as its mark, and a narrower one would no longer protect them.
-    pub fn binds_through(&self, new: &Self, marks: Marks) -> Tick {
-        let is_kept = self.summary.as_ref().is_none_or(|old| new.summary.as_ref().is_some_and(|new| new.covers(old)));
-        #[cfg(debug_assertions)]
-        let is_kept = is_kept || crate::Mistake::NarrowSummaryAtOnce.is_planted();
-        if is_kept { self.from.previous() } else { self.from.previous().max(marks.summary) }
-    }
-}
-
-impl FenceKind {
-    pub fn lane(self) -> Lane {
-        if self == Self::Late { Lane::Late } else { Lane::Early }
-    }
+/// A row as one transaction left it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub position: Position,
+    /// The hidden column `_version`.
+    pub number: u64,
+    /// `None` marks a deletion.
+    pub value: Option<Bytes>,
 }
 
 impl Write {
@@ -396,7 +331,7 @@ impl Packet {
 }
 
 /// Whether `writer` may move `fragment` to its late lane: it must be a user's table that `writer` writes.
-pub(crate) fn may_be_late(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
+pub fn may_be_late(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
     fragment.table.layout >= LayoutId::PRIVATE && is_writable(&fragment.prefix(), writer, placement)
 }
 

@@ -12,7 +12,7 @@ pub type LateTables = BTreeMap<TableId, Option<Summary>>;
 /// Which tables all sites should write in their late lanes. Sites pass on the newest that they know. While they disagree
 /// they are safe, but slow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LaneChoice {
+pub struct LaneChoice {
     /// When and where it was made.
     pub made: Position,
     /// With none, sites should have one lane.
@@ -23,7 +23,7 @@ pub(crate) struct LaneChoice {
 
 /// One site's writers over about a second. All counts are estimates from a sample.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     /// The choice that the site had.
     pub choice: Position,
     pub shapes: BTreeMap<Shape, u32>,
@@ -35,7 +35,7 @@ pub(crate) struct Traffic {
 
 /// What a transaction did, as far as that decides its lane and its wait. Each list is sorted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Shape {
+pub struct Shape {
     pub writes: Vec<TableId>,
     /// The tables of which it read only rows that no other site writes.
     pub own_reads: Vec<TableId>,
@@ -47,7 +47,7 @@ pub(crate) struct Shape {
 
 /// A transaction's reads of one table's rows that other sites write.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct RemoteRead {
+pub struct RemoteRead {
     pub table: TableId,
     /// The [`Summary::pattern`] of what it needed, or `None` for whole rows.
     pub pattern: Option<Summary>,

@@ -1,17 +1,33 @@
-//! A large run's writes and answer, cut into pieces.
+//! What came of a run at the leader. A large run's writes and answer are cut into pieces.
 //!
-//! This is done on the run's own thread, with everything else that takes time in proportion to the number of rows. The
+//! That is done on the run's own thread, with everything else that takes time in proportion to the number of rows. The
 //! leader's thread then handles only pieces.
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Span, Stop};
+use tidemark_base::{Fragment, Position, Span, Stop, Verdict};
+use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
 
-use super::{Ran, WriteSet};
+use super::{Memo, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
-use crate::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
+use crate::site::Limit;
 
 /// Writes to the schema stay in the commit record, since every node keeps them in memory from the commit on.
 const SCHEMA_BYTES_MAX: usize = 16 << 20;
+
+/// All that came of a run at the leader.
+pub(crate) struct Ran {
+    pub result: Result<Verdict, Stop>,
+    pub writes: WriteSet,
+    /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
+    pub packed: Option<Box<Packed>>,
+    pub summary_changes: SummaryChanges,
+    pub reads: Reads,
+    pub memo: Option<Memo>,
+    pub newest_seen: Position,
+    /// A copy that was read but was not complete. If there is one, the rest is only a guess.
+    pub limit: Option<Limit>,
+    pub spent: u64,
+}
 
 pub(crate) struct Packed {
     pub pieces: Vec<Piece>,

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Position, SiteId, Tick};
 use tidemark_consensus::Incarnation;
 
-use super::KeptCopy;
-use crate::Outcome;
+use crate::client::Outcome;
 use crate::message::Origin;
-use crate::stream::{Item, Lineage, Marks, ReseedChunk, StreamNumber, Update};
+use crate::promises::Marks;
+use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
 use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Event {
+pub enum Event {
     /// The site's first event.
     Found(Lineage),
     /// Proposed after this run of a member started. See the restart rule.
@@ -80,7 +80,7 @@ pub(crate) enum Event {
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Tidy {
+pub struct Tidy {
     /// The time since the last one, by the leader's monotonic clock.
     pub elapsed: Duration,
     pub confirmed: Vec<(SiteId, StreamNumber)>,
@@ -89,6 +89,16 @@ pub(crate) struct Tidy {
     pub feed_age_max: Duration,
     pub feed_bytes_max: u64,
     pub request_age_max: Duration,
+}
+
+/// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a
+/// reseed would cover its rows. So the snapshot at `position` is pinned until an operator releases it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptCopy {
+    /// Its name at the time, as the table may be dropped later.
+    pub table: String,
+    pub writer: SiteId,
+    pub position: Position,
 }
 
 impl Event {

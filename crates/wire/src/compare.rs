@@ -8,7 +8,7 @@ use tidemark_base::{Fragment, Position, Span};
 const ROWS_MAX: u32 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CompareMessage {
+pub enum CompareMessage {
     Ask(Question),
     Answer {
         question: u64,
@@ -20,7 +20,7 @@ pub(crate) enum CompareMessage {
 
 /// Asks for a digest of the first rows of `span`, as a read at `at` would see them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Question {
+pub struct Question {
     pub id: u64,
     pub span: Span,
     pub at: Position,
@@ -31,7 +31,7 @@ pub(crate) struct Question {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub enum Answer {
     Digest {
         digest: Digest,
         /// If the digest reaches the end of its fragment: the serial of the next table in the layout that has rows here.
@@ -47,7 +47,7 @@ pub(crate) enum Answer {
 
 /// Sums up the rows from the start of a question's span up to but not including `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Digest {
+pub struct Digest {
     pub end: Bytes,
     pub rows: u32,
     pub bytes: u64,

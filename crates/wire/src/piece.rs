@@ -2,31 +2,30 @@
 //!
 //! The pieces of one update form a *stage*. They carry no position, since the update has none until it commits. Each
 //! piece has rows of one fragment only, so it is passed on to a holder, or left out, without being unpacked.
-//! [`crate::site::Stages`] tells the life of a stage.
+//! `core/src/site/stages.rs` tells the life of a stage.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Fragment, Operation};
-
-use crate::Term;
+use tidemark_consensus::Term;
 
 /// `_version` and `seq` are bigints. A holder counts on from what it is told, and must not overflow.
-pub(crate) const COUNT_MAX: u64 = i64::MAX as u64;
+pub const COUNT_MAX: u64 = i64::MAX as u64;
 
 /// A row counts for this much beside its own bytes, so that a bound in bytes also bounds the work done for each row.
-pub(crate) const ROW_WEIGHT: usize = 64;
+pub const ROW_WEIGHT: usize = 64;
 
 /// Unique among one writer's stages, across failovers too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct StageId {
+pub struct StageId {
     pub term: Term,
     pub serial: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Piece {
+pub enum Piece {
     Rows(Block),
     /// Part of a value that is too long for one piece. The first row of the next block has the end of it.
     ValuePart(Fragment, Bytes),
@@ -34,14 +33,14 @@ pub(crate) enum Piece {
 
 /// What a commit record says of the pieces that it commits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     pub stage: StageId,
     pub fragments: Vec<FragmentSummary>,
 }
 
 /// What must be known of a large update's rows in one fragment as soon as it commits, without going through them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct FragmentSummary {
+pub struct FragmentSummary {
     pub fragment: Fragment,
     pub row_count: u32,
     /// The highest `_version` among the deletions, or zero.
@@ -54,14 +53,14 @@ pub(crate) struct FragmentSummary {
 /// deserialized, so a block is always well formed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
-pub(crate) struct Block {
+pub struct Block {
     bytes: Bytes,
     starts: Arc<[u32]>,
 }
 
 /// A write, borrowed from wherever it is kept.
 #[derive(Clone, Copy)]
-pub(crate) struct RowRef<'a> {
+pub struct RowRef<'a> {
     pub key: &'a [u8],
     pub operation: Operation,
     pub number: u64,
@@ -77,7 +76,7 @@ struct RowHeader {
 }
 
 /// Cuts writes into pieces.
-pub(crate) struct Packer {
+pub struct Packer {
     piece_bytes: usize,
     pieces: Vec<Piece>,
     fragments: Vec<FragmentSummary>,

@@ -16,7 +16,7 @@ pub struct Request {
     /// For the [`tidemark_base::Executor`].
     pub program: Bytes,
     pub freshness: Freshness,
-    /// The client's `statement_timeout`. Without one, waits for other nodes end after [`crate::Tuning::wait_max`].
+    /// The client's `statement_timeout`. Without one, waits for other nodes end after `Tuning::wait_max`.
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
     /// Eager peers that it is already known to need. If one is lost it is refused, whatever else a run would find.
@@ -51,7 +51,7 @@ impl Freshness {
     }
 
     /// The oldest position that will do for a transaction that began at `began`.
-    pub(crate) fn floor(self, began: Tick) -> Position {
+    pub fn floor(self, began: Tick) -> Position {
         let by_lag = self.max_lag.map(|lag| Position::start_of(began - lag, SiteId(0)));
         by_lag.max(self.after).unwrap_or(Position::MIN)
     }

@@ -1,0 +1,21 @@
+//! What the node lends to its leader.
+
+use tidemark_base::Moment;
+
+use crate::Output;
+use crate::network_time::NetworkTime;
+use crate::replica::Replica;
+
+/// The rest of the node, as the leader needs it for one call.
+pub(crate) struct Surroundings<'a> {
+    pub now: Moment,
+    pub time: NetworkTime,
+    pub replica: &'a Replica,
+    pub can_propose: bool,
+    /// When a majority of the site last showed that it is there.
+    pub majority_at: Moment,
+    /// Too much is on its way through the log, so nothing more should be taken on.
+    pub is_congested: bool,
+    pub is_disk_full: bool,
+    pub outputs: &'a mut Vec<Output>,
+}

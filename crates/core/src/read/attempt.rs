@@ -1,0 +1,106 @@
+//! One try at a read-only transaction on a view, and the test of whether its position is recent enough.
+
+use std::time::Duration;
+
+use tidemark_base::{Access, Moment, Position, SiteId, Stop, Workload};
+
+use super::View;
+use crate::run::Run;
+use crate::site::Limit;
+use crate::{Budget, Freshness, Refusal};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadRequest {
+    /// When the transaction began.
+    pub began: Moment,
+    pub freshness: Freshness,
+    /// The position of the connection's last transaction. The read goes below it only if a copy has stalled.
+    pub previous: Position,
+    /// Whose memory pool it draws on. Never [`Workload::Write`] for a role that may not write.
+    pub workload: Workload,
+}
+
+/// What came of one try at a read-only transaction.
+pub enum Attempt<T> {
+    Answered(Answer<T>),
+    /// Try again on a newer view, or after a short while. If the time runs out first, this is the refusal to give.
+    Wait(Refusal),
+    Refused(Refusal),
+}
+
+pub struct Answer<T> {
+    pub value: T,
+    pub position: Position,
+    /// How far the view was behind the moment the transaction began.
+    pub lag: Duration,
+    /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
+    pub went_back_for: Option<SiteId>,
+    /// What a write would be told, if the read stands before a change to the schema whose outcome is overdue here.
+    /// That change may have been acknowledged.
+    pub stalled_schema: Option<Refusal>,
+}
+
+impl View {
+    /// Runs a read-only transaction, perhaps several times, at the newest position through which all that it reads
+    /// is complete.
+    pub fn read<T>(
+        &self,
+        now: Moment,
+        request: ReadRequest,
+        budget: Budget,
+        statements: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
+    ) -> Attempt<T> {
+        let (mut at, mut limit) = (self.position(), None);
+        loop {
+            if let Err(refusal) = self.accept(now, request, at, limit) {
+                return Attempt::Wait(refusal);
+            }
+            let mut run = Run::on_snapshot(self, now, at, request.workload, budget);
+            let result = statements(&mut run);
+            let has_moved = run.at < at;
+            (at, limit) = (run.at, run.limit.or(limit));
+            match (result, self.accept(now, request, at, limit)) {
+                (Err(Stop::Incomplete), _) if has_moved => {}
+                (Err(stop @ (Stop::OutOfTime | Stop::OutOfMemory | Stop::Disk(_))), _) | (Err(stop), Ok(())) => {
+                    return Attempt::Refused(Refusal::Stopped(stop));
+                }
+                (_, Err(refusal)) => return Attempt::Wait(refusal),
+                (Ok(value), Ok(())) => return Attempt::Answered(self.answer(request, at, limit, value)),
+            }
+        }
+    }
+
+    /// Whether a read at `at`, sent back there by `limit`, is good enough and can be trusted.
+    pub(super) fn accept(
+        &self,
+        now: Moment,
+        request: ReadRequest,
+        at: Position,
+        limit: Option<Limit>,
+    ) -> Result<(), Refusal> {
+        let lag = self.time.at(now).since(at.tick);
+        let has_stalled = self.has_stalled(now, at);
+        let floor = request.freshness.floor(self.time.at(request.began));
+        if at > Position::MIN && at >= floor && (at >= request.previous || has_stalled) && self.readers.is_kept(at) {
+            return Ok(());
+        }
+        Err(match limit {
+            Some(limit) => limit.refusal(self.time.at(now)),
+            None => Refusal::Behind { owner: None, site: self.site(), lag },
+        })
+    }
+
+    /// Whether a copy that sends a read back to `at` is further behind than a healthy one gets.
+    pub(super) fn has_stalled(&self, now: Moment, at: Position) -> bool {
+        self.time.at(now).since(at.tick) > 2 * self.context.tuning.stall
+    }
+
+    pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
+        let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
+        let began = self.time.at(request.began);
+        let stalled =
+            limit.filter(|limit| limit.fragment.is_schema() && self.has_stalled(request.began, limit.through));
+        let stalled_schema = stalled.map(|limit| limit.refusal(began));
+        Answer { value, position: at, lag: began.since(at.tick), went_back_for, stalled_schema }
+    }
+}

@@ -1,0 +1,14 @@
+//! What nodes say to each other and what a site's log carries, as plain data.
+//!
+//! These types are the protocol's formats. Their methods only measure them, cut them down and check that they are well
+//! formed. What a node does about them is in `tidemark_core`, which this crate does not know.
+
+pub mod client;
+pub mod compare;
+pub mod event;
+pub mod message;
+pub mod piece;
+pub mod promises;
+pub mod stream;
+pub mod survey;
+pub mod traffic;

@@ -1,0 +1,120 @@
+//! What a writer has promised its holders: its marks, its late fragments and its fences.
+//!
+//! The read rule and the write rule, which give these their meaning, are in `core/src/rules.rs`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Summary, Tick};
+use tidemark_consensus::Term;
+
+/// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
+/// holds it to that, and its early lane reads by it as if the late lane were another writer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Promises {
+    pub marks: Marks,
+    /// The fragments that it writes in its late lane. All others are early.
+    pub late: Arc<BTreeMap<Fragment, LateFragment>>,
+    /// The fences that are not lifted. Among a site's own promises, only those that it has announced.
+    pub fences: Arc<Vec<Fence>>,
+}
+
+/// A fence as its holder knows it: from `start` on, the holder will not read `spans` until the writer lifts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub id: FenceId,
+    pub start: Position,
+    pub spans: Arc<[Span]>,
+    pub kind: FenceKind,
+}
+
+pub type Sites = SmallVec<[SiteId; 8]>;
+
+/// A writer's marks. They never go back, and none is above the next: `late <= summary <= early`. With one lane, all three
+/// are the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// It commits nothing more at or before this tick.
+    pub late: Tick,
+    /// It changes no summary of a late fragment at or before this tick, except behind a fence.
+    pub summary: Tick,
+    /// It writes no early fragment at or before this tick, except behind a fence.
+    pub early: Tick,
+}
+
+/// The terms on which a writer writes a fragment in its late lane. Every holder then goes by the late and summary marks
+/// for it, on a backedge too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateFragment {
+    /// Names one stay in the late lane, in the holders' grants.
+    pub id: FenceId,
+    /// The writer does not write it before this tick.
+    pub from: Tick,
+    /// The holders on a backedge that have yet to grant a start. Nor does it write it before they all have.
+    pub missing: Sites,
+    pub summary: Option<Summary>,
+}
+
+/// What a fence is for. It tells a holder how to wait, and does not bear on safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FenceKind {
+    /// For one transaction in the early lane.
+    Early,
+    /// For all of a fragment's writers in the early lane. It is postponed again and again.
+    Standing,
+    /// For transactions in the late lane.
+    Late,
+}
+
+/// Unique among one writer's fences, across failovers too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FenceId {
+    pub term: Term,
+    pub serial: u64,
+}
+
+impl Marks {
+    pub fn all(mark: Tick) -> Self {
+        Self { late: mark, summary: mark, early: mark }
+    }
+
+    pub fn raised_to(self, other: Self) -> Self {
+        let Self { late, summary, early } = other;
+        Self { late: self.late.max(late), summary: self.summary.max(summary), early: self.early.max(early) }
+    }
+
+    /// The tick at or before which the writer commits nothing more in `lane`.
+    pub fn of_lane(self, lane: Lane) -> Tick {
+        if lane == Lane::Late { self.late } else { self.early }
+    }
+}
+
+impl FenceKind {
+    pub fn lane(self) -> Lane {
+        if self == Self::Late { Lane::Late } else { Lane::Early }
+    }
+}
+
+impl Promises {
+    /// Every position at which these promises now stop some read. Whatever is still to come is after the lowest.
+    /// `is_lazy` says whether any fragment of the writer's comes by a lazy edge.
+    pub fn stops(&self, is_lazy: bool) -> impl Iterator<Item = Position> {
+        let of_late =
+            |late: &LateFragment| [self.marks.late, self.marks.summary].map(|it| it.max(late.from.previous()));
+        let marks = self.late.values().flat_map(of_late).chain(is_lazy.then_some(self.marks.early));
+        marks.map(Position::end_of).chain(self.fences.iter().map(|fence| fence.start))
+    }
+
+    /// Only those that bear on the fragments for which `is_held` holds.
+    pub fn concerning(&self, is_held: impl Fn(Fragment) -> bool) -> Self {
+        let late = self.late.iter().filter(|(fragment, _)| is_held(**fragment)).map(|(&it, late)| (it, late.clone()));
+        let fences = self.fences.iter().filter(|fence| fence.spans.iter().any(|span| is_held(span.fragment())));
+        Self { marks: self.marks, late: Arc::new(late.collect()), fences: Arc::new(fences.cloned().collect()) }
+    }
+
+    pub fn fence(&self, id: FenceId) -> Option<&Fence> {
+        self.fences.iter().find(|fence| fence.id == id)
+    }
+}
