@@ -20,7 +20,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Rows in RocksDB](state-store.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)
-- [A large transaction must not look like a dead node](large-transactions.md)
+- [A large transaction must not look like a dead node](large-transactions.md), and the cure: [large updates travel in pieces](pieces.md)
 - [TLS between nodes, and who a peer is](tls.md)
 
 **SQL**
@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Checking files, and disk quotas](checking-files.md)
 - [Comparing copies](comparing-copies.md)
 - [Ten minutes without a port, and a power cut](long-outages.md)
+- [A reseed must end, and must not crash its writer](reseeding.md)
 - [When most of a site's disks are bad](restart-rule.md)
 - [A leader that has lost its links](leaders-links.md)
 - [A clock that is wrong by years](wrong-clocks.md)

@@ -1,5 +1,7 @@
 # A large transaction must not look like a dead node
 
+The announcements that this page ends with are gone: [large updates now travel in pieces](pieces.md).
+
 Transactions of 120,000 rows and 34 MB caused elections, `55T01` and `40003`. The test: two sites of three nodes that copy
 each other, six such COPYs in a row, and small writes at both sites meanwhile. The machine's load average was 40 to 130 on
 32 cores. For the measurement, each step of the core's loop was timed by the clock and by its thread's CPU.
