@@ -1,6 +1,7 @@
 //! Runs programs for the leader.
 
-use tidemark_base::{Access, Executor, Stop, Verdict};
+use bytes::Bytes;
+use tidemark_base::{Access, Executor, Stop, Summary, Verdict};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
 use crate::program::encode;
@@ -72,6 +73,10 @@ impl Executor for SqlExecutor {
         };
         let report = self.run_once(&program, access)?;
         Ok(Verdict { commit: program.commit && matches!(report.end, End::Done), answer: encode(&report) })
+    }
+
+    fn summarize(&self, value: &Bytes, summary: &Summary) -> Bytes {
+        tidemark_sql::summarize(value, summary)
     }
 
     fn table_name(&self, fragment: tidemark_base::Fragment, access: &mut dyn Access) -> String {

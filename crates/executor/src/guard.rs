@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, Position, Row, SiteId, Span, Stop,
-    TableId,
+    Summary, TableId,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -125,6 +125,24 @@ impl Access for Guard<'_> {
 
     fn scan(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<Page<(Bytes, Row)>, Stop> {
         let page = in_storage(|| self.inner.scan(span, direction, limit))?;
+        page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
+        Ok(page)
+    }
+
+    fn get_summary(&mut self, key: &[u8], summary: &Summary) -> Result<Option<Row>, Stop> {
+        let row = in_storage(|| self.inner.get_summary(key, summary))?;
+        self.note(key, row.as_ref());
+        Ok(row)
+    }
+
+    fn scan_summaries(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        summary: &Summary,
+    ) -> Result<Page<(Bytes, Row)>, Stop> {
+        let page = in_storage(|| self.inner.scan_summaries(span, direction, limit, summary))?;
         page.rows.iter().for_each(|(key, row)| self.note(key, Some(row)));
         Ok(page)
     }

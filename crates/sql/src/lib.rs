@@ -31,6 +31,7 @@ mod syntax;
 mod trial;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
+pub use catalog::summarize;
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use compile::spend_on_parsing;
 pub use engine::Engine;

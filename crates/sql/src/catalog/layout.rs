@@ -4,7 +4,8 @@
 //! sorts as they do. The value is the table's `stored` columns. A column that is added goes at the end, so a
 //! value says by its length which columns it was written with, whenever and wherever it is read.
 
-use tidemark_base::{Fragment, Placement};
+use bytes::Bytes;
+use tidemark_base::{Detail, Fragment, Placement, Summary};
 use tidemark_value::{Value, key, row};
 
 use super::Table;
@@ -68,4 +69,32 @@ impl Table {
         self.decode_key(key, placement, row)?;
         self.decode_value(value, std::iter::repeat(true), row)
     }
+}
+
+/// A row's `value` with no more in it than `summary` keeps. Equal summaries give equal bytes.
+///
+/// Dropped columns become NULL, and the result ends with the last column that is kept. A column that was added after the
+/// row was written stays absent, so that it still reads as its default. A value that cannot be read is given back whole.
+pub fn summarize(value: &Bytes, summary: &Summary) -> Bytes {
+    let cut_down = || {
+        let (mut reader, mut next, mut out) = (row::Reader::new(value), 0, Vec::new());
+        for (column, detail) in summary.columns() {
+            let dropped = next..column;
+            dropped.clone().try_for_each(|_| reader.skip().map(drop))?;
+            if reader.is_empty() {
+                break;
+            }
+            dropped.for_each(|_| row::encode(&Value::Null, &mut out));
+            match detail {
+                Detail::Whole => out.extend_from_slice(reader.skip()?),
+                Detail::Clamped { low, high } => match reader.read()? {
+                    Value::Int(number) => row::encode(&Value::Int(number.max(low).min(high)), &mut out),
+                    other => row::encode(&other, &mut out),
+                },
+            }
+            next = column.saturating_add(1);
+        }
+        Checked::Ok(out)
+    };
+    cut_down().map_or_else(|_| value.clone(), Bytes::from)
 }

@@ -16,6 +16,7 @@ use bytes::Bytes;
 pub use dependency::Dependency;
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use index::{Index, IndexEntry};
+pub use layout::summarize;
 use serde::{Deserialize, Serialize};
 pub use table::{Check, Table, TableColumn, VERSION};
 use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Type, Value, common_type, wire};
 
 use super::operator::simplified;
+use super::summary::Compared;
 use super::{Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
@@ -78,7 +79,13 @@ impl Compiler<'_> {
         }
         let (first_slot, first_reference, volatile_calls) =
             (self.allocate(0), self.references.len(), self.volatile_calls);
-        let (mut select, mut columns) = self.select(written, &[])?;
+        // `EXISTS (SELECT * ...)` uses none of the columns that it names.
+        let is_plain =
+            !written.distinct && written.group_by.is_empty() && written.order_by.is_empty() && written.having.is_none();
+        let lists_all = written.from.is_some() && matches!(written.items[..], [tree::Item::All(None)]);
+        let bare = (kind == SubqueryKind::Exists && is_plain && lists_all)
+            .then(|| tree::Select { items: vec![], ..written.clone() });
+        let (mut select, mut columns) = self.select(bare.as_ref().unwrap_or(written), &[])?;
         if kind != SubqueryKind::Exists && columns.len() != 1 {
             return Err(syntax_error("subquery must return only one column").into());
         }
@@ -162,6 +169,7 @@ impl Compiler<'_> {
             Written::Name(name) if self.is_record(name) => self.record_or_null(&name.name)?,
             _ => vec![self.expr(operand)?],
         };
+        self.comparisons.extend(fields.iter().filter_map(|field| field.expr.as_slot()).map(Compared::with_null));
         let test = |field: Typed| {
             let is_null = Expr::Same(Box::new([field.expr, Expr::NULL]));
             if null { is_null } else { Expr::Not(Box::new(is_null)) }

@@ -11,7 +11,7 @@
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //!
 //! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
-//! its condition, `seek_order` its direction, and `join_order` the order of a join.
+//! its condition, `seek_order` its direction, `join_order` the order of a join, and `summary` how much of each row is needed.
 
 mod aggregate;
 mod arbiter;
@@ -31,6 +31,7 @@ mod seek_order;
 mod select;
 mod step;
 mod stored;
+mod summary;
 mod terms;
 mod variable;
 mod with;
@@ -87,6 +88,8 @@ struct Compiler<'run> {
     columns_win: bool,
     /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
     references: Vec<Slot>,
+    /// Those of them that were operands of a comparison.
+    comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
     volatile_calls: usize,
     uses: Uses,
@@ -185,6 +188,7 @@ impl<'run> Compiler<'run> {
             named_queries: vec![],
             columns_win: false,
             references: vec![],
+            comparisons: vec![],
             volatile_calls: 0,
             uses: Uses::default(),
             memos: None,

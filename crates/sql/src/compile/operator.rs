@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, common_type, resolve_operator};
 
+use super::summary::Compared;
 use super::{Compiler, Typed, types_of};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
@@ -16,7 +17,11 @@ impl Compiler<'_> {
         if operands.iter().any(|operand| operand.of == Type::Unknown) {
             refuse_real_only(&operands)?;
         }
-        Ok(Typed::boolean(simplified(Expr::Compare(comparison, self.pair(operands, &function)?))))
+        let operands = self.pair(operands, &function)?;
+        if function.arguments[0].is_integer() {
+            self.comparisons.extend(Compared::of(comparison, &operands));
+        }
+        Ok(Typed::boolean(simplified(Expr::Compare(comparison, operands))))
     }
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {

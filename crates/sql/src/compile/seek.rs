@@ -119,6 +119,7 @@ impl Scan {
             decodes_key: true,
             decodes: vec![true; table.stored.len()],
             expected_version: None,
+            needs: None,
             table,
             row,
         }

@@ -11,6 +11,7 @@ use super::aggregate::require_order;
 use super::join::Joined;
 use super::output::{Item, Output, default_name};
 use super::scope::Scope;
+use super::summary::plan_summaries;
 use super::terms::{having_to_where, push_down};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
@@ -48,6 +49,7 @@ impl Compiler<'_> {
         };
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
         let (first_reference, first_node) = (self.references.len(), self.nodes);
+        let (first_comparison, first_slot) = (self.comparisons.len(), self.allocate(0));
         let sources = self.sources(written)?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
@@ -106,6 +108,12 @@ impl Compiler<'_> {
             offset,
         };
         super::seek::plan_select(&mut select, &self.references[first_reference..]);
+        plan_summaries(
+            &mut select,
+            &self.references[first_reference..],
+            &self.comparisons[first_comparison..],
+            first_slot,
+        );
         postpone_volatile_outputs(&mut select);
         Ok((select, columns))
     }

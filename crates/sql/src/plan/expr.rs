@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
 
 use super::{Select, Slot};
@@ -186,6 +187,18 @@ impl Comparison {
             Self::Greater => ordering.is_gt(),
             Self::GreaterOrEqual => ordering.is_ge(),
         }
+    }
+
+    /// Has `summary` keep enough of an integer column to tell whether it compares in this way with `value`.
+    pub fn keep_enough(self, summary: &mut Summary, column: u16, value: &Value) {
+        // A comparison with NULL gives NULL, whatever is in the column.
+        let Some(value) = value.as_int() else { return };
+        let (low, high) = match self {
+            Self::Greater | Self::LessOrEqual => (value, value.saturating_add(1)),
+            Self::Less | Self::GreaterOrEqual => (value.saturating_sub(1), value),
+            Self::Equal | Self::NotEqual => (value.saturating_sub(1), value.saturating_add(1)),
+        };
+        summary.keep(column, Detail::Clamped { low, high });
     }
 
     /// The comparison that means the same with its operands swapped.

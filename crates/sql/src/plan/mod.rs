@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
 pub use query::{
-    AggregateCall, Bound, Branch, Choice, Combination, Generator, Grouping, Hashing, Input, LateOutputs, Probe, Scan,
-    Select, SortKey, Source,
+    AggregateCall, Bound, Branch, Choice, Combination, Generator, Grouping, Hashing, Input, LateOutputs, Needs, Probe,
+    Scan, Select, SortKey, Source,
 };
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_base::Direction;
+use tidemark_base::{Direction, Summary};
 use tidemark_value::{Aggregate, Cast, Function};
 
 use super::{Comparison, Expr, Slot};
@@ -141,6 +141,16 @@ pub struct Scan {
     pub decodes: Vec<bool>,
     /// The `_version` that the condition demands, if this is a compare-and-set.
     pub expected_version: Option<Expr>,
+    /// Set if a summary of each row will do.
+    pub needs: Option<Box<Needs>>,
+}
+
+/// How much of each row a scan uses. Columns go by their numbers in the stored row.
+#[derive(Clone)]
+pub struct Needs {
+    pub fixed: Summary,
+    /// Comparisons of a column with a value that is known only when the scan starts. Each adds to `fixed`.
+    pub compared: Vec<(u16, Comparison, Expr)>,
 }
 
 impl Scan {

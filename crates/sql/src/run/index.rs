@@ -40,7 +40,7 @@ impl<'run> Machine<'run> {
             };
             for (at, span) in spans.into_iter().enumerate() {
                 let visited = match &scanned {
-                    None => self.read_range(reading, span, left, visit)?,
+                    None => self.read_range(reading, None, span, left, visit)?,
                     Some(entries) => self.read_listed(reading, &entries[at], left, visit)?,
                 };
                 if !reading.scan.limits_each_range {
@@ -121,7 +121,7 @@ impl<'run> Machine<'run> {
         let mut row = vec![Value::Null; table.columns.len()];
         let mut rest = Some(Fragment { table: table.id, owner }.span());
         while let Some(span) = rest {
-            let page = self.visible_page(&span, Direction::Forward, indexing::PAGE_ROWS)?;
+            let page = self.visible_page(&span, Direction::Forward, indexing::PAGE_ROWS, None)?;
             for (key, stored) in page.rows {
                 self.spend(16 + 4 * row.len())?;
                 table.decode(&key, &stored.value, self.access.placement(), &mut row)?;
@@ -150,7 +150,7 @@ impl<'run> Machine<'run> {
     ) -> Result<u64> {
         let mut visited = 0;
         for (_, key) in entries {
-            visited += self.read_key(reading, key, visit)?;
+            visited += self.read_key(reading, None, key, visit)?;
             if visited >= wanted {
                 break;
             }

@@ -1,13 +1,13 @@
 //! Reads a table's rows into slots: a `get` for each whole key, and pages of a `scan` for each range.
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Row, Span, Stop};
+use tidemark_base::{Detail, Direction, Row, Span, Stop, Summary};
 
 use super::seek::Pieces;
 use super::{BYTES_PER_EIGHTH, Held, Machine};
 use crate::RowVersion;
 use crate::error::{Error, Result};
-use crate::plan::{Expr, Scan};
+use crate::plan::{Expr, Needs, Scan};
 
 const PAGE_ROWS_MAX: u64 = 512;
 /// The columns of a larger row count as large values.
@@ -33,15 +33,41 @@ impl<'run> Machine<'run> {
         if !self.passes(scan.guard.as_ref())? {
             return Ok(());
         }
+        match &scan.needs {
+            Some(needs) if !needs.compared.is_empty() => {
+                let summary = self.summary_needed(needs)?;
+                self.read(reading, Some(&summary), wanted, visit)
+            }
+            needs => self.read(reading, needs.as_ref().map(|needs| &needs.fixed), wanted, visit),
+        }
+    }
+
+    #[inline(never)]
+    fn summary_needed(&mut self, needs: &Needs) -> Result<Summary> {
+        let mut summary = needs.fixed.clone();
+        for (column, comparison, other) in &needs.compared {
+            match self.value(other) {
+                // The error is left to the comparison, which no row may reach.
+                Err(Error::Sql(_)) => summary.keep(*column, Detail::Whole),
+                value => comparison.keep_enough(&mut summary, *column, &value?),
+            }
+        }
+        Ok(summary)
+    }
+
+    /// With a `summary`, a row may come with no more in it than that keeps.
+    #[inline]
+    fn read(&mut self, reading: &Reading, summary: Option<&Summary>, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
+        let scan = reading.scan;
         if let Some((owner, columns)) = scan.whole_key() {
             if let Some(key) = self.only_key(scan, owner, columns)?
                 && !self.has_lost(scan, &key)?
             {
-                self.read_key(reading, &key, visit)?;
+                self.read_key(reading, summary, &key, visit)?;
             }
             return Ok(());
         }
-        self.read_pieces(reading, wanted, visit)
+        self.read_pieces(reading, summary, wanted, visit)
     }
 
     /// Whether this is a compare-and-set that cannot match. Reading the row would tell too, but may wait for fences.
@@ -61,7 +87,13 @@ impl<'run> Machine<'run> {
     }
 
     #[inline(never)]
-    fn read_pieces(&mut self, reading: &Reading, wanted: u64, visit: VisitKey<'_, 'run>) -> Result {
+    fn read_pieces(
+        &mut self,
+        reading: &Reading,
+        summary: Option<&Summary>,
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result {
         let (mut pieces, mut held) = (Pieces::new(), Held::new(self.memory));
         self.pieces(reading.scan, &mut pieces, &mut held)?;
         if reading.direction == Direction::Backward {
@@ -73,8 +105,8 @@ impl<'run> Machine<'run> {
         let mut left = wanted;
         for piece in &pieces {
             let visited = match &piece.end {
-                None => self.read_key(reading, &piece.start, visit)?,
-                Some(_) => self.read_range(reading, piece.span(), left, visit)?,
+                None => self.read_key(reading, summary, &piece.start, visit)?,
+                Some(_) => self.read_range(reading, summary, piece.span(), left, visit)?,
             };
             if !reading.scan.limits_each_range {
                 left = left.saturating_sub(visited);
@@ -86,15 +118,28 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    pub fn read_key(&mut self, reading: &Reading, key: &[u8], visit: VisitKey<'_, 'run>) -> Result<u64> {
-        match self.visible_row(key).map_err(|error| refused(error, reading.writes_named_owners()))? {
+    pub fn read_key(
+        &mut self,
+        reading: &Reading,
+        summary: Option<&Summary>,
+        key: &[u8],
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
+        match self.visible_row(key, summary).map_err(|error| refused(error, reading.writes_named_owners()))? {
             Some(row) => self.offer(reading, key, &row, visit),
             None => Ok(0),
         }
     }
 
     /// `span` is of the table's rows, or of the entries of the scan's index.
-    pub fn read_range(&mut self, reading: &Reading, span: Span, wanted: u64, visit: VisitKey<'_, 'run>) -> Result<u64> {
+    pub fn read_range(
+        &mut self,
+        reading: &Reading,
+        summary: Option<&Summary>,
+        span: Span,
+        wanted: u64,
+        visit: VisitKey<'_, 'run>,
+    ) -> Result<u64> {
         let (mut visited, mut read) = (0, 0);
         let mut rest = Some(span).filter(|span| !span.is_empty());
         while let Some(span) = rest.filter(|_| visited < wanted) {
@@ -102,7 +147,7 @@ impl<'run> Machine<'run> {
             // after many misses the pages grow, and the excess stays under an eighth of what had to be read.
             let limit = (wanted - visited).max(read / 8).min(PAGE_ROWS_MAX) as usize;
             let page = self
-                .visible_page(&span, reading.direction, limit)
+                .visible_page(&span, reading.direction, limit, summary)
                 .map_err(|error| refused(error, reading.writes_named_owners()))?;
             read += page.rows.len() as u64;
             // Each scan that is under way has a page, and recursion can nest a thousand of them.
@@ -111,7 +156,7 @@ impl<'run> Machine<'run> {
             for (key, row) in &page.rows {
                 visited += match reading.scan.index {
                     None => self.offer(reading, key, row, visit)?,
-                    Some(_) => self.read_key(reading, &reading.scan.table.indexed_row(key, &row.value), visit)?,
+                    Some(_) => self.read_key(reading, None, &reading.scan.table.indexed_row(key, &row.value), visit)?,
                 };
                 if visited >= wanted {
                     return Ok(visited);

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Row, Span};
+use tidemark_base::{Direction, Row, Span, Summary};
 
 use super::scan::refusal;
 use super::{Held, Machine};
@@ -87,16 +87,27 @@ impl Machine<'_> {
 
     /// The row at `key`, as the current statement sees it.
     #[inline]
-    pub fn visible_row(&mut self, key: &[u8]) -> Result<Option<Row>> {
+    pub fn visible_row(&mut self, key: &[u8], summary: Option<&Summary>) -> Result<Option<Row>> {
         match self.snapshots.current().and_then(|snapshot| snapshot.earlier.get(key)) {
             Some(earlier) => Ok(earlier.clone()),
+            None if let Some(summary) = summary => Ok(self.access.get_summary(key, summary)?),
             None => Ok(self.access.get(key)?),
         }
     }
 
     /// About `limit` rows of `span`, as the current statement sees them. A page may be empty without being the last.
-    pub fn visible_page(&mut self, span: &Span, direction: Direction, limit: usize) -> Result<VisiblePage> {
-        let (page, mut rest) = (self.access.scan(span, direction, limit)?, span.clone());
+    pub fn visible_page(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        summary: Option<&Summary>,
+    ) -> Result<VisiblePage> {
+        let page = match summary {
+            Some(summary) => self.access.scan_summaries(span, direction, limit, summary)?,
+            None => self.access.scan(span, direction, limit)?,
+        };
+        let mut rest = span.clone();
         let rest = page.advance(&mut rest, direction).then_some(rest);
         let mut rows = page.rows;
         if let Some(Snapshot { earlier, .. }) = self.snapshots.current().filter(|snapshot| !snapshot.earlier.is_empty())

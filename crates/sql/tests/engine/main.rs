@@ -11,4 +11,5 @@ mod plans;
 mod random;
 mod reads;
 mod scripts;
+mod summaries;
 mod unique;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_base::{Access, Change, Changes, CopyState, Direction, Fragment, Operation, OwnerId, Page, Placement};
-use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, TableId, Tick};
+use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, Summary, TableId, Tick};
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
 pub const HOME: &str = "SGSIN";
@@ -24,6 +24,7 @@ pub struct Memory {
     pub rows_read: usize,
     pub owners_read: Vec<OwnerId>,
     pub time_left: u64,
+    pub last_summary: Option<Summary>,
 }
 
 impl Memory {
@@ -46,6 +47,7 @@ impl Memory {
             rows_read: 0,
             owners_read: vec![],
             time_left: u64::MAX,
+            last_summary: None,
         }
     }
 
@@ -136,6 +138,25 @@ impl Access for Memory {
         Ok(page)
     }
 
+    /// Every site's rows are cut down, this one's too, so that all tests would notice a summary that keeps too little.
+    fn get_summary(&mut self, key: &[u8], summary: &Summary) -> Result<Option<Row>, Stop> {
+        self.last_summary = Some(summary.clone());
+        Ok(self.get(key)?.map(|row| cut_down(&row, summary)))
+    }
+
+    fn scan_summaries(
+        &mut self,
+        span: &Span,
+        direction: Direction,
+        limit: usize,
+        summary: &Summary,
+    ) -> Result<Page<(Bytes, Row)>, Stop> {
+        self.last_summary = Some(summary.clone());
+        let mut page = self.scan(span, direction, limit)?;
+        page.rows.iter_mut().for_each(|(_, row)| *row = cut_down(row, summary));
+        Ok(page)
+    }
+
     fn peek(&mut self, key: &[u8]) -> Result<Option<Bytes>, Stop> {
         Ok(self.rows.get(key).map(|row| row.value.clone()))
     }
@@ -178,4 +199,8 @@ fn first_page<T>(rows: impl Iterator<Item = T>, limit: usize) -> Page<T> {
     let limit = limit.min(300);
     let rows: Vec<_> = rows.take(limit).collect();
     Page { is_full: rows.len() == limit, rows }
+}
+
+fn cut_down(row: &Row, summary: &Summary) -> Row {
+    Row { value: tidemark_sql::summarize(&row.value, summary), version: 0, position: row.position }
 }
