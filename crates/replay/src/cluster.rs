@@ -94,6 +94,19 @@ impl Cluster {
         Ok(self.status()?["sites"][site]["leader"].as_str().map(str::to_owned))
     }
 
+    /// Says which sites have a late lane, so that a run shows whether it tested any.
+    pub fn describe_lanes(&self) -> Result<String> {
+        let status = self.status()?;
+        let describe = |site: &String| {
+            let mut lanes = status["sites"][site]["nodes"].as_array()?.iter().map(|node| &node["lanes"]);
+            let tables = lanes.find(|lanes| lanes["has_late_lane"] == true)?["late_tables"].as_array()?;
+            let summaries = tables.iter().filter(|table| table[1] == true).count();
+            Some(format!("{site} ({} tables, {summaries} with summaries)", tables.len()))
+        };
+        let sites = Vec::from_iter(self.topology.sites.iter().filter_map(describe));
+        Ok(if sites.is_empty() { "no late lanes".into() } else { format!("late lanes at {}", sites.join(", ")) })
+    }
+
     /// Waits until every site has a leader, and every node votes and serves.
     pub fn await_recovery(&self) -> Result<()> {
         let began = Instant::now();

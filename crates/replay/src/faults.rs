@@ -44,9 +44,14 @@ pub fn strike_until(
     end: Instant,
     mut random: ChaCha8Rng,
 ) -> Result<()> {
-    let mut deck = Vec::new();
+    let (mut deck, mut last_lanes) = (Vec::new(), String::new());
     loop {
         sleep(CALM);
+        let lanes = cluster.describe_lanes()?;
+        if lanes != last_lanes {
+            eprintln!("{:6.1?}  {lanes}", cluster.elapsed());
+            last_lanes = lanes;
+        }
         if Instant::now() >= end {
             return Ok(());
         }
