@@ -41,6 +41,9 @@ struct Arguments {
     /// Slows this port by 200 ms.
     #[arg(long)]
     slow: Option<String>,
+    /// Shows the first site's lanes and tides after each second of the warm-up.
+    #[arg(long)]
+    watch: bool,
     /// Simulated seconds before those that are measured.
     #[arg(long, default_value_t = 12)]
     warmup: u32,
@@ -87,7 +90,18 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     if let Some(site) = arguments.slow.as_ref().and_then(|name| simulation.placement().site_named(name)) {
         simulation.inject(Fault::SlowSite(site, Duration::from_millis(200)))?;
     }
-    let mut sent = terminals.send_for(&mut simulation, arguments.warmup)?;
+    let mut sent = Vec::new();
+    for second in 1..=arguments.warmup {
+        sent.extend(terminals.send_for(&mut simulation, 1)?);
+        if let Some(status) =
+            simulation.leader(SiteId(0)).and_then(|leader| simulation.status(leader)).filter(|_| arguments.watch)
+        {
+            println!(
+                "{second} s: lead {} period {} holds {}",
+                status.lanes.lead_ms, status.tides.period_ms, status.tides.holds
+            );
+        }
+    }
     let first = sent.len();
     sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
     let status = simulation.leader(SiteId(0)).and_then(|leader| simulation.status(leader)).expect("it has a leader");

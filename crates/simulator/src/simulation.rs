@@ -178,6 +178,11 @@ impl Simulation {
         Ok(Report { coverage: self.coverage, events: self.events_made, simulated: self.now, trace_hash })
     }
 
+    /// Whether any read-only transaction or block has statements left to run.
+    pub(crate) fn has_open_readers(&self) -> bool {
+        self.events.values().any(|event| matches!(**event, Event::Task { task: Task::Read(_), .. }))
+    }
+
     /// The true time since the run began.
     pub fn now(&self) -> Duration {
         self.now

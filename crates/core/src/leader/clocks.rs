@@ -73,7 +73,9 @@ impl Clocks {
         if let Some(late) = &mut self.late {
             late.watch(now, time, frontier, contacts);
             if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
-                timetable.note_lead(early_time, late.lead_needed(early_time, frontier), self.lead.current());
+                let needed =
+                    self.lead.measure(now, late.lead_needed(early_time, frontier), timetable.period(early_time));
+                timetable.note_lead(early_time, needed, self.lead.current());
             }
         }
         self.lead.follow(now, (wants_late_lane && self.late.is_some()).then(|| timetable.lead(early_time)));

@@ -5,11 +5,15 @@
 //! [`Timetable`](crate::leader::timetable::Timetable) passes the longest around. A lead that is too short costs no
 //! booking any time: late clocks then trail the time a little, and use early rows that are that much older.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_base::{Moment, Plan};
 
 use crate::context::Context;
+
+/// What a site needs is judged by this many periods.
+const PERIODS_MEASURED: usize = 8;
 
 pub(in crate::leader) struct Lead {
     current: Duration,
@@ -17,6 +21,9 @@ pub(in crate::leader) struct Lead {
     least: Duration,
     most: Duration,
     checked_at: Moment,
+    /// The most that this site has needed in each of the last periods, and when each ends.
+    peaks: VecDeque<(Duration, Moment)>,
+    needed: Duration,
 }
 
 impl Lead {
@@ -24,11 +31,35 @@ impl Lead {
     pub fn new(context: &Context, now: Moment, found: Option<Duration>) -> Self {
         let least = planned(&context.plan) + context.tuning.late_slack;
         let most = context.tuning.lead_max.max(least);
-        Self { current: found.map_or(Duration::ZERO, |found| found.clamp(least, most)), least, most, checked_at: now }
+        Self {
+            current: found.map_or(Duration::ZERO, |found| found.clamp(least, most)),
+            least,
+            most,
+            checked_at: now,
+            peaks: VecDeque::new(),
+            needed: Duration::ZERO,
+        }
     }
 
     pub fn current(&self) -> Duration {
         self.current
+    }
+
+    /// Takes in the lead that this site would have needed just now, and returns what it should ask for: what was enough
+    /// in three periods out of four. An early clock that has been held at a tide trails for a while whatever the lead is.
+    pub fn measure(&mut self, now: Moment, sample: Duration, period: Duration) -> Duration {
+        match self.peaks.back_mut().filter(|(_, end)| now < *end) {
+            Some((peak, _)) => *peak = sample.max(*peak),
+            None => {
+                if self.peaks.len() == PERIODS_MEASURED {
+                    let mut peaks: Vec<_> = self.peaks.iter().map(|&(peak, _)| peak).collect();
+                    self.needed = *peaks.select_nth_unstable(PERIODS_MEASURED * 3 / 4 - 1).1;
+                    self.peaks.pop_front();
+                }
+                self.peaks.push_back((sample, now + period));
+            }
+        }
+        self.needed
     }
 
     /// Moves toward what the sites have `measured`, or toward zero if they want only one lane. It changes gradually, so
@@ -37,7 +68,12 @@ impl Lead {
         let elapsed = now.since(std::mem::replace(&mut self.checked_at, now));
         let wanted = measured.map_or(Duration::ZERO, |measured| measured.clamp(self.least, self.most));
         let fall = if measured.is_some() { elapsed / 8 } else { elapsed / 2 };
-        self.current = wanted.clamp(self.current.saturating_sub(fall), self.current + elapsed / 2);
+        let rise = if self.current < self.least { elapsed / 2 } else { elapsed / 8 };
+        // Tides come too fast while it rises, so clocks are held at them, and would seem to need more still.
+        if wanted > self.current + rise {
+            self.peaks.clear();
+        }
+        self.current = wanted.clamp(self.current.saturating_sub(fall), self.current + rise);
     }
 }
 
