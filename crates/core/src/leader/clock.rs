@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Lane, Moment, SiteId, Tick};
+use tidemark_base::{Lane, Moment, Tick};
 
 use super::contacts::Contacts;
 use super::following::Following;
@@ -26,14 +26,21 @@ pub(super) struct Clock {
     checked_at: Moment,
     /// No write may run before this tick. See [`Following::is_in_doubt`].
     pub floor: Tick,
+    /// Which of the upstream sites' marks it follows. A site with one lane reads their late rows by this clock too.
+    pub followed_lane: Lane,
 }
 
 impl Clock {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
-        let marks = context.placement().upstream(context.site).into_iter().map(|site| (site, mark_of(frontier, site)));
+        let lane = if frontier.has_late_lane() { Lane::Early } else { Lane::Late };
+        let marks = context
+            .placement()
+            .upstream(context.site)
+            .into_iter()
+            .map(|site| (site, frontier.promises(site).marks.of_lane(lane)));
         let lag = context.plan.lag(context.site) + context.tuning.mark_interval;
         let upstream = Following::new(context.clone(), now, frontier.clock(Lane::Early), lag, marks);
-        Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX }
+        Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX, followed_lane: lane }
     }
 
     /// The latest tick that the clock should move to now.
@@ -45,7 +52,8 @@ impl Clock {
         frontier: &Frontier,
         contacts: &Contacts,
     ) -> Tick {
-        self.upstream.watch(now, time.at(now), frontier.clock(Lane::Early), contacts, |site| mark_of(frontier, site));
+        let mark_of = |site| frontier.promises(site).marks.of_lane(self.followed_lane);
+        self.upstream.watch(now, time.at(now), frontier.clock(Lane::Early), contacts, mark_of);
         self.slip = self.slip.saturating_sub(now.since(std::mem::replace(&mut self.checked_at, now)) / 16);
         let free = self.free_lag().map(|lag| self.steps_around(time.at(now) - lag, timetable).0);
         let target = self.upstream.lowest_mark().into_iter().chain(free).min().unwrap_or_default();
@@ -90,9 +98,4 @@ impl Clock {
         let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
         (self.past(last), self.past(next))
     }
-}
-
-/// A site with one lane reads all of an upstream site's rows by this clock, the late ones too.
-fn mark_of(frontier: &Frontier, site: SiteId) -> Tick {
-    frontier.promises(site).marks.of_lane(if frontier.has_late_lane() { Lane::Early } else { Lane::Late })
 }

@@ -69,6 +69,8 @@ impl Clocks {
     /// Begins a poll: adjusts the lead, and looks at the marks that the late clock follows.
     pub fn watch(&mut self, now: Moment, time: Tick, wants_late_lane: bool, frontier: &Frontier, contacts: &Contacts) {
         self.wants_late_lane = wants_late_lane;
+        // The lanes split when the early clock next moves, and an upstream site's late clock may be waiting for that.
+        self.early.followed_lane = if wants_late_lane || self.late.is_some() { Lane::Early } else { Lane::Late };
         let (early_time, timetable) = (time + self.lead.current(), &mut self.tides.timetable);
         if let Some(late) = &mut self.late {
             late.watch(now, time, frontier, contacts);

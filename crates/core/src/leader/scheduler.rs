@@ -488,6 +488,7 @@ impl Scheduler {
             Err(decision) => decision,
         };
         // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
+        // Nor is it when a late run must be made afresh.
         let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
         it.last_run = self.execution.long.keep(id, ran).filter(|_| is_of_use).map(LastRun::new).unwrap_or_default();
         decision
@@ -527,6 +528,10 @@ impl Scheduler {
         }
         written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.ahead));
         let (frontier, tide) = (&env.ahead.frontier, self.fences.tide);
+        // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
+        if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
+            return Err(Decision::Again);
+        }
         let (needs, at) =
             (LateNeeds::of(&self.context, &frontier.own, &written, ran), frontier.next_position(Lane::Late));
         if needs.writes_early && !needs.writes_late && !it.has_left_early && !self.reads_late(frontier, ran) {

@@ -44,11 +44,12 @@ impl SummaryChanges {
         Ok(Self { late: own.late.clone(), keys })
     }
 
-    /// The keys of `fragment` whose summary changes, or `None` if the site's terms have changed since the run.
+    /// The keys of `fragment` whose summary changes, or `None` if it has had another summary since the run.
     pub fn within(&self, own: &Promises, fragment: Fragment) -> Option<&[Bytes]> {
         let end_of = |is_before: fn(&Fragment, &Fragment) -> bool| {
             self.keys.partition_point(|key| is_before(&Fragment::of(key), &fragment))
         };
-        Arc::ptr_eq(&self.late, &own.late).then(|| &self.keys[end_of(Fragment::lt)..end_of(Fragment::le)])
+        let [then, now] = [&self.late, &own.late].map(|late| late.get(&fragment).and_then(|it| it.summary.as_ref()));
+        (then == now).then(|| &self.keys[end_of(Fragment::lt)..end_of(Fragment::le)])
     }
 }
