@@ -54,6 +54,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A last read of the SQL crates](last-read-of-sql.md)
 - [What a statement sees of its own writes](statement-snapshots.md)
 - [When a cached plan may be used](plans-and-schemas.md)
+- [How much of a row a query needs](summaries-in-sql.md)
 
 **Running and measuring**
 

@@ -87,6 +87,12 @@ pub trait Access {
     /// How fresh this node's copy of `fragment` is, if it holds one. This is no read: it never waits.
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState>;
 
+    /// The lane in which `writer` writes `fragment`, as this node last heard. `None` if this site has only one lane. This is
+    /// no read, and serves only to explain.
+    fn lane_terms(&self, _writer: SiteId, _fragment: Fragment) -> Option<LaneTerms> {
+        None
+    }
+
     /// Accounts for computation; a unit is about 100 ns. Work that cannot be interrupted must be paid for before it is
     /// done, so that it is never started on a thread that cannot afford it. Reads and writes account for themselves.
     fn spend(&mut self, units: u32) -> Result<(), Stop>;
@@ -205,6 +211,14 @@ pub enum Changes {
     Gone {
         through_seq: u64,
     },
+}
+
+/// How one writer writes one fragment, where sites have two lanes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LaneTerms {
+    Early,
+    /// With the summary that it changes only behind a fence, if it has promised one.
+    Late(Option<Summary>),
 }
 
 /// One row of `tidemark.copies`.

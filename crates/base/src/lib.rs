@@ -13,7 +13,9 @@ mod position;
 mod summary;
 mod time;
 
-pub use access::{Access, Change, Changes, CopyState, Direction, Executor, Operation, Page, Row, Stop, Verdict};
+pub use access::{
+    Access, Change, Changes, CopyState, Direction, Executor, LaneTerms, Operation, Page, Row, Stop, Verdict,
+};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
 pub use names::{LayoutId, NodeId, OwnerId, SiteId};

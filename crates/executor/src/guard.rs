@@ -8,8 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, OwnerId, Page, Placement, Position, Row, SiteId, Span, Stop,
-    Summary, TableId,
+    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SiteId, Span,
+    Stop, Summary, TableId,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -189,6 +189,10 @@ impl Access for Guard<'_> {
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         in_storage(|| self.inner.changes(fragment, after_seq, limit))
+    }
+
+    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        in_storage(|| self.inner.lane_terms(writer, fragment))
     }
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {

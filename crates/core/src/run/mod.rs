@@ -15,8 +15,8 @@ mod summary_changes;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LayoutId, Mode, Moment, OwnerId, Page, Placement,
-    Position, Row, SiteId, Span, Stop, Summary, TableId, Workload,
+    Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
+    Placement, Position, Row, SiteId, Span, Stop, Summary, TableId, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -466,6 +466,13 @@ impl Access for Run<'_> {
         }
         self.feed = Some(feed);
         Ok(changes)
+    }
+
+    fn lane_terms(&self, writer: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        let late = self.frontier.promises(writer).late.get(&fragment);
+        self.frontier
+            .has_late_lane()
+            .then(|| late.map_or(LaneTerms::Early, |late| LaneTerms::Late(late.summary.clone())))
     }
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {

@@ -1,5 +1,7 @@
 //! What `EXPLAIN` says at a site that has copies and is in a group.
 
+use tidemark_base::{Detail, LaneTerms, Summary};
+
 use crate::database::Database;
 
 const SCHEMA: &str = "
@@ -76,4 +78,71 @@ Result
                                 Reads: AE1 (group), BEANR (lazy), SGSIN (own)
                                 Filter: tests each row",
     );
+}
+
+#[test]
+fn it_names_the_lane_and_what_keeps_a_write_from_being_local() {
+    let mut database = Database::new(
+    "CREATE TABLE berth_plans (port text PRIMARY KEY, berth int);
+         CREATE TABLE sailings (port text PRIMARY KEY, capacity int, free int);
+         CREATE TABLE bookings (port text PRIMARY KEY, n int);
+         CREATE FUNCTION fits(at text, n int) RETURNS boolean LANGUAGE sql AS 'SELECT free >= n FROM sailings WHERE port = at'",
+);
+    let has_room = Summary::from_iter([(1, Detail::Clamped { low: 0, high: 1 })]);
+    database.memory.lanes =
+        [(1, LaneTerms::Early), (2, LaneTerms::Late(Some(has_room))), (3, LaneTerms::Late(None))].into();
+    let book = |value: &str| format!("INSERT INTO bookings SELECT 'SGSIN', {value}");
+    let cases = [
+        ("SELECT free FROM sailings".to_owned(), ""),
+        (book("berth FROM berth_plans JOIN sailings USING (port) WHERE free > 0"), "Lane: late, and local"),
+        (book("free FROM sailings WHERE port = 'SGSIN'"), "Lane: late, and local"),
+        ("UPDATE sailings SET capacity = 1 WHERE port = 'SGSIN'".to_owned(), "Lane: late, and local"),
+        (
+            book("free FROM sailings WHERE port = 'NLRTM'"),
+            "Lane: late; Waits for a turn, to read sailings of NLRTM: it needs free, and the summary has free between 0 and 1",
+        ),
+        (
+            book("1 WHERE fits('NLRTM', 4)"),
+            "Lane: late; May wait for a turn, to read sailings of AE1, BEANR, NLRTM: it compares free with a value that may be \
+             outside the summary, which has free between 0 and 1",
+        ),
+        (
+            book("_version FROM sailings WHERE port = 'BEANR'"),
+            "Lane: late; Waits for a turn, to read sailings of BEANR: it needs whole rows, as it writes or locks them, or uses _version",
+        ),
+        (
+            "UPDATE sailings SET free = free - 1 WHERE port = 'SGSIN'".to_owned(),
+            "Lane: late; Waits for a fence, to write sailings, if it changes free between 0 and 1",
+        ),
+        (
+            "DELETE FROM sailings WHERE port = 'SGSIN'".to_owned(),
+            "Lane: late; Waits for a fence, to write sailings, if it adds or removes a row",
+        ),
+        (
+            "UPDATE berth_plans SET berth = 2 WHERE port = 'SGSIN'".to_owned(),
+            "Lane: early; Waits until the present reaches it, as it writes only early tables: berth_plans",
+        ),
+        (
+            "UPDATE berth_plans SET berth = (SELECT n FROM bookings WHERE port = 'SGSIN') WHERE port = 'SGSIN'"
+                .to_owned(),
+            "Lane: late; Waits for a fence, to write berth_plans in the early lane along with late rows",
+        ),
+    ];
+    for (statement, expected) in cases {
+        let lines: Vec<_> = database
+            .run(&format!("EXPLAIN {statement}"))
+            .unwrap()
+            .unwrap()
+            .rows
+            .iter()
+            .map(|row| row[0].to_string())
+            .collect();
+        let (hints, verdict): (Vec<_>, Vec<_>) = lines
+            .iter()
+            .skip_while(|line| !line.starts_with("Lane:"))
+            .map(|line| line.trim())
+            .partition(|line| line.starts_with("Hint:"));
+        assert_eq!(verdict.join("; "), expected, "{statement}");
+        assert_eq!(hints.len(), usize::from(expected.starts_with("Lane: late;")), "{statement}");
+    }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidemark_base::{Access, Change, Changes, CopyState, Direction, Fragment, Operation, OwnerId, Page, Placement};
+use tidemark_base::{
+    Access, Change, Changes, CopyState, Direction, Fragment, LaneTerms, Operation, OwnerId, Page, Placement,
+};
 use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, Summary, TableId, Tick};
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -25,6 +27,8 @@ pub struct Memory {
     pub owners_read: Vec<OwnerId>,
     pub time_left: u64,
     pub last_summary: Option<Summary>,
+    /// By the serial number of the table. If there are none, the site has one lane.
+    pub lanes: BTreeMap<u32, LaneTerms>,
 }
 
 impl Memory {
@@ -48,6 +52,7 @@ impl Memory {
             owners_read: vec![],
             time_left: u64::MAX,
             last_summary: None,
+            lanes: BTreeMap::new(),
         }
     }
 
@@ -181,6 +186,10 @@ impl Access for Memory {
             return Ok(Changes::Gone { through_seq });
         }
         Ok(Changes::Found(first_page(feed.iter().skip(after_seq as usize).cloned(), limit)))
+    }
+
+    fn lane_terms(&self, _: SiteId, fragment: Fragment) -> Option<LaneTerms> {
+        self.lanes.get(&fragment.table.serial).cloned()
     }
 
     fn copy_state(&self, fragment: Fragment) -> Option<CopyState> {

@@ -1,7 +1,8 @@
 //! `EXPLAIN`: a plan in words, down into the functions that it calls, since that is where a booking's work is.
 //!
-//! It reads no row. Besides seek or scan, it shows what decides whom a transaction waits for: see [`owners`].
+//! It reads no row. Besides seek or scan, it shows what decides whom a transaction waits for: see [`owners`] and [`lanes`].
 
+mod lanes;
 mod owners;
 
 use tidemark_base::Direction;
@@ -23,6 +24,7 @@ struct Explainer<'explain, 'run, 'rows> {
     known_slots: usize,
     /// For each of the plan's routines, whether it has been shown.
     shown: Vec<bool>,
+    findings: lanes::Findings,
 }
 
 impl Machine<'_> {
@@ -30,7 +32,10 @@ impl Machine<'_> {
     pub fn explain(&mut self, data: &Data, lines: &mut Buffer) -> Result {
         let (links, known_slots, shown) =
             (self.links, self.plan.description.parameters.len(), vec![false; self.plan.routines.len()]);
-        Explainer { machine: self, lines, depth: 0, links, known_slots, shown }.data(data)
+        let findings = lanes::Findings::default();
+        let mut explainer = Explainer { machine: self, lines, depth: 0, links, known_slots, shown, findings };
+        explainer.data(data)?;
+        explainer.show_lane()
     }
 }
 

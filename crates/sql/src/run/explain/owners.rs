@@ -21,6 +21,7 @@ struct Owners {
 impl Explainer<'_, '_, '_> {
     pub fn reads(&mut self, scan: &Scan) -> Result {
         let Owners { all, exact } = self.scanned(scan)?;
+        self.note_read(scan, &all, exact);
         let describe = |owner| {
             let mode = self.holding(&scan.table, owner).map_or("not held here", |holding| holding.mode.as_str());
             format!("{} ({mode})", self.machine.access.placement().owner_name(owner))
@@ -61,6 +62,9 @@ impl Explainer<'_, '_, '_> {
         };
         given.into_iter().try_for_each(|expr| self.add_named(expr, &write.table, &mut owners))?;
         for owner in owners.all {
+            if self.holding(&write.table, owner).is_some_and(Holding::is_writable) {
+                self.note_write(write, owner);
+            }
             let placement = self.machine.access.placement();
             let needs = match self.holding(&write.table, owner).filter(|holding| holding.is_writable()) {
                 None if !owners.exact => continue,
@@ -119,7 +123,7 @@ impl Explainer<'_, '_, '_> {
         }
     }
 
-    fn holding(&self, table: &Table, owner: OwnerId) -> Option<&Holding> {
+    pub fn holding(&self, table: &Table, owner: OwnerId) -> Option<&Holding> {
         self.machine.access.placement().holding(self.machine.access.site(), Fragment { table: table.id, owner })
     }
 }

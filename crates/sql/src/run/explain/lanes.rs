@@ -1,0 +1,173 @@
+//! Which lane a statement runs in, what keeps it from committing locally, and what would change that.
+//!
+//! A site with one lane has nothing to say here. With two, a transaction is local if it writes only late rows, changes no
+//! summary that other sites rely on, and needs no more of other sites' late rows than their summaries. The lanes are learned
+//! from the traffic, so this tells how they stand now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_base::{Detail, Fragment, LaneTerms, OwnerId, Summary};
+
+use super::Explainer;
+use crate::catalog::Table;
+use crate::error::Result;
+use crate::plan::{Change, Conflict, Needs, Scan, Write, WriteKind};
+
+/// What the reads and writes that have been shown so far mean for the whole statement.
+#[derive(Default)]
+pub struct Findings {
+    touches_late: bool,
+    /// The early tables that it writes.
+    writes_early: BTreeSet<String>,
+    writes_late: bool,
+    /// Each cause of a wait, with the advice for it.
+    waits: Vec<(String, &'static str)>,
+}
+
+const READ_ADVICE: &str = "Select fewer columns, or only compare an integer with a value, by the primary key.";
+const SUMMARY_ADVICE: &str =
+    "Have the queries that read this table at other sites use fewer columns, or only compare them.";
+
+impl Explainer<'_, '_, '_> {
+    /// `owners` are those whose rows the scan may read. Unless they are `exact`, it may read only some.
+    pub fn note_read(&mut self, scan: &Scan, owners: &BTreeSet<OwnerId>, exact: bool) {
+        let (access, table) = (&*self.machine.access, &*scan.table);
+        // Owners with the same summary share a line.
+        let mut late = BTreeMap::<Option<Summary>, BTreeSet<&str>>::new();
+        for &owner in owners {
+            let fragment = Fragment { table: table.id, owner };
+            if self.holding(table, owner).is_none() {
+                continue;
+            }
+            for &writer in access.placement().writers(owner) {
+                let Some(LaneTerms::Late(summary)) = access.lane_terms(writer, fragment) else { continue };
+                self.findings.touches_late = true;
+                if writer != access.site() {
+                    late.entry(summary).or_default().insert(access.placement().owner_name(owner));
+                }
+            }
+        }
+        for (promised, owners) in late {
+            let Some((is_certain, reason)) = excess(scan, promised.as_ref()) else { continue };
+            let verb = if is_certain && exact { "Waits" } else { "May wait" };
+            let owners = Vec::from_iter(owners).join(", ");
+            self.findings
+                .add_wait(format!("{verb} for a turn, to read {} of {owners}: {reason}", table.name), READ_ADVICE);
+        }
+    }
+
+    pub fn note_write(&mut self, write: &Write, owner: OwnerId) {
+        let (access, table) = (&*self.machine.access, &*write.table);
+        match access.lane_terms(access.site(), Fragment { table: table.id, owner }) {
+            None => {}
+            Some(LaneTerms::Early) => drop(self.findings.writes_early.insert(table.name.clone())),
+            Some(LaneTerms::Late(summary)) => {
+                (self.findings.touches_late, self.findings.writes_late) = (true, true);
+                if let Some(reason) = summary.and_then(|summary| change_of_summary(write, &summary)) {
+                    self.findings
+                        .add_wait(format!("Waits for a fence, to write {}, {reason}", table.name), SUMMARY_ADVICE);
+                }
+            }
+        }
+    }
+
+    /// Closes the plan of a statement that writes. One that only reads runs in no lane.
+    pub fn show_lane(&mut self) -> Result {
+        let Findings { touches_late, writes_early, writes_late, mut waits } = std::mem::take(&mut self.findings);
+        let early = Vec::from_iter(writes_early).join(", ");
+        if early.is_empty() && !writes_late {
+            return Ok(());
+        }
+        if !touches_late {
+            self.detail("Lane: early".to_owned())?;
+            return self
+                .detail(format!("  Waits until the present reaches it, as it writes only early tables: {early}"));
+        }
+        if !early.is_empty() {
+            let cause = format!("Waits for a fence, to write {early} in the early lane along with late rows");
+            waits.push((cause, "Write the early rows in a transaction of their own."));
+        }
+        self.detail(if waits.is_empty() { "Lane: late, and local" } else { "Lane: late" }.to_owned())?;
+        for (cause, advice) in waits {
+            self.detail(format!("  {cause}"))?;
+            self.detail(format!("    Hint: {advice}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Findings {
+    fn add_wait(&mut self, cause: String, advice: &'static str) {
+        if !self.waits.iter().any(|(known, _)| *known == cause) {
+            self.waits.push((cause, advice));
+        }
+    }
+}
+
+/// What a scan needs beyond the `promised` summary, after whether it needs that in every run.
+fn excess(scan: &Scan, promised: Option<&Summary>) -> Option<(bool, String)> {
+    let Some(Needs { fixed, compared }) = scan.needs.as_deref() else {
+        let why =
+            if scan.index.is_some() { "it goes through an index" } else { "it writes or locks them, or uses _version" };
+        return Some((true, format!("it needs whole rows, as {why}")));
+    };
+    let Some(promised) = promised else { return Some((true, "no summary has been promised".to_owned())) };
+    let kept = |column: u16| promised.columns().find(|(kept, _)| *kept == column).map(|(_, detail)| detail);
+    let uncovered = fixed.columns().filter(|&needed| !promised.covers(&Summary::from_iter([needed])));
+    let mut needed: BTreeSet<_> = uncovered.map(|needed| describe(&scan.table, needed)).collect();
+    needed.extend(
+        compared
+            .iter()
+            .filter(|(column, ..)| kept(*column).is_none())
+            .map(|(column, ..)| name(&scan.table, *column).to_owned()),
+    );
+    let has = list(promised.columns().map(|kept| describe(&scan.table, kept)));
+    if !needed.is_empty() {
+        return Some((true, format!("it needs {}, and the summary has {has}", list(needed.into_iter()))));
+    }
+    let (column, ..) = compared.iter().find(|(column, ..)| kept(*column) != Some(Detail::Whole))?;
+    Some((
+        false,
+        format!(
+            "it compares {} with a value that may be outside the summary, which has {has}",
+            name(&scan.table, *column)
+        ),
+    ))
+}
+
+/// When a write changes the summary of its row, if it ever does.
+fn change_of_summary(write: &Write, summary: &Summary) -> Option<String> {
+    let change = match &write.kind {
+        WriteKind::Update(_, change) => Some(change),
+        WriteKind::Joined(joined) => joined.change.as_ref(),
+        WriteKind::Insert(_) | WriteKind::Delete(..) => None,
+    };
+    let Some(Change { assignments, .. }) = change.filter(|change| !change.moves) else {
+        let may_update =
+            matches!(&write.kind, WriteKind::Insert(insert) if matches!(insert.conflict, Conflict::Update(..)));
+        let also = if may_update { ", or changes its summary" } else { "" };
+        return Some(format!("if it adds or removes a row{also}"));
+    };
+    let is_assigned = |&(column, _): &(u16, Detail)| {
+        assignments.iter().any(|(assigned, _)| write.table.stored.get(usize::from(column)) == Some(assigned))
+    };
+    let changed: Vec<_> = summary.columns().filter(is_assigned).map(|kept| describe(&write.table, kept)).collect();
+    (!changed.is_empty()).then(|| format!("if it changes {}", changed.join(" or ")))
+}
+
+/// `revision`, or `free between 0 and 1`.
+fn describe(table: &Table, (column, detail): (u16, Detail)) -> String {
+    match detail {
+        Detail::Whole => name(table, column).to_owned(),
+        Detail::Clamped { low, high } => format!("{} between {low} and {high}", name(table, column)),
+    }
+}
+
+/// Another site may know of a column that this statement's schema does not have yet.
+fn name(table: &Table, column: u16) -> &str {
+    table.stored.get(usize::from(column)).map_or("a newer column", |&column| &table.columns[column].name)
+}
+
+fn list(columns: impl Iterator<Item = String>) -> String {
+    Some(columns.collect::<Vec<_>>().join(", ")).filter(|list| !list.is_empty()).unwrap_or("only the keys".to_owned())
+}
