@@ -144,7 +144,7 @@ async fn a_site_whose_stores_are_all_damaged_waits_until_one_is_mended() {
 }
 
 #[tokio::test]
-async fn a_leader_with_latent_damage_copies_none_of_it_and_waits_to_be_spared() {
+async fn a_leader_with_latent_damage_copies_none_of_it() {
     let flags = ["--log-kept-mib", "1"];
     let mut site = Site::serving(3, &flags).await;
     site.insert(0, 0..40, 100_000).await;
