@@ -75,7 +75,8 @@ The first 400 seeds, with only a minority of disks at fault, found nothing. Thes
 
 The simulator was wrong about as often. It objected to a term being used again after every disk that knew it was gone, although nothing had been committed in that
 term. It took a disk for mended a moment before the log had recorded that. It expected a site that had never been founded to heal beside an
-unreadable log, which no node could tell from a site with two emptied disks. And its operator left one site waiting for another.
+unreadable log, which no node could tell from a site with two emptied disks; and likewise one of five
+with a foreign disk, an emptied one, and a member that had never learnt the cluster's id. And its operator left one site waiting for another.
 
 ### The defects, put back
 

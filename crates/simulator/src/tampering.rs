@@ -35,6 +35,8 @@ pub enum Loss {
     Everything,
     /// The same, but what is left of the log may have held anything.
     Unreadable,
+    /// All is gone, and another cluster's data is in its place.
+    Foreign,
     /// The latest entries are gone, and nothing shows it.
     Unnoticed,
 }
@@ -62,7 +64,8 @@ impl Simulation {
             Return::Old | Return::Torn => Loss::Unnoticed,
             Return::Foreign if !self.is_founded(node) => return Ok(()),
             Return::Unreadable => Loss::Unreadable,
-            Return::Empty | Return::Foreign => Loss::Everything,
+            Return::Foreign => Loss::Foreign,
+            Return::Empty => Loss::Everything,
         };
         if !self.allow_fault(node, loss) {
             return Ok(());
@@ -91,10 +94,15 @@ impl Simulation {
     pub(crate) fn allow_fault(&mut self, node: NodeId, loss: Loss) -> bool {
         let members = &self.machines[node.site.index()];
         let others = || (0..).zip(members).filter(|&(member, _)| member != node.member).map(|(_, machine)| machine);
-        // Beside a damaged log, the disk of a new member that has never voted cannot be told from one that was emptied.
-        let is_new = |machine: &Machine| !machine.disk.log_state().recovery.is_complete;
+        // A member that has not got far enough since the site was founded cannot be told from one that was emptied. That
+        // matters beside a damaged log if it has never voted, and beside a foreign disk if it has not learnt the site's id.
+        let has_foreign = |disk: &Disk| disk.is_foreign || disk.set_aside.iter().any(|kept| kept.is_foreign);
+        let is_mixed = loss == Loss::Foreign || others().any(|machine| has_foreign(&machine.disk));
         let is_suspect = |machine: &&Machine| {
-            machine.is_at_fault() || matches!(loss, Loss::Log | Loss::Unreadable) && is_new(machine)
+            let state = machine.disk.log_state().recovery;
+            machine.is_at_fault()
+                || matches!(loss, Loss::Log | Loss::Unreadable) && !state.is_complete
+                || is_mixed && state.log_id.is_none()
         };
         let is_minority = others().filter(is_suspect).count() < members.len() / 2;
         if is_minority && !self.majority_at_fault.contains(&node.site) {
@@ -103,7 +111,7 @@ impl Simulation {
         let own = match loss {
             Loss::Store => evidence(self.machine(node)),
             Loss::Log => Evidence { sound: EntryId::default(), ..evidence(self.machine(node)) },
-            Loss::Everything | Loss::Unreadable | Loss::Unnoticed => {
+            Loss::Everything | Loss::Unreadable | Loss::Foreign | Loss::Unnoticed => {
                 Evidence { is_rolled_back: loss == Loss::Unnoticed, ..Evidence::default() }
             }
         };
