@@ -27,6 +27,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [The engine](sql-engine.md) and its [values](values.md)
 - [Sessions run statements late](sessions.md)
+- [A transaction as a state machine, and what its client is told](transaction-states.md)
+- [Real SQL in the simulator](simulated-sql.md)
 - [Indexes, joins and added columns](indexes.md)
 - [The SQL of somebody else's application](application-sql.md)
 - [A long report must not delay bookings](long-reports.md)

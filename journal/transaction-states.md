@@ -1,0 +1,59 @@
+# A transaction as a state machine, and what its client is told
+
+## The problem
+
+Outside tests found eleven ways in which a session told its client something that had not happened. A commit was reported as
+`53200`. A refused write used up its request id, so the retry was told "already committed". A query after a plain BEGIN lost
+its report copies. None was in the protocol between sites. All were in `Session`, which had 23 fields and 88 methods in 16
+files, held its socket, and could be run only on a real cluster. A transaction's state was spread over several flags, and any
+step could return an error at any time, also after the commit.
+
+## The shape
+
+| option | for | against |
+| --- | --- | --- |
+| The whole session as one polled state machine, as in Quinn | No `async` at all | A query string, a COPY, a long Parse and a large answer each wait in the middle, so each needs a hand-written continuation. Not built. |
+| All `async`, over a trait for I/O | The least change | The simulator could run it, but a transaction's life would still be implicit in who calls whom. Not built. |
+| **The transaction as explicit states; the protocol as `async` code over a `Host` trait** | Each part has the form that suits it | Two styles in one crate |
+
+Each state is a type that owns the transaction, and has one `resume` that takes only what that state can be waiting for. We
+first sketched one `resume(Event)` for all states, but most pairs of state and event would then be "unreachable". With a type
+for each, the rule that matters is in a signature: `AtLeader::resume` takes the node's outcome and nothing else, `Host::submit`
+has no error, and filling the gaps in the output cannot fail.
+
+## Decisions on what is told
+
+- **Whether a statement can write is asked at every execution**, on the node's newest schema. It used to be remembered from
+  Parse. A cache keyed by a schema version was considered, and dropped: changes to different catalog keys can arrive out of
+  order, so the newest position does not identify a schema.
+- **Rights come from the newest schema too**, because a stalled copy can move a read back to before its role was made. The run
+  still reads the role's row, so that it cannot stand after a REVOKE whose outcome the node has yet to hear.
+- **A read with a request id runs locally, and only its answer goes to the leader.** Ignoring the id would be simpler, but a repeat
+  is promised the first answer and another statement `55T06`. Sending the query, as before, lost report copies and let readers use
+  the leader's threads. If the id cannot be recorded, the read is answered all the same, because reads must go on in a partition.
+- **A request id keeps a digest for each of its first 15 statements**, and one for the rest. A single digest cannot judge a repeated
+  block at its first statement, when the others are not known yet.
+- **A row limit refuses the first write after the last wanted row.** Refusing any limit on a query that can write would break
+  drivers that fetch `SELECT book(...)` with a limit of 1. Comparing the row count with the limit misses
+  `SELECT ... WHERE book(n) = 1`, which has one row and many effects. Of 26 queries compared with PostgreSQL 15 at a limit of 1, 24 are
+  refused and one agrees. One differs: a set-returning SQL function in a select list runs to its end here.
+- **A stalled copy is read under the schema of its own position.** PostgreSQL reads old rows under the newest catalog, and that would
+  have been the easy cure for `SELECT *` after ADD COLUMN. But a read must see exactly the updates at or before its position. So the
+  description follows the run when the client has not seen it yet, and otherwise the next Parse is described at the older position.
+- **Demands add up.** Statements that are sent together run at one position, so the strictest `after`, `max_lag` and timeout hold.
+
+## Relatives that the reported cases led to
+
+A reader's call of a function that *can* write went to the leader even without an id. Four endless reads took the threads that
+a large INSERT needs to be parsed. A request id or a `max_lag` that was set inside a block did not apply to it. `statement_timeout`
+and `client_min_messages` were lost like `after` when reset later in a string, and a change of `tidemark.at` was ignored. A block
+described its statements at the present and ran them on its snapshot. Each has a test in `crates/tidemark/tests/sessions/`. Of the 26
+new tests there, 25 fail at 6632af8; the other keeps a behaviour that had to survive.
+
+## Wrong guesses
+
+- We first skipped compiling an INSERT at its own node, since its first word shows that it writes. But the node and its sessions
+  share one plan cache, so at a leader that would move the compiling of every unprepared write onto the one thread that runs
+  transactions. Short writes are compiled at their own node again.
+- A snapshot first refused a report copy only if it held writes. The simulator's ownership check failed at seed 1816 on a block that
+  both read one and wrote. A write need not leave anything behind, so what counts now is that it has tried to write.
