@@ -24,6 +24,9 @@ The record rides on writes that are made anyway, so it costs no sync. Members al
 that lags is then a witness to what it lacks. A member that is declared lost counts as an empty one, which it did not before.
 Every frame of the log repeats the record, so the last frame that can be read gives it, and no second file is needed.
 
+If the log cannot be read at all, the store beside it still shows an entry that was committed. And once a site has gone on
+although a set-aside log may hold more, it records that, and no such log is ever deleted.
+
 Waiting needs a way out that cannot be left on by mistake. `--accept-loss` takes the term that the node prints, and is void after the
 next election. We first meant it to take a log index, but a site that has gone back reaches the same index again.
 
@@ -56,6 +59,9 @@ its disk matches. The danger is an incarnation in between that the keeper never 
 | Void it when the keeper next exchanges entries with the third member | Safe and simple, but useless if the third dies after the stop, which is the usual accident in a rolling restart. |
 | A node votes only after it has heard from both others | Safe, but one broken link would keep a node out for good. |
 | Hellos name the incarnations that their sender knows, and a leader admits one only once the third member has had such a hello | Chosen. It adds up to two heartbeats to a restart. |
+
+Random seeds stop nodes gracefully, but the first 300 catch neither a node that trusts any disk after a stop nor a keeper that vouches
+twice. Scripts catch both (`tests/promises/restart_rule.rs`).
 
 If the keeper is the one that dies, the site waits as before. In the script, writes were back 0.3 s after the start (one run, on a busy machine).
 

@@ -42,6 +42,8 @@ pub(crate) struct Resumption {
     pub best: EntryId,
     /// Whether so many disks have lost their entries that the best log may lack committed ones.
     pub may_have_lost_entries: bool,
+    /// Whether a set-aside log may hold such entries. It must then be kept.
+    pub abandons_logs: bool,
 }
 
 /// Why a group cannot go on without an operator.
@@ -120,9 +122,11 @@ pub(crate) fn decide(reports: &[(u8, Report)], size: usize) -> Result<Resumption
         (is_majority_in_doubt && !members.is_empty()).then_some(Obstacle::DamagedLogs { members, term })
     };
     let may_have_lost_entries = obstacle.is_some() || is_majority_in_doubt && log_id.is_some();
+    let is_longer = |lost: LostLog| lost.last.is_none_or(|last| last.max(lost.committed) > best);
+    let abandons_logs = may_have_lost_entries && all().any(|it| it.lost_log.is_some_and(is_longer));
     match obstacle {
         Some(obstacle) if all().all(|it| it.accepted_loss < Some(term)) => Err(obstacle),
-        _ => Ok(Resumption { log_id, term, best, may_have_lost_entries }),
+        _ => Ok(Resumption { log_id, term, best, may_have_lost_entries, abandons_logs }),
     }
 }
 
@@ -156,7 +160,8 @@ mod tests {
 
     /// A restarted node whose log ends at `last`, and which knew that `committed` was committed.
     fn sound(last: u64, committed: u64) -> Report {
-        let state = RecoveryState { log_id: Some(OURS), committed: entry(committed), is_complete: true };
+        let state =
+            RecoveryState { log_id: Some(OURS), committed: entry(committed), is_complete: true, abandoned: None };
         Report { term: Term(1), last: entry(last), state, ..Report::default() }
     }
 
@@ -172,7 +177,7 @@ mod tests {
 
     /// The node of `report`, after it has set its log aside.
     fn damaged(report: Report) -> Report {
-        let RecoveryState { log_id, committed, is_complete } = report.state;
+        let RecoveryState { log_id, committed, is_complete, .. } = report.state;
         let lost_log = LostLog { log_id, term: report.term, last: Some(report.last), committed, is_complete };
         Report { lost_log: Some(lost_log), ..empty() }
     }
@@ -242,6 +247,16 @@ mod tests {
         assert_eq!(outcome(5, &[longer, empty(), behind, behind]), None);
         assert_eq!(outcome(5, &[longer, behind, behind, behind]), Some(5));
         assert_eq!(outcome(3, &[sound(9, 5), behind]), Some(9));
+    }
+
+    #[test]
+    fn set_aside_logs_are_kept_if_the_group_goes_on_without_all_that_they_may_hold() {
+        let abandons = |reports: [Report; 3]| decide(&(0..).zip(reports).collect::<Vec<_>>(), 3).unwrap().abandons_logs;
+        let (current, accepting) = (voter(sound(9, 9)), Report { accepted_loss: Some(Term(1)), ..sound(5, 5) });
+        assert!(abandons([damaged(current), empty(), accepting]));
+        assert!(abandons([unreadable(), empty(), current]));
+        assert!(!abandons([damaged(current), empty(), current]));
+        assert!(!abandons([unreadable(), sound(5, 5), current]));
     }
 
     #[test]

@@ -60,6 +60,9 @@ pub struct RecoveryState {
     /// Whether the node has been a voter with this log. Until then, the log may lack entries that the node acknowledged
     /// with an earlier disk.
     pub is_complete: bool,
+    /// The last term after which the group went on although a set-aside log may have held more. Logs from that term or
+    /// before may be the last copies of acknowledged writes.
+    pub abandoned: Option<Term>,
 }
 
 /// What can still be told of a log that has been set aside. The default is for one of which nothing can be read.
@@ -91,7 +94,7 @@ impl LostLog {
 
 impl From<LogState> for LostLog {
     fn from(state: LogState) -> Self {
-        let RecoveryState { log_id, committed, is_complete } = state.recovery;
+        let RecoveryState { log_id, committed, is_complete, .. } = state.recovery;
         Self { log_id, term: state.hard_state.term, last: Some(state.last), committed, is_complete }
     }
 }

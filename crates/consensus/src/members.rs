@@ -129,9 +129,14 @@ impl Members {
         self.condition(member).is_some_and(|it| it.report.is_voter)
     }
 
+    /// When the latest of this node's hellos that `member` has echoed was sent.
+    pub fn answered_at(&self, member: u8) -> Option<Moment> {
+        Some(self.get(member)?.hello.echo)
+    }
+
     /// Whether `member` has had a hello that was sent at `moment` or later.
     pub fn has_heard_since(&self, member: u8, moment: Moment) -> bool {
-        self.get(member).is_some_and(|known| known.hello.echo >= moment)
+        self.answered_at(member) >= Some(moment)
     }
 
     /// Whether every member that could be keeping a final state for `member` has been told of its current incarnation.

@@ -64,11 +64,7 @@ impl Consensus {
             self.send_hello(now, member, Some((envelope.from, hello.sent)));
             return None;
         }
-        // Should the others lose their disks before the entry gets here, this one will still show that it is missing.
-        let state = hello.condition.report.state;
-        if state.log_id.is_some() && state.log_id == self.recovery.state().log_id {
-            self.recovery.note_committed(state.committed);
-        }
+        self.recovery.learn_from(hello.condition.report.state);
         if !was_known {
             self.forget_progress(member);
             self.recovery.member_restarted();

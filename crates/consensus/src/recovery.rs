@@ -19,8 +19,6 @@
 //! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
 //! a disk that had been rolled back.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::census::Resumption;
@@ -40,9 +38,7 @@ pub(crate) struct Recovery {
     state: RecoveryState,
     /// As the last write left it.
     written: RecoveryState,
-    lost_log: Option<LostLog>,
-    /// The groups that the logs set aside here came from.
-    lost_log_ids: BTreeSet<LogId>,
+    lost_logs: Vec<LostLog>,
     has_joined: bool,
     is_voter: bool,
     admitted: Option<EntryId>,
@@ -56,8 +52,7 @@ impl Recovery {
         Self {
             state,
             written: state,
-            lost_log: None,
-            lost_log_ids: BTreeSet::new(),
+            lost_logs: Vec::new(),
             has_joined: false,
             is_voter: false,
             admitted: None,
@@ -72,12 +67,14 @@ impl Recovery {
 
     /// What this node's disk held before it was set aside, until the new log has made up for it.
     pub fn lost_log(&self) -> Option<LostLog> {
-        self.lost_log.filter(|_| !self.state.is_complete)
+        self.lost_logs.iter().copied().reduce(LostLog::merge).filter(|_| !self.state.is_complete)
     }
 
-    /// Whether every log that was set aside here is this site's, and none another cluster's.
-    pub fn continues_lost_log(&self) -> bool {
-        self.lost_log_ids.iter().all(|&log_id| Some(log_id) == self.state.log_id)
+    /// Whether the group has gone on from every log that was set aside here. It has not if one is another group's, or
+    /// if it has gone on from a shorter log instead.
+    pub fn continues_lost_logs(&self) -> bool {
+        let is_ours = |lost: &LostLog| lost.log_id.is_none() || lost.log_id == self.state.log_id;
+        self.lost_logs.iter().all(|lost| is_ours(lost) && Some(lost.term) > self.state.abandoned)
     }
 
     /// Whether it may follow a leader.
@@ -115,8 +112,7 @@ impl Recovery {
     }
 
     pub fn note_lost_log(&mut self, lost: LostLog) {
-        self.lost_log_ids.extend(lost.log_id);
-        self.lost_log = Some(self.lost_log.map_or(lost, |earlier| earlier.merge(lost)));
+        self.lost_logs.push(lost);
     }
 
     /// Takes `log_id` for this log's own, and says whether it could: a log never changes its id.
@@ -130,6 +126,15 @@ impl Recovery {
         self.state.committed = self.state.committed.max(entry);
     }
 
+    /// Takes over what another member of the same group has recorded. Should the others lose their disks before their
+    /// entries get here, this one will still show that they are missing.
+    pub fn learn_from(&mut self, other: RecoveryState) {
+        if other.log_id.is_some() && other.log_id == self.state.log_id {
+            self.note_committed(other.committed);
+            self.state.abandoned = self.state.abandoned.max(other.abandoned);
+        }
+    }
+
     pub fn admit(&mut self, entry: EntryId) {
         self.has_joined = true;
         self.admitted.get_or_insert(entry);
@@ -140,6 +145,7 @@ impl Recovery {
         self.has_joined = true;
         self.best = Some(resumption.best);
         self.state.log_id = self.state.log_id.or(resumption.log_id);
+        self.state.abandoned = self.state.abandoned.max(resumption.abandons_logs.then_some(resumption.term));
     }
 
     /// Another member has confirmed that this disk is exactly as the previous incarnation left it.

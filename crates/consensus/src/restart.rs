@@ -46,7 +46,7 @@ impl Consensus {
 
     /// Whether the log up to `applied` holds every committed entry that was set aside here.
     pub fn covers_lost_log(&self, applied: LogIndex) -> bool {
-        self.is_caught_up(applied) && self.recovery.continues_lost_log()
+        self.is_caught_up(applied) && self.recovery.continues_lost_logs()
     }
 
     /// Leaves Raft for good, so that the next incarnation can prove that it has forgotten nothing.
@@ -55,7 +55,9 @@ impl Consensus {
             return;
         }
         let is_fit = |&member: &u8| self.members.is_reachable(now, member) && self.members.is_voter(member);
-        let keeper = self.members.others().filter(is_fit).max_by_key(|&member| self.leader() == Some(member));
+        // A member that has only just died still counts as within reach, so the one heard from last is the safer.
+        let merit = |&member: &u8| (self.leader() == Some(member), self.members.answered_at(member));
+        let keeper = self.members.others().filter(is_fit).max_by_key(merit);
         let keeper = keeper.filter(|_| self.is_voter() && self.members.size() == 3);
         self.stop = Some(Stop { at: now, keeper: keeper.map(|member| (member, self.final_state())) });
         self.recovery.stop();
@@ -135,6 +137,10 @@ impl Consensus {
             self.join(entry.term);
         }
         self.recovery.admit(entry);
+        // An empty node has only now learnt which group it belongs to, and so whose reports to believe.
+        for (_, report) in self.reports() {
+            self.recovery.learn_from(report.state);
+        }
     }
 
     /// Records the commit index for the next write. Only an entry of the current term will do: any log that ends at or
@@ -212,7 +218,7 @@ impl Consensus {
             tracing::warn!(
                 last_entry = resumption.best.index.0,
                 "most of this site's disks have lost their data. It goes on from the best log that is left, and any \
-                 write that only the lost disks had saved is gone"
+                 write that only the lost disks had saved is gone. A damaged-* folder that may hold such writes is kept"
             );
         } else {
             tracing::info!("a majority has restarted, and every member has been heard: the most advanced may lead");

@@ -279,6 +279,11 @@ impl Disk {
         self.set_aside.clear();
     }
 
+    pub fn restore_newest(&mut self) {
+        let (log, store) = self.backups.last().expect("a backup has been made").clone();
+        self.replace(log, store);
+    }
+
     pub fn wipe(&mut self) {
         self.replace(MemoryLog::default(), MemoryStore::default());
         self.set_aside.clear();

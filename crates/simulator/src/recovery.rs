@@ -7,6 +7,7 @@ use tidemark_core::{Freshness, Node, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::clients::Terms;
+use crate::coverage::Path;
 use crate::fault::{Fault, Return};
 use crate::history::Submission;
 use crate::machine::POLL_DELAY_MAX;
@@ -52,7 +53,11 @@ impl Simulation {
                 Some(status) => {
                     let (machine, kept) = (simulation.machine(node), &simulation.machine(node).disk.set_aside);
                     // Another cluster's data is left for the operator, and with it whatever was set aside beside it.
-                    let has_damage = machine.is_at_fault() || !kept.is_empty() && !kept.iter().any(|it| it.is_foreign);
+                    // So is a log that may have held more than the one that its site went on from.
+                    let is_abandoned = machine.disk.log_state().recovery.abandoned.is_some()
+                        && simulation.coverage.count(Path::MajorityOfDisksAtFault) > 0;
+                    let is_left = is_abandoned || kept.iter().any(|it| it.is_foreign);
+                    let has_damage = machine.is_at_fault() || !kept.is_empty() && !is_left;
                     unrest(&status).or(has_damage.then(|| "has damage left".into()))
                 }
                 None => Some("is down".into()),

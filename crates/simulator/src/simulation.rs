@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHasher;
 use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId, Tick};
-use tidemark_core::{HardState, Input, Message, Party, Role, Status};
+use tidemark_core::{HardState, Input, LogState, Message, Party, Role, Status};
 
 use crate::check::{self, Members, Violation};
 use crate::coverage::{Coverage, Path};
@@ -209,6 +209,11 @@ impl Simulation {
     /// `None` if the node is not running.
     pub fn status(&self, node: NodeId) -> Option<Status> {
         self.machine(node).process.as_ref().map(|process| process.node.status(process.clock.read(self.now)))
+    }
+
+    /// What a node's log has synced.
+    pub fn log_state(&self, node: NodeId) -> LogState {
+        self.machine(node).disk.log_state()
     }
 
     /// The term and vote that a node has synced.

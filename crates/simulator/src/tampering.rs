@@ -57,6 +57,22 @@ impl Simulation {
         self.mix.faults.may_exceed_minority = true;
     }
 
+    /// Puts a stopped node's disk back exactly as it was at its last backup.
+    pub fn roll_back(&mut self, node: NodeId) {
+        let machine = self.machine_mut(node);
+        machine.disk.restore_newest();
+        machine.damage = Some(Return::Old);
+    }
+
+    /// Restarts all of a site's nodes with empty disks. A run cannot be finished after this.
+    pub fn lose_every_disk(&mut self, site: SiteId) -> Result<(), Violation> {
+        let nodes: Vec<_> = self.placement().nodes(site).collect();
+        nodes.iter().for_each(|&node| self.crash(node));
+        self.machines[site.index()].iter_mut().for_each(|machine| machine.disk.wipe());
+        self.members.forget(site);
+        nodes.into_iter().try_for_each(|node| self.start(node, Return::Intact))
+    }
+
     /// Swaps a stopped node's disk, unless nothing would be promised after that.
     pub(crate) fn tamper(&mut self, node: NodeId, disk: Return) -> Result<(), Violation> {
         let loss = match disk {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidemark_core::{DiskError, LostLog, Part};
+use tidemark_core::{DiskError, LostLog, Part, SnapshotPoint};
 
 use crate::budget::{Budget, MEMORY_BYTES_DEFAULT};
 use crate::error::{At, corrupt};
@@ -121,10 +121,16 @@ impl DataFolder {
         Ok(names.map(|name| self.path.join(name)).collect())
     }
 
-    /// What can still be told of each log that has been set aside.
+    /// What can still be told of each log that has been set aside, from that log and from the store beside it.
     pub fn lost_logs(&self) -> Result<Vec<LostLog>, DiskError> {
         let folders = self.set_aside_folders(Part::Everything)?;
-        Ok(folders.iter().map(|folder| DiskLog::salvage(&folder.join(LOG))).collect())
+        let trace_in_store = |folder: &Path| {
+            let path = store_path(folder, highest(STORE, &files::names_in(folder)?));
+            SnapshotPoint::trace_of_log(&DiskStore::open_read_only(&path, &self.budget, self.lock.clone())?)
+        };
+        let salvage =
+            |folder: &PathBuf| DiskLog::salvage(&folder.join(LOG)).merge(trace_in_store(folder).unwrap_or_default());
+        Ok(folders.iter().map(salvage).collect())
     }
 
     /// Gives up all of this kind that has been set aside. Each folder goes whole or not at all, even over a crash.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::Moment;
 
 use crate::site::SiteState;
-use crate::{DiskError, LogId, LogIndex, Store, Tuning};
+use crate::{DiskError, LogId, LogIndex, LostLog, Store, Tuning};
 
 /// Every try costs its source a flush, so the pause after a failure doubles from the first of these to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
@@ -50,6 +50,16 @@ impl SnapshotPoint {
             index: state.as_ref().map_or(LogIndex(0), |state| state.applied.index),
             log_id: state.and_then(|state| state.frontier.lineage).map(|lineage| LogId(lineage.0)),
         })
+    }
+
+    /// What a store shows of the log that it was built from. That matters once the log itself cannot be read.
+    pub fn trace_of_log(store: &dyn Store) -> Result<LostLog, DiskError> {
+        Ok(SiteState::saved_in(store)?.map_or_else(LostLog::default, |state| LostLog {
+            log_id: state.frontier.lineage.map(|lineage| LogId(lineage.0)),
+            term: state.applied.term,
+            committed: state.applied,
+            ..LostLog::default()
+        }))
     }
 
     pub fn index(self) -> LogIndex {

@@ -13,6 +13,7 @@ mod leaders_links;
 mod long_runs;
 mod reseeds;
 mod resending;
+mod restart_rule;
 mod restarts;
 mod schema_changes;
 mod tides;

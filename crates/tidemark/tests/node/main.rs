@@ -4,6 +4,7 @@
 mod disk_faults;
 mod integrity;
 mod quota;
+mod restarts;
 mod rolling_restart;
 mod site;
 #[path = "../support/mod.rs"]

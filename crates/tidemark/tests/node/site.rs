@@ -76,9 +76,12 @@ impl Site {
         format!("{}:{}", self.host, self.first_port + node as u16)
     }
 
+    pub fn admin_address(&self, node: usize) -> String {
+        format!("{}:{}", self.host, self.first_port + 2000 + node as u16)
+    }
+
     pub fn admin_with(&self, node: usize, token: &str) -> AdminClient {
-        AdminClient::new(format!("{}:{}", self.host, self.first_port + 2000 + node as u16), token)
-            .with_timeout(PATIENCE)
+        AdminClient::new(self.admin_address(node), token).with_timeout(PATIENCE)
     }
 
     pub fn admin(&self, node: usize) -> AdminClient {

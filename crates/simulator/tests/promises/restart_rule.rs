@@ -1,0 +1,231 @@
+//! The restart rule when more is wrong than a minority of disks, and around graceful stops, at three and five nodes.
+
+use std::sync::Arc;
+
+use tidemark_base::{NodeId, Placement, Plan};
+use tidemark_core::Outcome;
+use tidemark_simulator::{Fault, Harm, Op, Return, Simulation, Violation};
+
+use crate::cluster::*;
+
+/// The usual cluster, with `size` nodes at TOP. Returns them too, the leader first.
+fn start_with_size(size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
+    let mut mix = mix();
+    let mut spec = mix.plan.placement.spec().clone();
+    spec.sites[0].1 = size;
+    let Plan { round_trips, relays, lags, settings, .. } = &*mix.plan;
+    mix.plan = Arc::new(Plan {
+        placement: Placement::new(spec),
+        round_trips: round_trips.clone(),
+        relays: relays.clone(),
+        lags: lags.clone(),
+        settings: settings.clone(),
+    });
+    (mix.tuning.packet_bytes, mix.tuning.recent_bytes) = (200, 1 << 30);
+    let mut cluster = start_with(mix)?;
+    cluster.allow_majority_of_faults();
+    let leader = cluster.leader(TOP).unwrap().member;
+    Ok((cluster, (0..size).map(|step| NodeId { site: TOP, member: (leader + step) % size }).collect()))
+}
+
+fn restart(cluster: &mut Simulation, nodes: &[NodeId], disk: Return) -> Script {
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+    nodes.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, disk)))
+}
+
+fn stop_gracefully(cluster: &mut Simulation, node: NodeId) -> Script {
+    cluster.inject(Fault::HandOver(node))?;
+    cluster.run_for(millis(200))?;
+    cluster.inject(Fault::Stop(node))?;
+    assert!(cluster.run_until(millis(500), |cluster| cluster.status(node).unwrap().has_stopped)?);
+    cluster.inject(Fault::Kill(node))
+}
+
+fn can_write(cluster: &mut Simulation, node: NodeId) -> Result<bool, Violation> {
+    cluster.run_for(millis(3000))?;
+    Ok(matches!(cluster.write(node, vec![Op::put(cluster.place("notes", "TOP"), 200)])?, Outcome::Finished(_)))
+}
+
+#[track_caller]
+fn expect_advice(cluster: &Simulation, node: NodeId, words: &str) {
+    let advice = cluster.status(node).unwrap().advice;
+    assert!(advice.as_ref().is_some_and(|advice| advice.contains(words)), "{node:?} says {advice:?}");
+}
+
+#[test]
+fn a_half_filled_disk_is_a_witness_to_what_it_lacks() -> Script {
+    for size in [3, 5] {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let (notes, (wrote, behind)) = (cluster.place("notes", "TOP"), nodes.split_at(nodes.len() / 2 + 1));
+        let (leader, emptied) = (wrote[0], &wrote[1..]);
+        behind.iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+        (0..250).try_for_each(|key| cluster.commit(leader, notes, key).map(drop))?;
+        let written = cluster.status(leader).unwrap().applied;
+
+        // Every other node restarts and begins to copy the leader's log. None has all of it when that is damaged.
+        behind.iter().try_for_each(|&node| cluster.inject(Fault::SlowDisk(node, millis(3000))))?;
+        restart(&mut cluster, emptied, Return::Empty)?;
+        behind.iter().try_for_each(|&node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+        assert!(cluster.run_until(millis(3000), |cluster| cluster.status(emptied[0]).unwrap().log_last > 20)?);
+        cluster.separate(vec![leader], nodes.clone())?;
+        cluster.run_for(millis(500))?;
+        assert!(nodes[1..].iter().all(|&node| cluster.status(node).unwrap().log_last < written));
+        cluster.inject(Fault::Kill(leader))?;
+        cluster.inject(Fault::Damage(leader, Harm::LogEntry))?;
+        cluster.heal()?;
+
+        assert!(!can_write(&mut cluster, behind[0])?);
+        for &node in &nodes {
+            expect_advice(&cluster, node, "were committed");
+        }
+        expect_advice(&cluster, leader, &cluster.placement().node_name(emptied[0]));
+        // The simulator's operator mends the damaged log, and every row must then be there.
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
+    for size in [3, 5] {
+        for disk in [Return::Empty, Return::Old, Return::Unreadable, Return::Foreign] {
+            let (mut cluster, nodes) = start_with_size(size)?;
+            let notes = cluster.place("notes", "TOP");
+            nodes.iter().try_for_each(|&node| cluster.inject(Fault::BackUp(node)))?;
+            cluster.commit(nodes[0], notes, 7)?;
+            restart(&mut cluster, &nodes[1..], disk)?;
+            assert!(can_write(&mut cluster, nodes[1])?, "{size} nodes, {disk:?}");
+            assert_eq!(keys(&cluster.scan(nodes[1], notes)), [7, 200]);
+            cluster.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_from_an_earlier_cluster_is_set_aside_and_kept() -> Script {
+    for (size, restarts_all) in [(3, false), (3, true), (5, false), (5, true)] {
+        let (mut cluster, nodes) = start_with_size(size)?;
+        let (notes, (sound, foreign)) = (cluster.place("notes", "TOP"), nodes.split_at(nodes.len() / 2 + 1));
+        cluster.commit(nodes[0], notes, 7)?;
+        restart(&mut cluster, if restarts_all { sound } else { &[] }, Return::Intact)?;
+        restart(&mut cluster, foreign, Return::Foreign)?;
+        assert!(can_write(&mut cluster, foreign[0])?);
+        assert_eq!(keys(&cluster.scan(foreign[0], notes)), [7, 200]);
+        assert!(cluster.status(foreign[0]).unwrap().storage.set_aside);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_that_has_lost_every_disk_does_not_serve() -> Script {
+    for (site, name) in [(TOP, "TOP"), (MIDDLE, "MIDDLE"), (LOW, "LOW")] {
+        let mut cluster = start()?;
+        let notes = cluster.place("notes", name);
+        cluster.commit(members(TOP)[0], cluster.place("berths", "TOP"), 0)?;
+        cluster.run_for(millis(2000))?;
+        cluster.separate(members(site), everyone_but(site))?;
+        cluster.lose_every_disk(site)?;
+        for words in ["once every other site has confirmed", "remembers that it had data"] {
+            cluster.run_for(millis(5000))?;
+            assert!(members(site).into_iter().all(|node| cluster.is_silent(node, notes)));
+            expect_advice(&cluster, cluster.roles(site)[0], words);
+            cluster.heal()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_graceful_stop_lets_only_that_disk_vote_beside_a_dead_node() -> Script {
+    for (role, dies_first) in [(0, true), (0, false), (1, true), (1, false)] {
+        for disk in [Return::Intact, Return::Old, Return::Torn, Return::Empty, Return::Foreign] {
+            let (mut cluster, nodes) = start_with_size(3)?;
+            let (notes, stopped) = (cluster.place("notes", "TOP"), nodes[role]);
+            cluster.inject(Fault::BackUp(stopped))?;
+            cluster.run_for(millis(1500))?;
+            if dies_first {
+                cluster.inject(Fault::Kill(nodes[2]))?;
+                cluster.run_for(millis(500))?;
+            }
+            cluster.commit(stopped, notes, 7)?;
+            stop_gracefully(&mut cluster, stopped)?;
+            let keeper = cluster.leader(TOP).unwrap();
+            let dead = *nodes.iter().find(|&&node| node != keeper && node != stopped).unwrap();
+            cluster.inject(Fault::Kill(dead))?;
+            let log_before = cluster.log_state(stopped);
+            cluster.inject(Fault::Start(stopped, disk))?;
+            // An old disk may have only an old store, which its log brings up to date.
+            let is_same = cluster.log_state(stopped) == log_before;
+            assert!(is_same || disk != Return::Intact);
+            assert_eq!(can_write(&mut cluster, keeper)?, is_same, "role {role}, {disk:?}");
+            assert_eq!(cluster.status(stopped).unwrap().voter, is_same);
+            cluster.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(debug_assertions)]
+#[test]
+#[should_panic(expected = "role ")]
+fn that_script_catches_a_node_that_trusts_any_disk_after_a_graceful_stop() {
+    tidemark_core::Mistake::TrustAnyDiskAfterStop
+        .plant(a_graceful_stop_lets_only_that_disk_vote_beside_a_dead_node)
+        .unwrap();
+}
+
+/// The stopped node starts, helps to commit a write that the keeper lacks, and is then rolled back to the stop.
+/// Returns whether it votes after that, beside the keeper alone.
+fn votes_after_a_second_start(keeper_hears_first_start: bool) -> Result<bool, Violation> {
+    let (mut cluster, nodes) = start_with_size(3)?;
+    let (notes, [keeper, stopped, third]) = (cluster.place("notes", "TOP"), [nodes[0], nodes[1], nodes[2]]);
+    stop_gracefully(&mut cluster, stopped)?;
+    cluster.inject(Fault::BackUp(stopped))?;
+    if !keeper_hears_first_start {
+        // The third must lead, to admit a node that the keeper cannot hear.
+        cluster.separate(vec![keeper], vec![stopped])?;
+        cluster.inject(Fault::HandOver(keeper))?;
+    }
+    cluster.inject(Fault::Start(stopped, Return::Intact))?;
+    assert!(cluster.run_until(millis(3000), |cluster| cluster.status(stopped).unwrap().serving)?);
+    cluster.separate(vec![keeper], vec![third, stopped])?;
+    cluster.run_for(millis(2000))?;
+    cluster.commit(third, notes, 7)?;
+
+    cluster.inject(Fault::Pause(third))?;
+    cluster.inject(Fault::Kill(stopped))?;
+    cluster.roll_back(stopped);
+    for _ in 0..2 {
+        cluster.inject(Fault::Mend(vec![keeper], vec![stopped]))?;
+        cluster.inject(Fault::Mend(vec![stopped], vec![keeper]))?;
+    }
+    cluster.inject(Fault::Start(stopped, Return::Intact))?;
+    let votes = cluster.run_until(millis(3000), |cluster| cluster.status(stopped).unwrap().voter)?;
+    if !votes {
+        cluster.finish()?;
+    }
+    Ok(votes)
+}
+
+#[test]
+fn a_graceful_stop_vouches_for_one_start_only() -> Script {
+    for keeper_hears_first_start in [true, false] {
+        assert!(!votes_after_a_second_start(keeper_hears_first_start)?);
+        #[cfg(debug_assertions)]
+        assert!(tidemark_core::Mistake::VouchTwice.plant(|| votes_after_a_second_start(keeper_hears_first_start))?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_graceful_stop_is_not_vouched_for_in_a_site_of_five() -> Script {
+    let (mut cluster, nodes) = start_with_size(5)?;
+    stop_gracefully(&mut cluster, nodes[1])?;
+    nodes[3..].iter().try_for_each(|&node| cluster.inject(Fault::Kill(node)))?;
+    cluster.inject(Fault::Start(nodes[1], Return::Intact))?;
+    assert!(!can_write(&mut cluster, nodes[0])?);
+    expect_advice(&cluster, nodes[1], "waits to hear from");
+    cluster.finish().map(drop)
+}
