@@ -94,6 +94,11 @@ fn it_names_the_lane_and_what_keeps_a_write_from_being_local() {
     let book = |value: &str| format!("INSERT INTO bookings SELECT 'SGSIN', {value}");
     let cases = [
         ("SELECT free FROM sailings".to_owned(), ""),
+        // Of the rows that others write, only the group's can be written here.
+        (
+            "UPDATE sailings SET capacity = 1 WHERE port = (SELECT 'SGSIN')".to_owned(),
+            "Lane: late; May wait for a turn, to read sailings of AE1: it needs whole rows, as it writes or locks them, or uses _version",
+        ),
         (book("berth FROM berth_plans JOIN sailings USING (port) WHERE free > 0"), "Lane: late, and local"),
         (book("free FROM sailings WHERE port = 'SGSIN'"), "Lane: late, and local"),
         ("UPDATE sailings SET capacity = 1 WHERE port = 'SGSIN'".to_owned(), "Lane: late, and local"),

@@ -11,7 +11,7 @@ use tidemark_base::{Detail, Fragment, LaneTerms, OwnerId, Summary};
 use super::Explainer;
 use crate::catalog::Table;
 use crate::error::Result;
-use crate::plan::{Change, Conflict, Needs, Scan, Write, WriteKind};
+use crate::plan::{Change, Conflict, Needs, Scan, Slot, Write, WriteKind};
 
 /// What the reads and writes that have been shown so far mean for the whole statement.
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub struct Findings {
     /// The early tables that it writes.
     writes_early: BTreeSet<String>,
     writes_late: bool,
+    /// The row of an UPDATE or DELETE whose scan is yet to be shown.
+    pub written_row: Option<Slot>,
     /// Each cause of a wait, with the advice for it.
     waits: Vec<(String, &'static str)>,
 }
@@ -32,11 +34,13 @@ impl Explainer<'_, '_, '_> {
     /// `owners` are those whose rows the scan may read. Unless they are `exact`, it may read only some.
     pub fn note_read(&mut self, scan: &Scan, owners: &BTreeSet<OwnerId>, exact: bool) {
         let (access, table) = (&*self.machine.access, &*scan.table);
+        let is_written = self.findings.written_row.take_if(|row| *row == scan.row).is_some();
         // Owners with the same summary share a line.
         let mut late = BTreeMap::<Option<Summary>, BTreeSet<&str>>::new();
         for &owner in owners {
             let fragment = Fragment { table: table.id, owner };
-            if self.holding(table, owner).is_none() {
+            // Reading rows that may not be used in this way is refused, and is no wait.
+            if self.holding(table, owner).is_none_or(|holding| is_written && !holding.is_writable()) {
                 continue;
             }
             for &writer in access.placement().writers(owner) {
@@ -73,7 +77,7 @@ impl Explainer<'_, '_, '_> {
 
     /// Closes the plan of a statement that writes. One that only reads runs in no lane.
     pub fn show_lane(&mut self) -> Result {
-        let Findings { touches_late, writes_early, writes_late, mut waits } = std::mem::take(&mut self.findings);
+        let Findings { touches_late, writes_early, writes_late, mut waits, .. } = std::mem::take(&mut self.findings);
         let early = Vec::from_iter(writes_early).join(", ");
         if early.is_empty() && !writes_late {
             return Ok(());

@@ -142,6 +142,7 @@ impl Explainer<'_, '_, '_> {
         };
         self.node(&format!("{verb} on {}", write.table.name), |this| {
             this.writes(write)?;
+            this.findings.written_row = (!matches!(write.kind, WriteKind::Insert(_))).then_some(write.row);
             if !indexes.is_empty() {
                 let names: Vec<_> = indexes.iter().map(|&at| write.table.indexes[at].name.as_str()).collect();
                 this.detail(format!("Maintains: {}", names.join(", ")))?;
