@@ -142,7 +142,8 @@ impl Drawing<'_> {
             0 if self.dice.chance(0.3) => Statement::Compute,
             1 => Statement::DivideByZero,
             0..10 => Statement::Sum(table),
-            10..35 => Statement::Get(self.key(table, is_readable)),
+            10..22 => Statement::IsAbove(self.key(table, is_readable), self.dice.pick(&[0, 10, 30])),
+            22..35 => Statement::Get(self.key(table, is_readable)),
             35..42 => Statement::GetForUpdate(self.key(table, Mode::is_writable)),
             42..47 => Statement::Delete(self.key(table, Mode::is_writable)),
             47..75 => {

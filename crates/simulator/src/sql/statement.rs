@@ -22,6 +22,8 @@ pub enum Statement {
     MakeSchema,
     Get(Key),
     GetForUpdate(Key),
+    /// Only compares the value, so a summary of the row can answer it.
+    IsAbove(Key, i64),
     /// Names no owner, so it covers all that the site holds.
     Sum(&'static str),
     /// Inserts the row or adds to it. If it shows the result, a block that contains it can conflict.
@@ -70,6 +72,9 @@ impl Statement {
         match self {
             Self::MakeSchema => (schema(), Vec::new()),
             Self::Get(key) => (format!("SELECT n FROM {} {row}", key.table), of(key)),
+            Self::IsAbove(key, bound) => {
+                (format!("SELECT n > $3 FROM {} {row}", key.table), [of(key), vec![bound.to_string()]].concat())
+            }
             Self::GetForUpdate(key) => (format!("SELECT n FROM {} {row} FOR UPDATE", key.table), of(key)),
             Self::Sum(table) => (format!("SELECT count(*), coalesce(sum(n), 0) FROM {table}"), Vec::new()),
             Self::Add { key, amount, shows_result } => {
@@ -115,7 +120,7 @@ impl Statement {
     /// Whether it reads any rows of a table and owner for which `is_wanted`. No owner stands for all.
     pub fn reads(&self, is_wanted: impl Fn(&str, Option<&str>) -> bool) -> bool {
         match self {
-            Self::Get(key) => is_wanted(key.table, Some(&key.owner)),
+            Self::Get(key) | Self::IsAbove(key, _) => is_wanted(key.table, Some(&key.owner)),
             Self::Sum(table) => is_wanted(table, None),
             Self::Book { berth_owner, .. } => is_wanted("berths", Some(berth_owner)),
             _ => false,
@@ -130,6 +135,10 @@ impl Model {
             Statement::Get(key) | Statement::GetForUpdate(key) => {
                 self.rows.get(key).map_or_else(|| "SELECT 0".into(), |n| format!("[{n}] SELECT 1"))
             }
+            Statement::IsAbove(key, bound) => match self.rows.get(key) {
+                Some(n) => format!("[{}] SELECT 1", if n > bound { "t" } else { "f" }),
+                None => "SELECT 0".into(),
+            },
             Statement::Sum(table) => {
                 let (count, sum) = self.total(|key| key.table == *table && is_held(table, &key.owner));
                 format!("[{count},{sum}] SELECT 1")
