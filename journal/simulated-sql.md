@@ -28,11 +28,12 @@ that we are looking for, since the later commit would explain the effect.
 
 The first 100 such seeds had 14,595 acknowledged writes and 30,309 reads, with 1,406 conflicts, 464 cancel requests that came too
 late, 151 unknown outcomes that had committed, and 1,271 repeats. `tests/mistakes.rs` shows that these clients alone catch two planted
-mistakes of the core.
+mistakes of the core. Four mistakes were also put into sessions by hand, and each was caught within 12 seeds: `after` lost at a later
+statement, no fingerprint under a request id, an error for a commit that was cancelled too late, and a reader's id sent to the leader.
 
 They do not use COPY, portals or unique indexes. The [replay test](../docs/replay.md) has those, on real nodes.
 
 ## What failed
 
 The first version waited for a healthy cluster before making the schema, while packets were already being lost and nodes struck as
-they started. Three seeds in 1,650 never got there. That was a fault of the setup: the faults now begin once the schema is made.
+they started. Three of the first 1,650 seeds never got there. That was a fault of the setup: the faults now begin once the schema is made.
