@@ -59,6 +59,16 @@ bookings mix for 10 s with no faults. All five that we tried were caught:
 | `WriteAfterPostponing` | 145 |
 | `OverlookChanges` | 661 |
 
+## Longer runs
+
+As the fixes landed, between 7a179fe and 39feddd, we made 16 runs of 45 to 150 s under faults, with nothing skipped. They allowed values of up
+to 32 MiB and faults of up to 20 s, and covered a cluster of one site, the 14 ports of `mutual.toml`, `fences = "own"` without `leave_behind`, and
+late lanes, with and without summaries. They replayed about 590,000 transactions, and found no anomaly. One more run ended early because
+the machine's disk was full.
+
+On the default cluster the sites chose no late lane by themselves, in the one run of the bookings mix that reported it. So set
+`lanes = "on"` to test lanes. No run can cause a reseed, because `tidemark up` has no flag that shortens what a stream keeps.
+
 ## Where the test was wrong
 
 - It wanted a notice at the same place among the other messages as PostgreSQL sends it. The protocol lets one come anywhere.

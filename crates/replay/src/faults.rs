@@ -15,6 +15,8 @@ use crate::wire::Connection;
 const CALM: Duration = Duration::from_millis(1500);
 /// In case the node never refuses.
 const HELD_BYTES_MAX: usize = 400 << 20;
+/// On a very busy machine, filling a node could otherwise take the whole run.
+const FILLING_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Fault {
@@ -111,10 +113,11 @@ fn strike(cluster: &Cluster, fault: Fault, longest: Duration, random: &mut ChaCh
 
 /// Opens transactions with ever smaller statements, each size until the node refuses it.
 fn hold_memory(cluster: &Cluster, node: &Node) -> Vec<Connection> {
-    let (mut holders, mut held_bytes) = (Vec::new(), 0);
+    let (mut holders, mut held_bytes, began) = (Vec::new(), 0, Instant::now());
     for bytes in [16 << 20, 2 << 20, 256 << 10, 32 << 10] {
         let text = format!("BEGIN; SELECT 1 /*{}*/", "x".repeat(bytes));
         while held_bytes + bytes <= HELD_BYTES_MAX
+            && began.elapsed() < FILLING_TIME_MAX
             && let Ok(mut connection) = cluster.connect(node, User::Writer, Duration::from_secs(4))
             && connection.rows(&text).is_ok()
         {
