@@ -104,6 +104,12 @@ so the nemesis now strikes at those moments. The late snapshot is still caught b
 weak evidence, since the simulator plays both the cache and the check; that one, and the quota that RocksDB takes for fatal, are
 [tested on real files](checking-files.md).
 
+### How much has run
+
+About 20,000 disk seeds while the above was found and mended, and then 10,000 new ones on 338badf, from 200,000 on. None of those lost a
+write or gave a wrong answer. Three failed: the member without its cluster's id (above), and two with no disk fault in force, both
+while lanes were changing (229949, a late refusal; 243639, a leader that spins).
+
 ## Left open
 
 - A store that is slow, but finishes a write every second, keeps its node in the lead.
