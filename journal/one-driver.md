@@ -110,6 +110,9 @@ About 20,000 disk seeds while the above was found and mended, and then 10,000 ne
 write or gave a wrong answer. Three failed: the member without its cluster's id (above), and two with no disk fault in force, both
 while lanes were changing (229949, a late refusal; 243639, a leader that spins).
 
+Of 9,000 more on 39feddd, from 300,000 on, one failed, and is not mended. In seed 310649 a reseed does not end while its writer writes. The stream
+is kept to 500 bytes there, about one round trip of the writes, so the reseed may be trimmed past whenever its window is full. That is a guess.
+
 ## Left open
 
 - A store that is slow, but finishes a write every second, keeps its node in the lead.
