@@ -23,9 +23,9 @@ has no error, and filling the gaps in the output cannot fail.
 
 ## Decisions on what is told
 
-- **Whether a statement can write is asked at every execution**, on the node's newest schema. It used to be remembered from
-  Parse. A cache keyed by a schema version was considered, and dropped: changes to different catalog keys can arrive out of
-  order, so the newest position does not identify a schema.
+- **Whether a statement can write is asked again whenever the schema may differ**, on the node's newest view. It used to be remembered
+  from Parse. The position of the newest change cannot serve as the schema's version, because changes to different catalog keys can
+  arrive out of order. The identity of the node's copy-on-write schema can. Only "it needs the leader" is remembered under it.
 - **Rights come from the newest schema too**, because a stalled copy can move a read back to before its role was made. The run
   still reads the role's row, so that it cannot stand after a REVOKE whose outcome the node has yet to hear.
 - **A read with a request id runs locally, and only its answer goes to the leader.** Ignoring the id would be simpler, but a repeat
@@ -47,11 +47,27 @@ has no error, and filling the gaps in the output cannot fail.
 A reader's call of a function that *can* write went to the leader even without an id. Four endless reads took the threads that
 a large INSERT needs to be parsed. A request id or a `max_lag` that was set inside a block did not apply to it. `statement_timeout`
 and `client_min_messages` were lost like `after` when reset later in a string, and a change of `tidemark.at` was ignored. A block
-described its statements at the present and ran them on its snapshot. Each has a test in `crates/tidemark/tests/sessions/`. Of the 26
+described its statements at the present and ran them on its snapshot. Each has a test in `crates/tidemark/tests/sessions/`. Of the first 26
 new tests there, 25 fail at 6632af8; the other keeps a behaviour that had to survive.
+
+## Cost
+
+Two one-node clusters ran side by side, built just before and just after this change in the `dev` profile, on a busy machine. pgbench sent
+each about 7,000 prepared calls a second of a function that updates one row. The figures are a node's CPU time for each call, over four runs.
+
+| | before | after |
+| --- | --- | --- |
+| client threads, asking the schema at every execution | 33 to 68 µs | 0 to 8 µs more |
+| client threads, remembering the answer | 29 to 66 µs | 4 to 6 µs more |
+| the thread that runs transactions | 20 to 25 µs | the same, within 3 µs |
+
+So a write costs about 5% more CPU in all, and a prepared read 1 to 3%. Waits were not measured.
 
 ## Wrong guesses
 
+- We took those microseconds for the extra look at the schema, but remembering its answer made no difference that we could measure.
+  The profile is flat, and the cause is not known. The answer is remembered all the same, because that look grows with the number of
+  tables and functions that a statement uses, and this test had one of each.
 - We first skipped compiling an INSERT at its own node, since its first word shows that it writes. But the node and its sessions
   share one plan cache, so at a leader that would move the compiling of every unprepared write onto the one thread that runs
   transactions. Short writes are compiled at their own node again.

@@ -37,7 +37,7 @@ pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
-pub use read::{Answer, Attempt, ReadRequest, Snapshot, Step, View};
+pub use read::{Answer, Attempt, ReadRequest, SchemaVersion, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{ClockOffset, CopyStatus, FenceStatus, LaneStatus, Status, StorageStatus, StreamStatus, TideStatus};

@@ -9,6 +9,7 @@ use tidemark_sql::{Column, Command, Description};
 use tidemark_value::{Result, SqlError, Type, sqlstate};
 
 use crate::memory::Reserve;
+use crate::transaction::KnownWrite;
 use crate::{errors, settings};
 use tidemark_base::Reservation;
 
@@ -26,6 +27,7 @@ pub struct Prepared {
     /// The parameters' types as the client knows them, which may be finer than ours.
     pub oids: Vec<u32>,
     pub kind: Kind,
+    pub known_write: KnownWrite,
     /// Roughly the memory that it takes.
     bytes: usize,
 }
@@ -102,7 +104,12 @@ impl Statements {
 
 impl Prepared {
     pub fn new(oids: Vec<u32>, kind: Kind, text_bytes: usize) -> Self {
-        let mut prepared = Self { bytes: size_of::<Self>() + text_bytes + size_of_val(&oids[..]), oids, kind };
+        let mut prepared = Self {
+            bytes: size_of::<Self>() + text_bytes + size_of_val(&oids[..]),
+            oids,
+            kind,
+            known_write: KnownWrite::default(),
+        };
         // A short text can have many columns, as `SELECT *` does. The statement and its description both keep them.
         prepared.bytes +=
             2 * prepared.columns().iter().flat_map(|columns| columns.iter()).map(Column::footprint).sum::<usize>();

@@ -11,4 +11,4 @@ mod view;
 pub use self::attempt::{Answer, Attempt, ReadRequest};
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::snapshot::{Snapshot, Step};
-pub use self::view::View;
+pub use self::view::{SchemaVersion, View};

@@ -1,6 +1,6 @@
 //! A node's committed state at one log entry.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidemark_base::{CopyState, Fragment, Moment, Plan, Position, SiteId, Workload};
 
@@ -26,7 +26,19 @@ pub struct View {
     pub(crate) requests_ended: u64,
 }
 
+/// Identifies all that a node has of the schema at one moment. It changes whenever any part of that does.
+pub struct SchemaVersion(Weak<dyn Send + Sync>);
+
 impl View {
+    pub fn schema_version(&self) -> SchemaVersion {
+        SchemaVersion(Arc::downgrade(&self.frontier.schema) as Weak<_>)
+    }
+
+    /// The schema is copied on write, and a weak reference keeps its address from being used again.
+    pub fn has_schema_version(&self, version: &SchemaVersion) -> bool {
+        std::ptr::addr_eq(version.0.as_ptr(), Arc::as_ptr(&self.frontier.schema))
+    }
+
     pub fn plan(&self) -> &Arc<Plan> {
         &self.context.plan
     }

@@ -165,6 +165,9 @@ impl<H: Host> Session<H> {
                     _ => Style::Portal(formats),
                 };
                 self.add_call(call, style)?;
+                if let Some(transaction) = self.block.transaction.as_mut().filter(|_| description.can_write) {
+                    transaction.known_write = Some(prepared.known_write.clone());
+                }
             }
             (_, PortalProgress::Fetching(cursor)) => {
                 self.portals.get_mut(&name)?.progress = PortalProgress::Fetching(cursor.clone());

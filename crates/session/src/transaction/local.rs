@@ -1,14 +1,14 @@
 //! The part of a transaction's execution that happens on the client's own node.
 //!
 //! It has two steps, on the same view. The first reads the newest schema that the node has, to learn the role's rights
-//! and whether the statements can write. That is asked anew at every execution, because a prepared statement outlives
+//! and whether the statements can write. That is asked anew whenever the schema may differ, because a prepared statement outlives
 //! the functions that it calls. If the transaction can write and is ending, that is all, and it goes to the leader.
 //! Otherwise the second step runs it, perhaps at a much older position, if it meets a copy that has stalled.
 
 use std::sync::Arc;
 
 use tidemark_base::{Access, Position, Stop, Workload};
-use tidemark_core::{Freshness, ReadRequest, Refusal};
+use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion};
 use tidemark_executor::{Answer, Guard, Identity, Program, Report, Statement, catch_panic, errors, rights_of};
 use tidemark_sql::{Error, Rights};
 use tidemark_value::{SqlError, sqlstate};
@@ -17,6 +17,10 @@ use super::interactive::{Calls, Interactive};
 use super::{Cause, Ending, Receipt, Transaction};
 use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, done};
 use crate::memory::Reserve;
+
+/// The schema under which a prepared statement was last found to need the leader. While the node has that schema, the
+/// first step is skipped, which is the usual case for a booking. "It only reads" is never remembered.
+pub type KnownWrite = Arc<parking_lot::Mutex<Option<SchemaVersion>>>;
 
 /// What came of the local part.
 pub enum LocalResult {
@@ -54,6 +58,13 @@ impl Transaction {
     ) -> Progress<LocalResult> {
         // Once it has a snapshot, only COMMIT needs the leader.
         let may_leave = ending == Ending::Commit || (ending == Ending::Rollback && !self.has_answered());
+        let is_lone_write =
+            may_leave && matches!(&self.program.calls[..], [call] if !call.read_only && call.seen.is_none());
+        let known_write = self.known_write.as_ref().filter(|_| is_lone_write);
+        if known_write.is_some_and(|known| known.lock().as_ref().is_some_and(|it| attempt.view.has_schema_version(it)))
+        {
+            return Progress::Done(LocalResult::NeedsLeader);
+        }
         let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
         let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
         let (found, receipt) = done!(classify(self.program.identity.as_deref(), statements, newest, attempt));
@@ -64,7 +75,14 @@ impl Transaction {
         };
         let has_written = may_leave && self.has_written();
         let result = match found.can_write.map(|can_write| can_write || has_written) {
-            Ok(true) if rights >= Rights::Writer => LocalResult::NeedsLeader,
+            Ok(true) if rights >= Rights::Writer => {
+                // A look that an undecided change has moved back has not seen all of this schema.
+                let has_seen_all = receipt.is_some_and(|receipt| receipt.position == attempt.view.position());
+                if let Some(known) = known_write.filter(|_| has_seen_all) {
+                    *known.lock() = Some(attempt.view.schema_version());
+                }
+                LocalResult::NeedsLeader
+            }
             Ok(true) if !has_caught_up => LocalResult::MayBeOutOfDate,
             Ok(true) if has_written => LocalResult::Failed(Cause::Error(errors::denied(Rights::Writer))),
             Err(error) => match receipt.map(|receipt| Cause::of(error, &receipt, true)) {

@@ -38,7 +38,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::interactive::Interactive;
-pub use self::local::is_missing_name;
+pub use self::local::{KnownWrite, is_missing_name};
 pub use self::retry_hint::RetryHint;
 pub use self::states::State;
 use crate::Location;
@@ -65,6 +65,8 @@ pub struct Transaction {
     demands: Demands,
     /// Set once it has run on a snapshot.
     interactive: Option<Box<Interactive>>,
+    /// That of the prepared statement that was executed last.
+    pub known_write: Option<KnownWrite>,
     retry_hint: Option<Box<RetryHint>>,
     /// For what it has written to its snapshot.
     memory: Reservation,
@@ -124,6 +126,7 @@ impl Transaction {
             schema_changes: Vec::new(),
             demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None },
             interactive: None,
+            known_write: None,
             retry_hint,
             memory,
         }

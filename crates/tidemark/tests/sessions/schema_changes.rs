@@ -70,3 +70,20 @@ fn a_stalled_copy_stays_readable_after_the_schema_has_changed() {
         wire.bind("", "", &[], false).execute("", 0).check_sync(&format!("bound; {replies}; idle"));
     }
 }
+
+#[test]
+fn a_prepared_call_of_a_function_that_no_longer_writes_runs_as_a_read() {
+    let cluster = Cluster::start(&TWO_SITES.replace("copies", "report_copies"), NOTES);
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let define = |body| format!("CREATE OR REPLACE FUNCTION f() RETURNS bigint LANGUAGE sql AS $$ {body} $$");
+    cluster.await_rows("B", &define("DELETE FROM notes WHERE owner = 'B'; SELECT 1::bigint"), "");
+    wire.check("SET client_min_messages = error", "SET; idle");
+    wire.parse("f", "SELECT f()").check_sync("parsed; idle");
+    let mut call = || wire.bind("", "f", &[], false).execute("", 0).message(b'S', &[]).replies();
+    for _ in 0..3 {
+        eventually(&mut call, |replies| replies == "bound; [1]; SELECT 1; idle");
+    }
+    // The leader would refuse this, as it reads a report copy.
+    cluster.await_rows("B", &define("SELECT count(*) FROM notes"), "");
+    eventually(call, |replies| replies == "bound; [0]; SELECT 1; idle");
+}
