@@ -80,11 +80,13 @@ pub struct Settings {
     pub leave_behind: bool,
     pub fences: FencePolicy,
     pub lanes: LanePolicy,
+    /// The tables whose writes are answered only once every reachable holder of a copy can see them.
+    pub await_holders: BTreeSet<String>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { leave_behind: true, fences: FencePolicy::default(), lanes: LanePolicy::default() }
+        Self { leave_behind: true, fences: FencePolicy::default(), lanes: LanePolicy::default(), await_holders: BTreeSet::new() }
     }
 }
 

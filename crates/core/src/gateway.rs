@@ -147,7 +147,7 @@ impl Gateway {
     }
 
     /// The log has the request's outcome. [`Self::take_answers`] gives it out.
-    pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, changes_schema: bool) {
+    pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, is_spreading: bool) {
         let Some(Sent { open, mut answer_start, .. }) = self.sent.remove(&sequence) else { return };
         let mut outcome = outcome.clone();
         if let Outcome::Finished(finished) = &mut outcome
@@ -156,7 +156,7 @@ impl Gateway {
             answer_start.extend_from_slice(&finished.answer);
             finished.answer = answer_start.into();
         }
-        self.answers.push(now, open.deadline, open.ticket, outcome, changes_schema);
+        self.answers.push(now, open.deadline, open.ticket, outcome, is_spreading);
     }
 
     pub fn note_spread(&mut self, through: Position) {

@@ -38,6 +38,9 @@ struct Arguments {
     /// Pins two lanes (true) or one (false).
     #[arg(long)]
     lanes: Option<bool>,
+    /// Answers a replan only when every holder can see it.
+    #[arg(long)]
+    await_holders: bool,
     /// Slows this port by 200 ms.
     #[arg(long)]
     slow: Option<String>,
@@ -79,6 +82,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     if let Some(is_on) = arguments.lanes {
         cluster.settings.lanes = if is_on { LanePolicy::On } else { LanePolicy::Off };
     }
+    cluster.settings.await_holders.extend(arguments.await_holders.then(|| "berth_plans".to_owned()));
     measure(&cluster, &arguments).map_err(|violation| violation.to_string().into())
 }
 

@@ -17,6 +17,7 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
         leave_behind: dice.chance(0.85) || theme == Theme::Lanes,
         fences: dice.pick(&[FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Own]),
         lanes: dice.pick(&[LanePolicy::Auto, LanePolicy::On]),
+        await_holders: Default::default(),
     };
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);

@@ -42,9 +42,10 @@ pub enum Event {
     Conclude {
         origin: Origin,
         outcome: Outcome,
-        changes_schema: bool,
+        /// Whether the answer waits for a [`Self::Spread`].
+        is_spreading: bool,
     },
-    /// Every site can now see the schema as of this position, or has had its time to.
+    /// The holders of what was committed at this position can now see it, or have had their time to.
     Spread(Position),
     /// The next stretch of another site's stream, cut down to what concerns this one.
     Receive {

@@ -2,7 +2,7 @@
 //!
 //! - A commit in the early lane is above the site's present. Its answer, even an error, waits until the present has passed
 //!   it, so that every transaction that the client starts afterwards comes after it.
-//! - A change to the schema waits until it is in force at every site, or they have had their time.
+//! - A change to the schema, or to a table under `await_holders`, waits until its holders can see it or have had their time.
 //!
 //! They wait here and not at the leader, because a gateway takes a failover without an outcome to mean that its request
 //! never ran. Nothing can refuse them any more: each ends in success, or in `40003` if this node is stranded.
@@ -43,18 +43,18 @@ impl Answers {
     }
 
     /// `due` is the deadline of the request.
-    pub fn push(&mut self, now: Moment, due: Moment, ticket: Ticket, outcome: Outcome, changes_schema: bool) {
+    pub fn push(&mut self, now: Moment, due: Moment, ticket: Ticket, outcome: Outcome, is_spreading: bool) {
         let position = if let Outcome::Finished(finished) = &outcome { finished.position } else { Position::MIN };
         #[cfg(debug_assertions)]
         let position = if crate::Mistake::AnswerBeforePresent.is_planted() { Position::MIN } else { position };
         // One that commits at the last moment still gets the time that an election takes, but not a whole second wait.
         let latest = now + self.wait_max;
-        let deadline = if changes_schema { latest } else { due.clamp(now + self.wait_max / 2, latest) };
-        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading: changes_schema, deadline });
+        let deadline = if is_spreading { latest } else { due.clamp(now + self.wait_max / 2, latest) };
+        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading, deadline });
     }
 
-    pub fn note_spread(&mut self, through: Position) {
-        self.new.iter_mut().chain(&mut self.waiting).for_each(|held| held.is_spreading &= held.position > through);
+    pub fn note_spread(&mut self, position: Position) {
+        self.new.iter_mut().chain(&mut self.waiting).for_each(|held| held.is_spreading &= held.position != position);
     }
 
     /// Those to give out with a view whose present is `present`.

@@ -187,15 +187,9 @@ impl Contacts {
         self.sites.get(&site)?.round_trip
     }
 
-    /// Whether readers at every other site can see what this one committed in `tick`.
-    pub fn can_all_see(&mut self, now: Moment, tick: Tick) -> bool {
-        let own = self.context.site;
-        let mut all = true;
-        for site in self.context.placement().sites().filter(|&site| site != own) {
-            self.need(now, site);
-            all &= self.contact(site).visible_through >= tick;
-        }
-        all
+    /// Whether every transaction that starts at `site` from now on sees what this site committed in `tick`.
+    pub fn can_see(&self, site: SiteId, tick: Tick) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.visible_through >= tick)
     }
 
     fn contact(&mut self, site: SiteId) -> &mut Contact {

@@ -11,6 +11,8 @@ mod clock;
 mod clocks;
 mod contacts;
 mod contention;
+mod early_lane;
+mod environment;
 mod execution;
 mod fences;
 mod following;
@@ -30,7 +32,9 @@ mod route;
 mod row_queues;
 mod scheduler;
 mod sender;
+mod spreading;
 mod surroundings;
+mod tally;
 mod tide_demand;
 mod tides;
 mod timetable;
@@ -58,7 +62,8 @@ use self::contacts::Contacts;
 use self::intake::{Intake, Sorted};
 use self::pacing::Installer;
 use self::recognition::Recognition;
-use self::scheduler::{Environment, Scheduler};
+use self::environment::Environment;
+use self::scheduler::Scheduler;
 use self::sender::Sender;
 pub(crate) use self::surroundings::Surroundings;
 use crate::aside::Done;
@@ -82,8 +87,6 @@ pub(crate) struct Leader {
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     intake: Intake,
-    /// Schema changes that not every site can see yet, with when to stop waiting.
-    spreading: Vec<(Position, Moment)>,
     beat_at: Moment,
     tidied_at: Moment,
     wake_at: Moment,
@@ -116,7 +119,6 @@ impl Leader {
             installer: Installer::default(),
             admissions: BTreeMap::new(),
             intake: Intake::default(),
-            spreading: Vec::new(),
             beat_at: now,
             tidied_at: now,
             wake_at: now,
@@ -271,7 +273,6 @@ impl Leader {
         let replica = around.replica;
         let is_staging = self.with_scheduler(around, |scheduler, env| scheduler.stage(env, replica));
         let is_installing = self.installer.poll(replica, &mut self.ahead, &self.context.tuning);
-        self.follow_schema_changes(now);
         self.review_lanes(around);
         self.tidy(now);
 
@@ -445,19 +446,6 @@ impl Leader {
         self.scheduler.turn_tide(now, tides.next, &self.contacts, &mut self.ahead);
         self.ahead.hurry();
         Some(target)
-    }
-
-    /// A client that has changed the schema expects to find the change at every site next.
-    fn follow_schema_changes(&mut self, now: Moment) {
-        let deadline = now + self.context.tuning.wait_max;
-        self.spreading.extend(self.scheduler.take_schema_changes().into_iter().map(|position| (position, deadline)));
-        while let Some(&(position, deadline)) = self.spreading.first() {
-            if now < deadline && !self.contacts.can_all_see(now, position.tick) {
-                break;
-            }
-            self.spreading.remove(0);
-            self.ahead.record(Event::Spread(position));
-        }
     }
 
     fn tidy(&mut self, now: Moment) {

@@ -1,42 +1,35 @@
 //! Runs a site's transactions one at a time, each to its end, and commits a run if both rules allow it.
 //!
 //! A run that met an incomplete copy, or lacks a fence, has no effect. Its transaction waits, and runs again when what it
-//! was waiting for has happened, or is refused when that cannot happen in time. One that has its fences waits only for
-//! sites lower in the order, so nothing deadlocks.
+//! was waiting for has happened, or is refused when that cannot happen in time.
 //!
 //! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Span, Stop, Tick};
+use tidemark_base::{Lane, Moment, Position, SiteId, Span, Stop, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::piece::Manifest;
-use tidemark_wire::promises::{FenceKind, Sites};
 use tidemark_wire::stream::Notice;
 
 use super::admission::Admission;
 use super::ahead::Ahead;
 use super::chooser::sampler::Sampler;
-use super::clocks::Clocks;
 use super::contacts::Contacts;
+use super::early_lane::EarlyLane;
+use super::environment::{Decision, Environment};
+use super::late::lane::LateLane;
+use super::spreading::Spreading;
+use super::tally::Tally;
 use super::execution::Execution;
-use super::fences::Fences;
 use super::last_run::LastRun;
-use super::late::fences::LateFences;
-use super::late::needs::LateNeeds;
-use super::late::phases::Phases;
-use super::late::terms::Terms;
-use super::late::turns::Turns;
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::{Stager, transfer_time};
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
-use super::sender::Sender;
-use super::tide_demand::TideDemand;
 use super::transaction::{State, Transaction};
 use super::transactions::{Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
@@ -45,8 +38,8 @@ use crate::context::Context;
 use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::site::{Frontier, Limit};
-use crate::{DiskError, Finished, LaneStatus, Outcome, Output, Queueing, Refusal, Status, Term, View};
+use crate::site::Frontier;
+use crate::{DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -55,40 +48,13 @@ pub(super) struct Scheduler {
     prefetch: Prefetch,
     execution: Execution,
     stager: Stager,
-    fences: Fences,
-    late_fences: LateFences,
-    terms: Terms,
-    turns: Turns,
+    early: EarlyLane,
+    late: LateLane,
     row_queues: RowQueues,
-    tide_demand: TideDemand,
     pub sampler: Sampler,
-    commits: LaneStatus,
+    tally: Tally,
+    spreading: Spreading,
     sweep_at: Moment,
-    /// The positions of the changes to the schema that the leader has not been told of.
-    schema_changes: Vec<Position>,
-}
-
-/// The rest of the leader, lent to the scheduler for one call.
-pub(super) struct Environment<'a> {
-    pub now: Moment,
-    pub time: Tick,
-    pub view: &'a Arc<View>,
-    pub is_congested: bool,
-    pub is_disk_full: bool,
-    pub ahead: &'a mut Ahead,
-    pub contacts: &'a mut Contacts,
-    pub clocks: &'a mut Clocks,
-    pub sender: &'a Sender,
-    pub outputs: &'a mut Vec<Output>,
-}
-
-/// What comes of a look at a transaction.
-enum Decision {
-    Wait(Blocker),
-    RunInBackground,
-    /// It has changed lanes, and runs again at once.
-    Again,
-    End(Outcome),
 }
 
 impl Scheduler {
@@ -99,25 +65,22 @@ impl Scheduler {
             prefetch: Prefetch::new(term),
             execution: Execution::new(context.clone(), term),
             stager: Stager::new(context.clone(), term),
-            fences: Fences::new(context.clone(), tide),
-            late_fences: LateFences::new(context.clone()),
-            terms: Terms::new(context.clone()),
-            turns: Turns::new(Phases::new(&context)),
+            early: EarlyLane::new(context.clone(), tide),
+            late: LateLane::new(context.clone()),
             sampler: Sampler::new(context.clone()),
-            commits: LaneStatus::default(),
+            tally: Tally::default(),
+ spreading: Spreading::new(context.clone()),
             row_queues: RowQueues::new(context.clone()),
-            tide_demand: TideDemand::default(),
             sweep_at: Moment(0),
-            schema_changes: Vec::new(),
             context,
         }
     }
 
     pub fn describe(&self, status: &mut Status) {
         (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
-        self.fences.describe(status);
-        status.fences_asked += self.late_fences.len();
-        status.lanes = self.commits.clone();
+        self.early.fences.describe(status);
+        status.fences_asked += self.late.fences.len();
+        status.lanes = self.tally.0.clone();
     }
 
     pub fn has_work(&self) -> bool {
@@ -132,10 +95,6 @@ impl Scheduler {
         self.execution.long.oldest_overlaid()
     }
 
-    pub fn take_schema_changes(&mut self) -> Vec<Position> {
-        std::mem::take(&mut self.schema_changes)
-    }
-
     pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
         let (open, request) = (self.transactions.len(), &forwarded.request);
         let refusal = if env.is_disk_full {
@@ -145,14 +104,14 @@ impl Scheduler {
             env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
-            return env.ahead.record(Event::Conclude { origin, outcome, changes_schema: false });
+            return env.ahead.record(Event::Conclude { origin, outcome, is_spreading: false });
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
         let is_prefetched =
             env.view.store.is_waiting_for_disk() || self.admission.is_busy(open) || self.context.tuning.always_warms;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
         if let Some(mut unneeded) = self.row_queues.receive(env.now, &mut transaction) {
-            self.fences.release(&mut unneeded, env.ahead, &mut self.transactions.waiting);
+            self.early.fences.release(&mut unneeded, env.ahead, &mut self.transactions.waiting);
         }
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
@@ -166,9 +125,9 @@ impl Scheduler {
     /// Refuses every transaction that needs `peer`, and so gives up every fence there.
     pub fn give_up_on(&mut self, env: &mut Environment, peer: SiteId) {
         self.end_leases(Moment::MAX, env.ahead);
-        self.fences.lift_standing_at(peer, env.ahead, &mut self.transactions.waiting);
+        self.early.fences.lift_standing_at(peer, env.ahead, &mut self.transactions.waiting);
         self.refuse_where(env, |this, _, it| {
-            let has_fence = this.fences.is_at(&it.claim, peer) || this.late_fences.is_at(&it.late_claim, peer);
+            let has_fence = this.early.fences.is_at(&it.claim, peer) || this.late.fences.is_at(&it.late_claim, peer);
             (has_fence || it.peers.contains(&peer)).then_some(Refusal::Unreachable(peer))
         });
     }
@@ -212,8 +171,8 @@ impl Scheduler {
             // Early transactions that read the fragment must now leave their lane.
             Notice::MoveToLate { .. } => waiting.wake_lifts(from),
             Notice::Grant { fence, start } => {
-                self.fences.note_grant(from, fence, start, ahead, waiting);
-                self.late_fences.note_grant(from, fence, start, ahead, waiting);
+                self.early.fences.note_grant(from, fence, start, ahead, waiting);
+                self.late.fences.note_grant(from, fence, start, ahead, waiting);
                 if ahead.frontier.has_late_lane() {
                     waiting.wake(Blocker::Grants(fence));
                 }
@@ -257,6 +216,7 @@ impl Scheduler {
         self.execution.begin_poll(env.ahead);
         self.end_leases(env.now, env.ahead);
         self.follow_choice(env);
+        self.spreading.poll(env.now, env.contacts, env.ahead);
         if env.now >= self.sweep_at {
             self.sweep(env);
         }
@@ -286,10 +246,10 @@ impl Scheduler {
     pub fn run(&mut self, env: &mut Environment) -> Result<(), DiskError> {
         // A run that has the site to itself was judged by the fences as they stood.
         if !self.execution.long.has_site() {
-            self.fences.postpone_standing(env.contacts, env.ahead);
+            self.early.fences.postpone_standing(env.contacts, env.ahead);
         }
         let is_in_batch = self.transactions.waiting.has_woken();
-        let newcomers = if is_in_batch { self.tide_demand.latecomers() } else { TransactionId::MAX };
+        let newcomers = if is_in_batch { self.early.tide_demand.latecomers() } else { TransactionId::MAX };
         while self.may_run_more(env)
             && let Some(mut taken) = self.transactions.take_runnable(newcomers)
         {
@@ -307,7 +267,7 @@ impl Scheduler {
         let wanted = if self.has_work() { Tick(0) } else { self.first_late_tick() };
         let Some(late) = env.clocks.late.as_mut().filter(|_| !self.execution.long.has_site()) else { return false };
         let before = env.ahead.frontier.clock(Lane::Late);
-        let Some(event) = late.advance(env.now, env.time, &env.ahead.frontier, &self.turns, wanted) else {
+        let Some(event) = late.advance(env.now, env.time, &env.ahead.frontier, &self.late.turns, wanted) else {
             return false;
         };
         env.ahead.record(event);
@@ -336,31 +296,31 @@ impl Scheduler {
         !self.execution.long.has_site() && !self.row_queues.holds_clock(now, frontier, step, is_at_tide)
     }
 
-    /// See [`TideDemand::holds`].
+    /// See [`super::tide_demand::TideDemand::holds`].
     pub fn holds_tide(&mut self, is_awaited: impl Fn(SiteId) -> bool) -> bool {
-        self.tide_demand.holds(&self.transactions, self.context.site, is_awaited)
+        self.early.tide_demand.holds(&self.transactions, self.context.site, is_awaited)
     }
 
-    /// See [`TideDemand::take_starvation_warning`].
+    /// See [`super::tide_demand::TideDemand::take_starvation_warning`].
     pub fn take_starvation_warning(&mut self) -> bool {
-        self.tide_demand.take_starvation_warning()
+        self.early.tide_demand.take_starvation_warning()
     }
 
     /// The clock leaves a tide, and the next is at `next`.
     pub fn turn_tide(&mut self, now: Moment, next: Tick, contacts: &Contacts, ahead: &mut Ahead) {
-        self.tide_demand.turn_tide();
-        self.fences.turn_tide(now, next, contacts, ahead, &mut self.transactions.waiting);
+        self.early.tide_demand.turn_tide();
+        self.early.fences.turn_tide(now, next, contacts, ahead, &mut self.transactions.waiting);
     }
 
     /// Brings the lanes in line with the choice that the sites have made.
     fn follow_choice(&mut self, env: &mut Environment) {
-        let wants_late_lane = self.terms.wants_late_lane(&env.ahead.frontier);
+        let wants_late_lane = self.late.terms.wants_late_lane(&env.ahead.frontier);
         env.clocks.watch(env.now, env.time, wants_late_lane, &env.ahead.frontier, env.contacts);
         // A run that has the site to itself must commit at the position, and on the terms, that it began with.
         if self.execution.long.has_site() {
             return;
         }
-        let has_new_terms = self.terms.review(env.now, env.ahead);
+        let has_new_terms = self.late.terms.review(env.now, env.ahead);
         let join = env.clocks.join_lanes(env.time, &env.ahead.frontier);
         if has_new_terms || join.is_some() {
             self.transactions.waiting.wake_all();
@@ -396,15 +356,15 @@ impl Scheduler {
         if let Some(blocker) = self.row_queues.join(env.now, early_clock, it, &mut self.transactions.waiting) {
             // It holds no fence while others are ahead of it.
             if matches!(blocker, Blocker::RowQueue(_)) {
-                self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+                self.early.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
             }
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
         let limit = it.last_run.reads.limit(&self.context, &env.ahead.frontier, at);
         let known = match it.lane {
-            Lane::Early => self.known_early_wait(env, id, it, limit),
-            Lane::Late => self.known_late_wait(it, at, limit),
+            Lane::Early => self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting),
+            Lane::Late => self.late.known_wait(it, at, limit),
         };
         if let Some(decision) = known {
             return Ok(decision);
@@ -422,32 +382,6 @@ impl Scheduler {
         })
     }
 
-    fn known_early_wait(
-        &mut self,
-        env: &mut Environment,
-        id: TransactionId,
-        it: &mut Transaction,
-        limit: Option<Limit>,
-    ) -> Option<Decision> {
-        let at = env.ahead.frontier.next_position(Lane::Early);
-        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
-        let shared = || self.fences.shared_blocker(&it.claim, at).filter(|_| self.execution.long.contains(id));
-        if let Some(blocker) = self.fences.own_blocker(&it.claim, at).or_else(shared) {
-            return Some(Decision::Wait(blocker));
-        }
-        let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.ahead.frontier.has_late_lane())?;
-        let has_nothing_to_ask = it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit);
-        has_nothing_to_ask.then(|| self.wait_for_copy(env, it, limit))
-    }
-
-    fn known_late_wait(&self, it: &mut Transaction, at: Position, limit: Option<Limit>) -> Option<Decision> {
-        if let Some(limit) = limit.filter(|_| it.turn == Some(at.tick)) {
-            it.note_limit(limit);
-            return Some(Decision::Wait(Blocker::Mark(limit.writer)));
-        }
-        self.late_fences.blocker(&it.late_claim, at).map(Decision::Wait)
-    }
-
     /// Commits a run made at the next position of its lane, if both rules allow it.
     fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, mut ran: Ran) -> Decision {
         if ran.result == Err(Stop::OutOfTime) {
@@ -457,16 +391,20 @@ impl Scheduler {
         // itself is lost if it must wait for them, so that one is staged last.
         if ran.packed.is_some() && ran.limit.is_none() && self.execution.long.is_prepared(id) {
             let peers = Needs::of(&self.context, ran.writes.keys(), ran.ranges()).peers;
-            if let Err(refused) = Self::check_peers(env, it, &peers, None) {
+            if let Err(refused) = env.check_peers(it, &peers, None) {
                 return refused;
             }
             if !self.is_staged(env.now, id, it, &mut ran) {
                 return self.wait_for_staging(id, ran);
             }
         }
+        let waiting = &mut self.transactions.waiting;
         let verdict = match it.lane {
-            Lane::Early => self.judge_early(env, it, &ran),
-            Lane::Late => self.judge_late(env, it, &ran),
+            Lane::Early => self.early.judge(env, it, &ran, waiting),
+            Lane::Late => self.late.needs(env, it, &ran, waiting).and_then(|needs| {
+                self.early.fences.release(&mut it.claim, env.ahead, waiting);
+                self.late.judge(env, it, (&ran, needs), waiting)
+            }),
         };
         let present = env.ahead.frontier.present().tick;
         let decision = match verdict {
@@ -484,7 +422,7 @@ impl Scheduler {
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
             Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
-            Ok(covered) => return Decision::End(self.commit(env, (id, it), ran, covered)),
+            Ok(covered) => return self.commit(env, (id, it), ran, covered),
             Err(decision) => decision,
         };
         // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
@@ -492,100 +430,6 @@ impl Scheduler {
         let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
         it.last_run = self.execution.long.keep(id, ran).filter(|_| is_of_use).map(LastRun::new).unwrap_or_default();
         decision
-    }
-
-    fn judge_early(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran) -> Result<Covered, Decision> {
-        let ranges = ran.ranges();
-        let needs = match it.joining() {
-            Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
-            _ => Needs::of(&self.context, ran.writes.keys(), ranges),
-        };
-        let frontier = &env.ahead.frontier;
-        let writes_late = needs.all_fragments.iter().any(|fragment| frontier.own.late.contains_key(fragment));
-        if frontier.has_late_lane() && (writes_late || ran.limit.is_some() && self.reads_late(frontier, ran)) {
-            self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
-            (it.lane, it.has_left_early, it.claim) = (Lane::Late, true, Default::default());
-            return Err(Decision::Again);
-        }
-        if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {
-            ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
-        }
-        Self::check_peers(env, it, &needs.peers, ran.limit)?;
-        if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
-            return Err(self.wait_for_copy(env, it, limit));
-        }
-        let waiting = &mut self.transactions.waiting;
-        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting);
-        let covered = covered.map_err(Decision::Wait)?;
-        ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit)))
-    }
-
-    fn judge_late(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran) -> Result<Covered, Decision> {
-        let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
-        if let Some((_, keys)) = it.joining().filter(|_| written.is_empty()) {
-            written.extend(keys.iter().map(|key| Fragment::of(key)));
-            written.dedup();
-        }
-        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.ahead));
-        let (frontier, tide) = (&env.ahead.frontier, self.fences.tide);
-        // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
-        if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
-            return Err(Decision::Again);
-        }
-        let (needs, at) =
-            (LateNeeds::of(&self.context, &frontier.own, &written, ran), frontier.next_position(Lane::Late));
-        if needs.writes_early && !needs.writes_late && !it.has_left_early && !self.reads_late(frontier, ran) {
-            self.late_fences.release(&mut it.late_claim, env.ahead, &mut self.transactions.waiting);
-            it.lane = Lane::Early;
-            return Err(Decision::Again);
-        }
-        self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
-        Self::check_peers(env, it, &needs.eager_peers, ran.limit)?;
-        // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
-        if let Some(id) = needs.ungranted {
-            return Err(Decision::Wait(Blocker::Grants(id)));
-        }
-        // Most fences are lifted before another comes. So a transaction without one of its own first just waits for that.
-        let may_just_wait = |limit: &Limit| {
-            let is_first_fence = limit.fence.is_some() && it.waited_for.is_empty() && needs.fenced.is_empty();
-            is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer)
-        };
-        let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
-            let partners: Sites =
-                ran.reads.late_limits(&self.context, &env.ahead.frontier, at).map(|it| it.writer).collect();
-            let from =
-                self.late_fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
-            self.turns.assign(env.time, &mut it.turn, from, &partners)
-        });
-        let waiting = &mut self.transactions.waiting;
-        self.late_fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.ahead, waiting);
-        if it.late_claim.has_fence() {
-            needs.holders.iter().for_each(|&holder| it.note_waited_for(holder));
-        }
-        if let Some(limit) = ran.limit {
-            it.note_limit(limit);
-            let ahead = turn.filter(|&stop| stop > at.tick);
-            return Err(Decision::Wait(ahead.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
-        }
-        self.late_fences.cover(&it.late_claim, &needs, at, env.ahead).map_err(Decision::Wait)
-    }
-
-    /// Whether the run has read rows that are in a late lane, here or at another site.
-    fn reads_late(&self, frontier: &Frontier, ran: &Ran) -> bool {
-        ran.reads.late_limits(&self.context, frontier, frontier.next_position(Lane::Early)).any(Limit::is_late_mark)
-    }
-
-    /// Notes the eager peers that a run needs and the copy that it lacks, and refuses it if either is known to be lost.
-    fn check_peers(
-        env: &mut Environment,
-        it: &mut Transaction,
-        peers: &Sites,
-        limit: Option<Limit>,
-    ) -> Result<(), Decision> {
-        peers.iter().for_each(|&peer| env.contacts.need(env.now, peer));
-        it.peers.clone_from(peers);
-        it.limit = limit;
-        env.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))
     }
 
     /// Whether all that the run has in pieces is in the log. If not, staging begins or goes on.
@@ -607,20 +451,19 @@ impl Scheduler {
         (id, it): (TransactionId, &mut Transaction),
         mut ran: Ran,
         covered: Covered,
-    ) -> Outcome {
+    ) -> Decision {
         let position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
         if it.joining().is_none() {
             self.sampler.note(&ran, it.queueing.is_some(), &env.ahead.frontier.choice);
         }
-        let verdict = match ran.result {
-            Ok(verdict) => verdict,
-            Err(stop) => return Outcome::Refused(Refusal::Stopped(stop)),
+        let answer = match &mut ran.result {
+            Ok(verdict) => std::mem::take(&mut verdict.answer),
+            Err(stop) => return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone()))),
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
-        if ran.writes.keys().next().is_some_and(|key| Fragment::of(key).is_schema()) {
-            self.schema_changes.push(position);
-        }
+        let written = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
+        let is_spreading = self.spreading.note_commit(env.now, position, written);
         env.ahead.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
@@ -629,48 +472,12 @@ impl Scheduler {
             // The whole queue waits for this entry.
             env.ahead.hurry();
         }
-        let mut waited_for = std::mem::take(&mut it.waited_for);
-        if it.lane == Lane::Early {
-            waited_for.extend(&it.peers);
+        if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
+            late.note_early_commit(position.tick);
         }
-        waited_for.retain(|&site| site != self.context.site);
-        waited_for.sort();
-        waited_for.dedup();
-        self.commits.turns_taken += u64::from(it.turn.is_some());
-        let late = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early);
-        *match late.map(|late| late.note_early_commit(position.tick)) {
-            Some(()) => &mut self.commits.early_commits,
-            None if it.late_claim.has_fence() => &mut self.commits.fenced_commits,
-            None if waited_for.is_empty() => &mut self.commits.local_commits,
-            None => &mut self.commits.waiting_commits,
-        } += 1;
-        Outcome::Finished(Finished { answer: verdict.answer, position, lag: it.began.since(position.tick), waited_for })
-    }
-
-    fn wait_for_copy(&mut self, env: &mut Environment, it: &mut Transaction, limit: Limit) -> Decision {
-        if self.must_give_way(limit) {
-            self.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
-        }
-        self.fences.postpone_past(&it.claim, limit.through, env.ahead);
-        if let Some(fence) = limit.fence {
-            // However long it waits, the fence's writer must go on hearing that someone is waiting.
-            env.contacts.note_read(env.now, limit.fragment);
-            let is_standing =
-                env.ahead.frontier.promises(limit.writer).fence(fence).is_some_and(|it| it.kind == FenceKind::Standing);
-            self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
-        }
-        it.note_limit(limit);
-        Decision::Wait(match limit.fence {
-            None => Blocker::Mark(limit.writer),
-            Some(_) if limit.lane == Lane::Late => Blocker::LateLift(limit.writer),
-            Some(fence) => Blocker::Lift(limit.writer, fence),
-        })
-    }
-
-    /// An early transaction that holds a fence may wait only for early fences of sites lower in the order. Any other is a
-    /// change to the schema or a late fence, whose owner may in turn be waiting for this one's.
-    fn must_give_way(&self, limit: Limit) -> bool {
-        limit.fence.is_some() && (limit.writer < self.context.site || limit.lane == Lane::Late)
+        let waited_for = self.tally.count(self.context.site, env.clocks.late.is_some(), it);
+        let finished = Finished { answer, position, lag: it.began.since(position.tick), waited_for };
+        if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
     }
 
     fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
@@ -679,19 +486,13 @@ impl Scheduler {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
             Decision::RunInBackground => State::InBackground,
-            Decision::End(outcome) => {
-                let changes_schema = match &outcome {
-                    Outcome::Finished(finished) => self.schema_changes.last() == Some(&finished.position),
-                    _ => false,
-                };
-                let origin = self.forget(env.ahead, taken);
-                return env.ahead.record(Event::Conclude { origin, outcome, changes_schema });
-            }
+            Decision::End(outcome) => return self.conclude(env.ahead, taken, outcome, false),
+            Decision::Spread(finished) => return self.conclude(env.ahead, taken, Outcome::Finished(finished), true),
         };
-        self.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
+        self.early.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
         // The late clock waits for a transaction only while other sites' rows are all that it lacks.
         if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Early {
-            self.turns.leave(&mut taken.transaction.turn);
+            self.late.turns.leave(&mut taken.transaction.turn);
         }
         self.transactions.put_back(taken.id, taken.transaction, state);
         if is_again {
@@ -699,15 +500,20 @@ impl Scheduler {
         }
     }
 
+    fn conclude(&mut self, ahead: &mut Ahead, taken: Taken, outcome: Outcome, is_spreading: bool) {
+        let origin = self.forget(ahead, taken);
+        ahead.record(Event::Conclude { origin, outcome, is_spreading });
+    }
+
     fn forget(&mut self, ahead: &mut Ahead, Taken { id, mut transaction, blocker }: Taken) -> Origin {
         let waiting = &mut self.transactions.waiting;
-        self.fences.release(&mut transaction.claim, ahead, waiting);
-        self.late_fences.release(&mut transaction.late_claim, ahead, waiting);
-        self.turns.leave(&mut transaction.turn);
+        self.early.fences.release(&mut transaction.claim, ahead, waiting);
+        self.late.fences.release(&mut transaction.late_claim, ahead, waiting);
+        self.late.turns.leave(&mut transaction.turn);
         if let Some(Queueing::Join(party, _) | Queueing::Leave(party)) = transaction.queueing {
             self.row_queues.leave(party, waiting);
         }
-        self.fences.pass_row_on(blocker, waiting);
+        self.early.fences.pass_row_on(blocker, waiting);
         self.execution.long.forget(id);
         self.stager.discard(id, ahead);
         self.prefetch.forget(id);
@@ -729,7 +535,7 @@ impl Scheduler {
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.
         if env.clocks.early.upstream.stopped_by(env.now).is_some() {
-            self.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
+            self.early.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
         }
     }
 
@@ -744,15 +550,8 @@ impl Scheduler {
 
     fn end_leases(&mut self, now: Moment, ahead: &mut Ahead) {
         for mut claim in self.row_queues.end_leases(now) {
-            self.fences.release(&mut claim, ahead, &mut self.transactions.waiting);
+            self.early.fences.release(&mut claim, ahead, &mut self.transactions.waiting);
         }
     }
 }
 
-impl Environment<'_> {
-    fn outlook(&self) -> Outlook<'_> {
-        let Self { now, time, sender, .. } = *self;
-        let (site, tick) = (self.view.site(), self.ahead.frontier.present().tick);
-        Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
-    }
-}

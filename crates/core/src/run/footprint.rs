@@ -99,6 +99,11 @@ impl Reads {
         limits.filter(|limit| limit.lane == Lane::Late)
     }
 
+    /// Whether any of these are of rows that are in a late lane, here or at another site.
+    pub fn has_late_rows(&self, context: &Context, frontier: &Frontier) -> bool {
+        self.late_limits(context, frontier, frontier.next_position(Lane::Early)).any(Limit::is_late_mark)
+    }
+
     /// Those that the read rule might forbid. Up to the present, a site has all of its own rows. And a long run's reads
     /// need not be looked at one by one if their hulls pass.
     fn to_check<'a>(

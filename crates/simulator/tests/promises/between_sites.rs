@@ -293,3 +293,24 @@ fn a_site_that_wakes_or_restarts_does_not_write_on_a_copy_that_stalled_while_it_
     }
     Ok(())
 }
+
+#[test]
+fn a_write_to_an_awaited_table_is_answered_once_every_reachable_holder_can_see_it() -> Script {
+    for is_awaited in [false, true] {
+        let mut mix = mix();
+        let settings = &mut Arc::get_mut(&mut mix.plan).expect("the plan is new").settings;
+        settings.await_holders.extend(is_awaited.then(|| "berths".to_owned()));
+        let mut cluster = start_with(mix)?;
+        let (top, berths) = (cluster.roles(TOP)[0], cluster.place("berths", "TOP"));
+        cluster.commit(top, berths, 1)?;
+        for holder in [MIDDLE, LOW] {
+            assert_eq!(keys(&cluster.scan(cluster.roles(holder)[0], berths)) == [1], is_awaited);
+        }
+        cluster.separate(members(LOW), everyone_but(LOW))?;
+        cluster.run_for(millis(1000))?;
+        let began = cluster.now();
+        cluster.commit(top, berths, 2)?;
+        assert!(cluster.now() - began < millis(300), "a holder that is out of reach is not waited for");
+    }
+    Ok(())
+}

@@ -17,6 +17,7 @@
 
 pub(super) mod clock;
 pub(super) mod fences;
+pub(super) mod lane;
 pub(super) mod lead;
 pub(super) mod needs;
 pub(super) mod phases;

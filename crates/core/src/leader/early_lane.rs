@@ -1,0 +1,104 @@
+//! Decides what a transaction in the early lane, which may be the site's only one, must wait for.
+//!
+//! Its writes need a fence at every eager peer, and its reads need complete copies. One that has its fences waits only for
+//! sites lower in the order, so nothing deadlocks.
+
+use std::sync::Arc;
+
+use tidemark_base::{Lane, Tick};
+use tidemark_wire::promises::FenceKind;
+
+use super::environment::{Decision, Environment};
+use super::fences::Fences;
+use super::needs::Needs;
+use super::tide_demand::TideDemand;
+use super::transaction::Transaction;
+use super::waiting::{Blocker, Waiting};
+use crate::context::Context;
+use crate::rules::Covered;
+use crate::run::Ran;
+use crate::site::Limit;
+
+pub(super) struct EarlyLane {
+    context: Arc<Context>,
+    pub fences: Fences,
+    pub tide_demand: TideDemand,
+}
+
+impl EarlyLane {
+    pub fn new(context: Arc<Context>, tide: Tick) -> Self {
+        Self { fences: Fences::new(context.clone(), tide), tide_demand: TideDemand::default(), context }
+    }
+
+    /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.
+    pub fn known_wait(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        limit: Option<Limit>,
+        is_long: bool,
+        waiting: &mut Waiting,
+    ) -> Option<Decision> {
+        let at = env.ahead.frontier.next_position(Lane::Early);
+        // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
+        let shared = || self.fences.shared_blocker(&it.claim, at).filter(|_| is_long);
+        if let Some(blocker) = self.fences.own_blocker(&it.claim, at).or_else(shared) {
+            return Some(Decision::Wait(blocker));
+        }
+        let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.ahead.frontier.has_late_lane())?;
+        let has_nothing_to_ask = it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit);
+        has_nothing_to_ask.then(|| self.wait_for_copy(env, it, limit, waiting))
+    }
+
+    /// The write rule's proof, if the run may commit. A run that touches late rows moves to the late lane.
+    pub fn judge(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran, waiting: &mut Waiting) -> Result<Covered, Decision> {
+        let ranges = ran.ranges();
+        let needs = match it.joining() {
+            Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
+            _ => Needs::of(&self.context, ran.writes.keys(), ranges),
+        };
+        let frontier = &env.ahead.frontier;
+        let writes_late = needs.all_fragments.iter().any(|fragment| frontier.own.late.contains_key(fragment));
+        if frontier.has_late_lane() && (writes_late || ran.limit.is_some() && ran.reads.has_late_rows(&self.context, frontier)) {
+            self.fences.release(&mut it.claim, env.ahead, waiting);
+            (it.lane, it.has_left_early, it.claim) = (Lane::Late, true, Default::default());
+            return Err(Decision::Again);
+        }
+        if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {
+            ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
+        }
+        env.check_peers(it, &needs.peers, ran.limit)?;
+        if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
+            return Err(self.wait_for_copy(env, it, limit, waiting));
+        }
+        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting);
+        let covered = covered.map_err(Decision::Wait)?;
+        ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit, waiting)))
+    }
+
+    fn wait_for_copy(&mut self, env: &mut Environment, it: &mut Transaction, limit: Limit, waiting: &mut Waiting) -> Decision {
+        if self.must_give_way(limit) {
+            self.fences.release(&mut it.claim, env.ahead, waiting);
+        }
+        self.fences.postpone_past(&it.claim, limit.through, env.ahead);
+        if let Some(fence) = limit.fence {
+            // However long it waits, the fence's writer must go on hearing that someone is waiting.
+            env.contacts.note_read(env.now, limit.fragment);
+            let is_standing =
+                env.ahead.frontier.promises(limit.writer).fence(fence).is_some_and(|it| it.kind == FenceKind::Standing);
+            self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
+        }
+        it.note_limit(limit);
+        Decision::Wait(match limit.fence {
+            None => Blocker::Mark(limit.writer),
+            Some(_) if limit.lane == Lane::Late => Blocker::LateLift(limit.writer),
+            Some(fence) => Blocker::Lift(limit.writer, fence),
+        })
+    }
+
+    /// An early transaction that holds a fence may wait only for early fences of sites lower in the order. Any other is a
+    /// change to the schema or a late fence, whose owner may in turn be waiting for this one's.
+    fn must_give_way(&self, limit: Limit) -> bool {
+        limit.fence.is_some() && (limit.writer < self.context.site || limit.lane == Lane::Late)
+    }
+}

@@ -1,0 +1,100 @@
+//! Decides what a transaction in the late lane must wait for. Usually that is nothing.
+//!
+//! It needs a fence if it changes a summary that holders rely on, or writes early rows. It needs a turn if it reads more
+//! of another site's late rows than their summary.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Lane, Position, Span};
+use tidemark_wire::promises::Sites;
+
+use super::fences::LateFences;
+use super::needs::LateNeeds;
+use super::phases::Phases;
+use super::terms::Terms;
+use super::turns::Turns;
+use crate::context::Context;
+use crate::leader::environment::{Decision, Environment};
+use crate::leader::transaction::Transaction;
+use crate::leader::waiting::{Blocker, Waiting};
+use crate::rules::Covered;
+use crate::run::Ran;
+use crate::site::Limit;
+
+pub(in crate::leader) struct LateLane {
+    context: Arc<Context>,
+    pub fences: LateFences,
+    pub terms: Terms,
+    pub turns: Turns,
+}
+
+impl LateLane {
+    pub fn new(context: Arc<Context>) -> Self {
+        let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
+        Self { fences, terms, turns: Turns::new(Phases::new(&context)), context }
+    }
+
+    /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.
+    pub fn known_wait(&self, it: &mut Transaction, at: Position, limit: Option<Limit>) -> Option<Decision> {
+        if let Some(limit) = limit.filter(|_| it.turn == Some(at.tick)) {
+            it.note_limit(limit);
+            return Some(Decision::Wait(Blocker::Mark(limit.writer)));
+        }
+        self.fences.blocker(&it.late_claim, at).map(Decision::Wait)
+    }
+
+    /// What the run's writes need. A run that writes only early rows and reads no late ones moves to the early lane.
+    pub fn needs(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran, waiting: &mut Waiting) -> Result<LateNeeds, Decision> {
+        let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
+        if let Some((_, keys)) = it.joining().filter(|_| written.is_empty()) {
+            written.extend(keys.iter().map(|key| Fragment::of(key)));
+            written.dedup();
+        }
+        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.ahead));
+        let frontier = &env.ahead.frontier;
+        // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
+        if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
+            return Err(Decision::Again);
+        }
+        let needs = LateNeeds::of(&self.context, &frontier.own, &written, ran);
+        if needs.writes_early && !needs.writes_late && !it.has_left_early && !ran.reads.has_late_rows(&self.context, frontier) {
+            self.fences.release(&mut it.late_claim, env.ahead, waiting);
+            it.lane = Lane::Early;
+            return Err(Decision::Again);
+        }
+        Ok(needs)
+    }
+
+    /// The write rule's proof, if the run may commit.
+    pub fn judge(&mut self, env: &mut Environment, it: &mut Transaction, (ran, needs): (&Ran, LateNeeds), waiting: &mut Waiting) -> Result<Covered, Decision> {
+        let (at, tide) = (env.ahead.frontier.next_position(Lane::Late), env.clocks.tides.next);
+        env.check_peers(it, &needs.eager_peers, ran.limit)?;
+        // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
+        if let Some(id) = needs.ungranted {
+            return Err(Decision::Wait(Blocker::Grants(id)));
+        }
+        // Most fences are lifted before another comes. So a transaction without one of its own first just waits for that.
+        let may_just_wait = |limit: &Limit| {
+            let is_first_fence = limit.fence.is_some() && it.waited_for.is_empty() && needs.fenced.is_empty();
+            is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer)
+        };
+        let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
+            let partners: Sites =
+                ran.reads.late_limits(&self.context, &env.ahead.frontier, at).map(|it| it.writer).collect();
+            let from =
+                self.fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
+            self.turns.assign(env.time, &mut it.turn, from, &partners)
+        });
+        self.fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.ahead, waiting);
+        if it.late_claim.has_fence() {
+            needs.holders.iter().for_each(|&holder| it.note_waited_for(holder));
+        }
+        if let Some(limit) = ran.limit {
+            it.note_limit(limit);
+            let ahead = turn.filter(|&stop| stop > at.tick);
+            return Err(Decision::Wait(ahead.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
+        }
+        self.fences.cover(&it.late_claim, &needs, at, env.ahead).map_err(Decision::Wait)
+    }
+}
