@@ -86,7 +86,12 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { leave_behind: true, fences: FencePolicy::default(), lanes: LanePolicy::default(), await_holders: BTreeSet::new() }
+        Self {
+            leave_behind: true,
+            fences: FencePolicy::default(),
+            lanes: LanePolicy::default(),
+            await_holders: BTreeSet::new(),
+        }
     }
 }
 

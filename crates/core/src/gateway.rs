@@ -159,8 +159,8 @@ impl Gateway {
         self.answers.push(now, open.deadline, open.ticket, outcome, is_spreading);
     }
 
-    pub fn note_spread(&mut self, through: Position) {
-        self.answers.note_spread(through);
+    pub fn note_spread(&mut self, position: Position) {
+        self.answers.note_spread(position);
     }
 
     /// The outcomes to give out with a view whose present is `present`.

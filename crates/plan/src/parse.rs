@@ -262,9 +262,12 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
         _ if protocol.contains_key(key) => {
             protocol.insert(key.into(), value.clone());
             cluster.settings = protocol.try_into().map_err(wrong)?;
-            let has_copies = |table: &&String| cluster.copies.contains_key(*table) || cluster.report_copies.contains_key(*table);
+            let has_copies =
+                |table: &&String| cluster.copies.contains_key(*table) || cluster.report_copies.contains_key(*table);
             if let Some(table) = cluster.settings.await_holders.iter().find(|table| !has_copies(table)) {
-                return Err(format!("`await_holders` names `{table}`, which has no [copies] section; correct the name"));
+                return Err(format!(
+                    "`await_holders` names `{table}`, which has no [copies] section; correct the name"
+                ));
             }
         }
         _ => {

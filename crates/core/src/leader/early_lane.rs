@@ -17,7 +17,7 @@ use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::site::Limit;
+use crate::site::{Frontier, Limit};
 
 pub(super) struct EarlyLane {
     context: Arc<Context>,
@@ -39,6 +39,10 @@ impl EarlyLane {
         is_long: bool,
         waiting: &mut Waiting,
     ) -> Option<Decision> {
+        // What it writes may have moved while it waited.
+        if writes_late(&env.ahead.frontier, it) {
+            return Some(self.move_to_late(env, it, waiting));
+        }
         let at = env.ahead.frontier.next_position(Lane::Early);
         // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
         let shared = || self.fences.shared_blocker(&it.claim, at).filter(|_| is_long);
@@ -51,18 +55,23 @@ impl EarlyLane {
     }
 
     /// The write rule's proof, if the run may commit. A run that touches late rows moves to the late lane.
-    pub fn judge(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran, waiting: &mut Waiting) -> Result<Covered, Decision> {
+    pub fn judge(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        ran: &Ran,
+        waiting: &mut Waiting,
+    ) -> Result<Covered, Decision> {
         let ranges = ran.ranges();
         let needs = match it.joining() {
             Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
             _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
+        it.early_writes.clone_from(&needs.all_fragments);
         let frontier = &env.ahead.frontier;
-        let writes_late = needs.all_fragments.iter().any(|fragment| frontier.own.late.contains_key(fragment));
-        if frontier.has_late_lane() && (writes_late || ran.limit.is_some() && ran.reads.has_late_rows(&self.context, frontier)) {
-            self.fences.release(&mut it.claim, env.ahead, waiting);
-            (it.lane, it.has_left_early, it.claim) = (Lane::Late, true, Default::default());
-            return Err(Decision::Again);
+        let reads_late = || frontier.has_late_lane() && ran.reads.has_late_rows(&self.context, frontier);
+        if writes_late(frontier, it) || ran.limit.is_some() && reads_late() {
+            return Err(self.move_to_late(env, it, waiting));
         }
         if !std::mem::replace(&mut it.has_shown_interest, true) || ran.limit.is_some() {
             ran.reads.fragments().for_each(|fragment| env.contacts.note_read(env.now, fragment));
@@ -76,7 +85,20 @@ impl EarlyLane {
         ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit, waiting)))
     }
 
-    fn wait_for_copy(&mut self, env: &mut Environment, it: &mut Transaction, limit: Limit, waiting: &mut Waiting) -> Decision {
+    fn move_to_late(&mut self, env: &mut Environment, it: &mut Transaction, waiting: &mut Waiting) -> Decision {
+        self.fences.release(&mut it.claim, env.ahead, waiting);
+        (it.lane, it.has_left_early, it.claim, it.last_run) =
+            (Lane::Late, true, Default::default(), Default::default());
+        Decision::Again
+    }
+
+    fn wait_for_copy(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        limit: Limit,
+        waiting: &mut Waiting,
+    ) -> Decision {
         if self.must_give_way(limit) {
             self.fences.release(&mut it.claim, env.ahead, waiting);
         }
@@ -101,4 +123,8 @@ impl EarlyLane {
     fn must_give_way(&self, limit: Limit) -> bool {
         limit.fence.is_some() && (limit.writer < self.context.site || limit.lane == Lane::Late)
     }
+}
+
+fn writes_late(frontier: &Frontier, it: &Transaction) -> bool {
+    it.early_writes.iter().any(|fragment| frontier.own.late.contains_key(fragment))
 }

@@ -19,17 +19,17 @@ use super::chooser::sampler::Sampler;
 use super::contacts::Contacts;
 use super::early_lane::EarlyLane;
 use super::environment::{Decision, Environment};
-use super::late::lane::LateLane;
-use super::spreading::Spreading;
-use super::tally::Tally;
 use super::execution::Execution;
 use super::last_run::LastRun;
+use super::late::lane::LateLane;
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::{Stager, transfer_time};
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
+use super::spreading::Spreading;
+use super::tally::Tally;
 use super::transaction::{State, Transaction};
 use super::transactions::{Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
@@ -69,7 +69,7 @@ impl Scheduler {
             late: LateLane::new(context.clone()),
             sampler: Sampler::new(context.clone()),
             tally: Tally::default(),
- spreading: Spreading::new(context.clone()),
+            spreading: Spreading::new(context.clone()),
             row_queues: RowQueues::new(context.clone()),
             sweep_at: Moment(0),
             context,
@@ -363,7 +363,9 @@ impl Scheduler {
         // Looking at what the last run needed is much cheaper than another run.
         let limit = it.last_run.reads.limit(&self.context, &env.ahead.frontier, at);
         let known = match it.lane {
-            Lane::Early => self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting),
+            Lane::Early => {
+                self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting)
+            }
             Lane::Late => self.late.known_wait(it, at, limit),
         };
         if let Some(decision) = known {
@@ -401,10 +403,15 @@ impl Scheduler {
         let waiting = &mut self.transactions.waiting;
         let verdict = match it.lane {
             Lane::Early => self.early.judge(env, it, &ran, waiting),
-            Lane::Late => self.late.needs(env, it, &ran, waiting).and_then(|needs| {
-                self.early.fences.release(&mut it.claim, env.ahead, waiting);
-                self.late.judge(env, it, (&ran, needs), waiting)
-            }),
+            Lane::Late => match self.late.needs(env, it, &ran, waiting) {
+                Ok(needs) => {
+                    self.early.fences.release(&mut it.claim, env.ahead, waiting);
+                    self.late.judge(env, it, (&ran, needs), waiting)
+                }
+                // It has moved to the early lane. This run cannot commit there, but it shows which fences to ask for.
+                Err(again) if it.lane == Lane::Early => self.early.judge(env, it, &ran, waiting).and(Err(again)),
+                Err(again) => Err(again),
+            },
         };
         let present = env.ahead.frontier.present().tick;
         let decision = match verdict {
@@ -554,4 +561,3 @@ impl Scheduler {
         }
     }
 }
-

@@ -37,7 +37,8 @@ impl Spreading {
 
     /// A transaction has written to `fragments` at `position`. Returns whether its answer must wait.
     pub fn note_commit(&mut self, now: Moment, position: Position, fragments: impl Iterator<Item = Fragment>) -> bool {
-        let awaited = fragments.filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout));
+        let awaited =
+            fragments.filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout));
         let holdings = awaited.filter_map(|fragment| self.context.holding(fragment));
         let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
         if holders.is_empty() {

@@ -12,7 +12,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Lane, Moment, Position, SiteId, Tick};
+use smallvec::SmallVec;
+use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Tick};
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::promises::Sites;
 
@@ -48,6 +49,8 @@ pub(super) struct Transaction {
     pub last_run: LastRun,
     /// The eager peers that its last run needed: a guess at what the next will.
     pub peers: Sites,
+    /// The fragments that its last run in the early lane wrote: likewise a guess.
+    pub early_writes: SmallVec<[Fragment; 4]>,
     /// The incomplete copy that it is waiting for, if that is what it is waiting for.
     pub limit: Option<Limit>,
     pub waited_for: Vec<SiteId>,
@@ -88,6 +91,7 @@ impl Transaction {
             turn: None,
             last_run: LastRun::default(),
             peers: Sites::new(),
+            early_writes: SmallVec::new(),
             limit: None,
             waited_for: Vec::new(),
             state: if is_prefetched { State::Prefetching } else { State::Queued },

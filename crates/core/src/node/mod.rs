@@ -321,9 +321,7 @@ impl Node {
     /// Acts on what a committed event means to this node in particular.
     fn observe(&mut self, now: Moment, id: EntryId, event: &Event) {
         match event {
-            Event::Conclude { origin, outcome, is_spreading }
-                if origin.incarnation == self.consensus.incarnation() =>
-            {
+            Event::Conclude { origin, outcome, is_spreading } if origin.incarnation == self.consensus.incarnation() => {
                 self.gateway.conclude(now, origin.sequence, outcome, *is_spreading);
             }
             Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {

@@ -45,7 +45,13 @@ impl LateLane {
     }
 
     /// What the run's writes need. A run that writes only early rows and reads no late ones moves to the early lane.
-    pub fn needs(&mut self, env: &mut Environment, it: &mut Transaction, ran: &Ran, waiting: &mut Waiting) -> Result<LateNeeds, Decision> {
+    pub fn needs(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        ran: &Ran,
+        waiting: &mut Waiting,
+    ) -> Result<LateNeeds, Decision> {
         let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
         if let Some((_, keys)) = it.joining().filter(|_| written.is_empty()) {
             written.extend(keys.iter().map(|key| Fragment::of(key)));
@@ -58,7 +64,11 @@ impl LateLane {
             return Err(Decision::Again);
         }
         let needs = LateNeeds::of(&self.context, &frontier.own, &written, ran);
-        if needs.writes_early && !needs.writes_late && !it.has_left_early && !ran.reads.has_late_rows(&self.context, frontier) {
+        if needs.writes_early
+            && !needs.writes_late
+            && !it.has_left_early
+            && !ran.reads.has_late_rows(&self.context, frontier)
+        {
             self.fences.release(&mut it.late_claim, env.ahead, waiting);
             it.lane = Lane::Early;
             return Err(Decision::Again);
@@ -67,7 +77,13 @@ impl LateLane {
     }
 
     /// The write rule's proof, if the run may commit.
-    pub fn judge(&mut self, env: &mut Environment, it: &mut Transaction, (ran, needs): (&Ran, LateNeeds), waiting: &mut Waiting) -> Result<Covered, Decision> {
+    pub fn judge(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        (ran, needs): (&Ran, LateNeeds),
+        waiting: &mut Waiting,
+    ) -> Result<Covered, Decision> {
         let (at, tide) = (env.ahead.frontier.next_position(Lane::Late), env.clocks.tides.next);
         env.check_peers(it, &needs.eager_peers, ran.limit)?;
         // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
@@ -82,8 +98,7 @@ impl LateLane {
         let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
             let partners: Sites =
                 ran.reads.late_limits(&self.context, &env.ahead.frontier, at).map(|it| it.writer).collect();
-            let from =
-                self.fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
+            let from = self.fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
             self.turns.assign(env.time, &mut it.turn, from, &partners)
         });
         self.fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.ahead, waiting);
