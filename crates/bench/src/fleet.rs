@@ -52,7 +52,7 @@ struct Worker {
 
 impl Fleet {
     pub async fn start(options: &Options, freight: &Freight, endpoints: &Endpoints, seed: u64) -> Result<Self> {
-        let traffic = Traffic { mix: options.mix.clone(), skew: options.skew };
+        let traffic = Traffic { mix: options.mix.clone(), skew: options.skew, style: options.style };
         let mut sites = Vec::new();
         for site in &options.sites {
             let (share, target) = (freight.topology.shares[site], endpoints.nodes(site)?);
@@ -74,7 +74,9 @@ impl Fleet {
             let seed = seed ^ (index as u64) << 48 ^ (first_site as u64) << 32;
             let (freight, traffic) = (freight.clone(), traffic.clone());
             let (protocol, answer_timeout) = (endpoints.protocol, Duration::from_secs(options.timeout));
-            workers.push(Worker::start(&Setup { freight, traffic, protocol, answer_timeout, parts, seed }).await?);
+            let every_receipt = options.every_receipt;
+            let setup = Setup { freight, traffic, protocol, answer_timeout, every_receipt, parts, seed };
+            workers.push(Worker::start(&setup).await?);
         }
         Ok(Self { workers, terminals })
     }

@@ -187,7 +187,7 @@ impl<'a> Bench<'a> {
         for (site, tally) in &measured.sites {
             ledgers.entry(site.clone()).or_default().add(tally.ledger);
         }
-        let report = Report::new(&schedule, measured, faults);
+        let report = Report::new(&self.freight, &schedule, measured, faults);
         println!("{report}");
         Ok(report)
     }

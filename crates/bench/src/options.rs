@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 
-use crate::freight::transactions::Kind;
+use crate::freight::transactions::{Kind, Style};
 
 #[derive(Args, Serialize)]
 pub struct Options {
@@ -68,6 +68,13 @@ pub struct Options {
     /// The weights of the kinds to run [default: quote=45,book=28,cancel=20,replan=4,lease=3]
     #[arg(long, value_name = "KIND=WEIGHT", value_delimiter = ',', value_parser = weight)]
     pub mix: Vec<(Kind, f64)>,
+    /// How bookings are sent
+    #[arg(long, value_enum, default_value_t)]
+    pub style: Style,
+    /// Ask for the position of every write and what it waited for, instead of one in 32. The counts of stale plans and
+    /// of local writes are then exact, and the servers have one more query to answer for each write
+    #[arg(long)]
+    pub every_receipt: bool,
     /// The Zipf exponent of voyages and pools; 0 spreads the load evenly [default: 1.01 and 1.5]
     #[arg(long, value_parser = amount)]
     pub skew: Option<f64>,

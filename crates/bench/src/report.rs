@@ -8,6 +8,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::fleet::Measured;
+use crate::freight::Freight;
+use crate::freight::plans::StalePlans;
 use crate::freight::transactions::Kind;
 use crate::options::TimedFault;
 use crate::tally::{BEAT, Durations, Second, SiteTally, Tally};
@@ -26,6 +28,10 @@ pub struct Report {
     pub worst_port: Option<String>,
     /// Absent on PostgreSQL.
     pub copy_age: Option<Quantiles>,
+    /// Of the writes that were answered, the share that waited for no other site. Absent on PostgreSQL.
+    pub local_write_share: Option<f64>,
+    /// Absent on PostgreSQL.
+    pub stale_plans: Option<StalePlans>,
     /// How late transactions were sent. If it is large, there are too few terminals or the driver lacks CPU.
     pub start_lag: Quantiles,
     /// Absent if the servers are on other machines.
@@ -45,6 +51,8 @@ pub struct Summary {
     #[serde(flatten)]
     pub latency: Quantiles,
     pub share_under_10_ms: f64,
+    /// The share with an empty `tidemark.waited_for`, among the writes that were asked. Only kinds and ports have it.
+    pub local_share: Option<f64>,
     pub refused: BTreeMap<String, u64>,
     pub unfinished: u64,
     pub retried: u64,
@@ -82,7 +90,7 @@ pub struct TimelinePoint {
 }
 
 impl Report {
-    pub fn new(schedule: &Schedule, measured: Measured, faults: Vec<TimedFault>) -> Self {
+    pub fn new(freight: &Freight, schedule: &Schedule, measured: Measured, faults: Vec<TimedFault>) -> Self {
         let (mut all, mut overall) = (SiteTally::default(), Tally::default());
         measured.sites.values().for_each(|site| all.add(site));
         all.kinds.values().for_each(|tally| overall.add(tally));
@@ -92,9 +100,13 @@ impl Report {
         let cost = |seconds: f64| {
             (seconds > 0.0 && overall.completed > 0).then(|| (seconds * 1e6 / overall.completed as f64).round())
         };
+        let logs = measured.sites.iter().map(|(site, tally)| (site.as_str(), &tally.plans)).collect();
+        let local_write_share = local_write_share(&all);
         Self {
             rate: schedule.rate,
-            overall: Summary::new(&overall, schedule.seconds),
+            overall: Summary { local_share: None, ..Summary::new(&overall, schedule.seconds) },
+            local_write_share,
+            stale_plans: Some(StalePlans::find(freight, &logs)).filter(|plans| plans.bookings_judged > 0),
             kinds: all.kinds.iter().map(|(kind, tally)| (*kind, Summary::new(tally, schedule.seconds))).collect(),
             worst_port: booking
                 .max_by(|(_, one), (_, other)| one.bookings.compare(&other.bookings))
@@ -126,6 +138,7 @@ impl Summary {
             mean: tally.latencies.mean_ms(),
             latency: Quantiles::new(&tally.latencies, tally.scheduled),
             share_under_10_ms: tally.latencies.count_under(LOCAL) as f64 / tally.scheduled.max(1) as f64,
+            local_share: local_share(tally),
             refused: tally.refusals.clone(),
             unfinished: tally.scheduled - tally.latencies.count() - tally.refusals.values().sum::<u64>(),
             retried: tally.retried,
@@ -200,6 +213,21 @@ impl fmt::Display for Report {
         if let Some(age) = &self.copy_age {
             writeln!(out, "age of copies    {age}")?;
         }
+        if let Some(share) = self.local_write_share {
+            let of_kind = |(kind, summary): (&Kind, &Summary)| {
+                Some(format!("{} {:.1}%", kind.name(), summary.local_share? * 100.0))
+            };
+            let kinds: Vec<_> = self.kinds.iter().filter_map(of_kind).collect();
+            writeln!(out, "local writes     {:.1}% ({})", share * 100.0, kinds.join(", "))?;
+        }
+        if let Some(StalePlans { bookings_judged, bookings_stale, staleness_ms_max }) = self.stale_plans {
+            let percent = bookings_stale as f64 / bookings_judged as f64 * 100.0;
+            write!(out, "stale plans      {percent:.3}% ({bookings_stale} of {bookings_judged} bookings")?;
+            if bookings_stale > 0 {
+                write!(out, ", by up to {staleness_ms_max:.1} ms")?;
+            }
+            writeln!(out, ")")?;
+        }
         writeln!(out, "start lag        {}", self.start_lag)?;
         let costs = [("servers", self.server_cpu_us_per_transaction), ("driver", self.driver_cpu_us_per_transaction)];
         for (name, cost) in costs.into_iter().filter_map(|(name, cost)| Some((name, cost?))) {
@@ -238,6 +266,17 @@ impl fmt::Display for TimelinePoint {
         // Servers on other machines cannot be measured from here.
         if *server_cores > 0.0 { write!(out, "   servers: {server_cores:4.1} cores") } else { Ok(()) }
     }
+}
+
+fn local_share(tally: &Tally) -> Option<f64> {
+    (tally.receipts > 0).then(|| tally.local_receipts as f64 / tally.receipts as f64)
+}
+
+/// The kinds are sampled at different rates, so each counts by the number of its answers.
+fn local_write_share(all: &SiteTally) -> Option<f64> {
+    let kinds = || all.kinds.values().filter_map(|tally| Some((local_share(tally)?, tally.latencies.count() as f64)));
+    let answered: f64 = kinds().map(|(_, count)| count).sum();
+    (answered > 0.0).then(|| kinds().map(|(share, count)| share * count).sum::<f64>() / answered)
 }
 
 fn milliseconds(time: Option<f64>) -> String {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::freight::plans::PlanLog;
 use crate::freight::transactions::Kind;
 
 /// The grain of [`SiteTally::write_beats`].
@@ -28,6 +29,9 @@ pub struct Tally {
     pub retries: u64,
     /// Those that *ended* well in the window, whenever they were scheduled.
     pub completed: u64,
+    /// The writes whose receipts were asked for, and those of them that had waited for no other site.
+    pub receipts: u64,
+    pub local_receipts: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,6 +43,7 @@ pub struct SiteTally {
     pub write_beats: BTreeSet<u32>,
     /// Over the whole run, warm-up included.
     pub ledger: Ledger,
+    pub plans: PlanLog,
     /// One message for each SQLSTATE.
     pub examples: BTreeMap<String, String>,
 }
@@ -126,6 +131,8 @@ impl Tally {
         self.retried += other.retried;
         self.retries += other.retries;
         self.completed += other.completed;
+        self.receipts += other.receipts;
+        self.local_receipts += other.local_receipts;
     }
 }
 
@@ -138,6 +145,7 @@ impl SiteTally {
         self.copy_ages.add(&other.copy_ages);
         self.write_beats.extend(&other.write_beats);
         self.ledger.add(other.ledger);
+        self.plans.add(&other.plans);
         self.examples.extend(other.examples.clone());
     }
 }
@@ -153,7 +161,7 @@ impl Ledger {
     /// Counts a transaction in or out of those whose outcome is unknown.
     pub fn add_unknown(&mut self, kind: Kind, count: i64) {
         match kind {
-            Kind::Book => self.books_unknown += count,
+            Kind::Book | Kind::Exact | Kind::Span => self.books_unknown += count,
             Kind::Cancel => self.cancels_unknown += count,
             Kind::Quote | Kind::Replan | Kind::Lease => {}
         }

@@ -60,6 +60,25 @@ fn bench_books_slots_through_a_failover_and_notices_a_double_sale() {
 }
 
 #[test]
+fn bench_keeps_the_invariants_in_every_style_and_reports_from_receipts() {
+    let cluster = Cluster::new(SMALL_FREIGHT, "");
+    cluster.run(&support::up().replace("--schema schema.sql", ""));
+    let bench = "bench --endpoints data/endpoints.json --records 30000";
+    cluster.run(&format!("{bench} --seconds 0"));
+    for style in ["exact", "wide", "mixed"] {
+        let load = "--mix book=9,replan=1 --rate 200 --terminals 60 --warmup 0 --seconds 1 --seed 1 --workers 2";
+        cluster.run(&format!("{bench} --no-load --style {style} {load} --every-receipt --json out"));
+        let report: Value = serde_json::from_slice(&std::fs::read(cluster.path("out")).unwrap()).unwrap();
+        let run = &report["runs"][0];
+        assert!(run["stale_plans"]["bookings_judged"].as_u64().unwrap() > 0, "{style}: {run}");
+        assert!(run["local_write_share"].is_f64(), "{style}: {run}");
+        for kind in ["exact", "span"] {
+            assert_eq!(run["kinds"][kind].is_object(), style == "mixed", "{style}: {run}");
+        }
+    }
+}
+
+#[test]
 fn a_history_is_recorded_beside_other_tables_and_judged_by_a_log_of_outside_faults() {
     let cluster = Cluster::start(SMALL_FREIGHT, "CREATE TABLE sailings (port text PRIMARY KEY)");
     cluster.run("verify --dir data --beside --seconds 3 --clients 1 --record history");

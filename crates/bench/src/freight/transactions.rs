@@ -1,4 +1,4 @@
-//! The five transactions: their text as `pgbench -M prepared` sends it, and their random arguments.
+//! The transactions: their text as `pgbench -M prepared` sends it, and their random arguments.
 
 use clap::ValueEnum;
 use rand::distr::weighted::WeightedIndex;
@@ -16,9 +16,30 @@ const POOL_SKEW: f64 = 1.5;
 pub enum Kind {
     Quote,
     Book,
+    /// In the mixed style, a booking that also returns the exact room at its first call.
+    #[value(skip)]
+    Exact,
+    /// In the mixed style, a booking that also replans its voyage.
+    #[value(skip)]
+    Span,
     Cancel,
     Replan,
     Lease,
+}
+
+/// How an application sends its bookings. The rest of the mix is the same in every style.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Style {
+    /// One call of `book`
+    #[default]
+    Function,
+    /// It also returns the exact room at its first call
+    Exact,
+    /// It also returns the least room at its three calls
+    Wide,
+    /// Most are plain, 3 in 28 are exact, and 1 in 28 also replans
+    Mixed,
 }
 
 /// What the user may change about the traffic.
@@ -27,6 +48,7 @@ pub struct Traffic {
     /// Empty for the standard mix.
     pub mix: Vec<(Kind, f64)>,
     pub skew: Option<f64>,
+    pub style: Style,
 }
 
 /// Makes up one site's transactions.
@@ -45,25 +67,46 @@ pub struct Transaction {
     /// An index into [`Generator::statements`].
     pub statement: usize,
     pub parameters: Vec<i64>,
+    pub route: Route,
+}
+
+/// The voyage that a transaction is about, and where it calls. A lease makes no use of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Route {
+    pub voyage: i64,
+    /// Indexes into the site's partners, counted from 1 as in SQL.
+    pub calls: [i64; 3],
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [Self::Quote, Self::Book, Self::Cancel, Self::Replan, Self::Lease];
+    pub const ALL: [Self; 7] =
+        [Self::Quote, Self::Book, Self::Exact, Self::Span, Self::Cancel, Self::Replan, Self::Lease];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Quote => "quote",
             Self::Book => "book",
+            Self::Exact => "exact",
+            Self::Span => "span",
             Self::Cancel => "cancel",
             Self::Replan => "replan",
             Self::Lease => "lease",
         }
     }
 
+    pub fn books(self) -> bool {
+        matches!(self, Self::Book | Self::Exact | Self::Span)
+    }
+
+    pub fn replans(self) -> bool {
+        matches!(self, Self::Replan | Self::Span)
+    }
+
     fn standard_percent(self) -> f64 {
         match self {
             Self::Quote => 45.0,
             Self::Book => 28.0,
+            Self::Exact | Self::Span => 0.0,
             Self::Cancel => 20.0,
             Self::Replan => 4.0,
             Self::Lease => 3.0,
@@ -73,6 +116,16 @@ impl Kind {
 
 impl Traffic {
     fn weight(&self, kind: Kind) -> f64 {
+        let bookings = self.weight_in_mix(Kind::Book);
+        match (self.style, kind) {
+            (Style::Mixed, Kind::Book) => bookings * 24.0 / 28.0,
+            (Style::Mixed, Kind::Exact) => bookings * 3.0 / 28.0,
+            (Style::Mixed, Kind::Span) => bookings / 28.0,
+            _ => self.weight_in_mix(kind),
+        }
+    }
+
+    fn weight_in_mix(&self, kind: Kind) -> f64 {
         if self.mix.is_empty() {
             return kind.standard_percent();
         }
@@ -87,7 +140,7 @@ impl Generator {
         let runs = |kind: &Kind| traffic.weight(*kind) > 0.0 && (*kind != Kind::Lease || !groups.is_empty());
         let kinds = || Kind::ALL.into_iter().filter(runs);
         Some(Self {
-            statements: kinds().map(|kind| (kind, text(kind, site, &partners, &groups))).collect(),
+            statements: kinds().map(|kind| (kind, text(kind, traffic.style, site, &partners, &groups))).collect(),
             mix: WeightedIndex::new(kinds().map(|kind| traffic.weight(kind))).ok()?,
             voyages: zipf(VOYAGES, traffic.skew.unwrap_or(VOYAGE_SKEW)),
             pool_kinds: zipf(POOL_KINDS, traffic.skew.unwrap_or(POOL_SKEW)),
@@ -106,7 +159,9 @@ impl Generator {
         let third = second % self.partners + 1;
         let parameters = match self.statements[statement].0 {
             Kind::Quote => vec![voyage, first, second, third],
-            Kind::Book => vec![voyage, slot, random.random_range(1..=1_000_000), first, second, third],
+            Kind::Book | Kind::Exact | Kind::Span => {
+                vec![voyage, slot, random.random_range(1..=1_000_000), first, second, third]
+            }
             Kind::Cancel => vec![voyage, slot],
             Kind::Replan => vec![voyage, first, random.random_range(1..=100)],
             Kind::Lease => {
@@ -114,20 +169,32 @@ impl Generator {
                 vec![random.random_range(1..=self.groups), kind, random.random_range(0..=1) * 2 - 1]
             }
         };
-        Transaction { statement, parameters }
+        Transaction { statement, parameters, route: Route { voyage, calls: [first, second, third] } }
     }
 }
 
-fn text(kind: Kind, site: &str, partners: &[String], groups: &[String]) -> String {
-    let pick = |names: &[String], parameter: u8| format!("('{{{}}}'::text[])[${parameter}]", names.join(","));
+fn text(kind: Kind, style: Style, site: &str, partners: &[String], groups: &[String]) -> String {
     let calls = |at| format!("ARRAY[{}, {}, {}]", pick(partners, at), pick(partners, at + 1), pick(partners, at + 2));
+    let (book, onward) = (format!("SELECT book('{site}', $1, $2, $3, {})", calls(4)), pick(partners, 4));
+    let exact = || format!("{book}, (SELECT free FROM sailings WHERE port = {onward} AND voyage = $1);");
     match kind {
         Kind::Quote => format!("SELECT quote('{site}', $1, {});", calls(2)),
-        Kind::Book => format!("SELECT book('{site}', $1, $2, $3, {});", calls(4)),
+        Kind::Book if style == Style::Exact => exact(),
+        Kind::Book if style == Style::Wide => {
+            format!("{book}, (SELECT min(free) FROM sailings WHERE port = ANY ({}) AND voyage = $1);", calls(4))
+        }
+        Kind::Book => format!("{book};"),
+        Kind::Exact => exact(),
+        Kind::Span => format!("{book}, replan('{site}', $1, {onward}, true);"),
         Kind::Cancel => format!("SELECT cancel('{site}', $1, $2);"),
         Kind::Replan => format!("SELECT replan('{site}', $1, {}, $3 > 1);", pick(partners, 2)),
         Kind::Lease => format!("SELECT lease('{site}', {}, $2, $3);", pick(groups, 1)),
     }
+}
+
+/// The SQL for the one of `names` that a parameter chooses.
+pub(super) fn pick(names: &[String], parameter: u8) -> String {
+    format!("('{{{}}}'::text[])[${parameter}]", names.join(","))
 }
 
 /// Draws a rank, less one.
@@ -154,7 +221,19 @@ mod tests {
         assert!((share(&Traffic::default(), |kind, _| kind == Kind::Book) - 0.28).abs() < 0.01);
         assert!((share(&Traffic::default(), busiest) - 0.123).abs() < 0.01);
         assert!(share(&Traffic { skew: Some(0.0), ..Traffic::default() }, busiest) < 0.001);
-        assert_eq!(share(&Traffic { mix: vec![(Kind::Lease, 1.0)], skew: None }, |kind, _| kind == Kind::Lease), 1.0);
+        assert_eq!(
+            share(&Traffic { mix: vec![(Kind::Lease, 1.0)], ..Traffic::default() }, |kind, _| kind == Kind::Lease),
+            1.0
+        );
+    }
+
+    #[test]
+    fn the_mixed_style_divides_the_weight_of_bookings() {
+        let mixed = Traffic { style: Style::Mixed, ..Traffic::default() };
+        for (expected, wanted) in [(0.24, Kind::Book), (0.03, Kind::Exact), (0.01, Kind::Span), (0.45, Kind::Quote)] {
+            assert!((share(&mixed, |kind, _| kind == wanted) / expected - 1.0).abs() < 0.1, "{wanted:?}");
+        }
+        assert_eq!(share(&Traffic::default(), |kind, _| matches!(kind, Kind::Exact | Kind::Span)), 0.0);
     }
 
     #[test]

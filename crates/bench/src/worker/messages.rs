@@ -21,6 +21,8 @@ pub struct Setup {
     pub traffic: Traffic,
     pub protocol: Protocol,
     pub answer_timeout: Duration,
+    /// Whether to ask for the receipt of every write, and not only of a sample.
+    pub every_receipt: bool,
     pub parts: Vec<Part>,
     pub seed: u64,
 }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use tidemark_harness::{Answer, Failure};
 
-use crate::freight::transactions::Kind;
+use crate::freight::plans::{Booking, MachineTime, Replan};
+use crate::freight::transactions::{Kind, Route};
 use crate::tally::{BEAT, Second, SiteTally};
 
 pub struct Books {
@@ -14,6 +15,16 @@ pub struct Books {
     completed: u64,
     refused: u64,
     booking_latencies: Vec<Duration>,
+}
+
+/// What the server says about a write that it has answered, and what the terminal knows of it.
+pub struct Receipt {
+    pub position: String,
+    pub is_local: bool,
+    /// When the attempt that succeeded was sent, and when it was answered.
+    pub exchange: Range<MachineTime>,
+    /// Whether it is a booking that got as far as reading all four of its plans.
+    pub read_all_plans: bool,
 }
 
 impl Books {
@@ -73,6 +84,23 @@ impl Books {
     pub fn copy_age(&mut self, scheduled: Instant, age: Duration) {
         if self.window.contains(&scheduled) {
             self.tally.copy_ages.record(age);
+        }
+    }
+
+    /// Replans count outside the window too, since bookings inside it may have missed them.
+    pub fn receipt(&mut self, kind: Kind, route: Route, scheduled: Instant, receipt: Receipt) {
+        let Receipt { position, is_local, exchange, read_all_plans } = receipt;
+        if kind.replans() {
+            let replan = Replan { voyage: route.voyage, answered: exchange.end, position: position.clone() };
+            self.tally.plans.replans.push(replan);
+        }
+        if self.window.contains(&scheduled) {
+            let tally = self.tally.kinds.entry(kind).or_default();
+            tally.receipts += 1;
+            tally.local_receipts += u64::from(is_local);
+            if read_all_plans {
+                self.tally.plans.bookings.push(Booking { route, sent: exchange.start, position });
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod books;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -16,16 +17,18 @@ use rand_chacha::ChaCha8Rng;
 use tidemark_harness::{Answer, Connection, Failure, Protocol, Target};
 use tokio::task::JoinSet;
 
-use self::books::Books;
+use self::books::{Books, Receipt};
 use super::messages::{Part, Schedule, Setup};
+use crate::freight::plans::MachineTime;
 use crate::freight::transactions::{Generator, Kind, Transaction};
 use crate::tally::{Second, SiteTally};
 
 /// Arrivals beyond this many in the queue are dropped, and count as never finished.
 const BACKLOG_MAX: usize = 200_000;
 const RETRIES_MAX: u64 = 999;
-/// One quote in this many is followed by a question about the age of its view.
-const AGE_SAMPLE_EVERY: u32 = 32;
+/// One transaction in this many is followed by a question, which is not timed: for a quote, the age of its view, and for
+/// a write, its receipt. Every replan is asked, because bookings are judged against them all.
+const SAMPLE_EVERY: u32 = 32;
 /// Few enough logins at once to fit a server's listen queue.
 const CONNECTING_MAX: usize = 8;
 const CONNECT_FOR: Duration = Duration::from_secs(20);
@@ -40,7 +43,8 @@ pub struct Site {
     terminals: Vec<usize>,
     generator: Generator,
     /// Cleared once the server turns out not to be Tidemark.
-    reports_age: Cell<bool>,
+    is_tidemark: Cell<bool>,
+    every_receipt: bool,
     state: RefCell<State>,
 }
 
@@ -76,7 +80,8 @@ impl Site {
             terminals: part.terminals.clone(),
             generator: Generator::new(&setup.freight, &part.site, &setup.traffic)
                 .expect("only a site with work gets terminals"),
-            reports_age: Cell::new(true),
+            is_tidemark: Cell::new(true),
+            every_receipt: setup.every_receipt,
             state: RefCell::new(State {
                 idle: Vec::new(),
                 backlog: VecDeque::new(),
@@ -154,19 +159,23 @@ impl Site {
     async fn run(self: Rc<Self>, mut terminal: Terminal, job: Job) {
         let (kind, mut retries) = (self.kind(&job), 0);
         self.state.borrow_mut().books.started(kind, job.scheduled);
+        let mut sent = MachineTime::now();
         let mut result = self.attempt(&mut terminal.connection, &job.transaction).await;
         while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01"))
         {
             retries += 1;
+            sent = MachineTime::now();
             result = self.attempt(&mut terminal.connection, &job.transaction).await;
         }
+        let exchange = sent..MachineTime::now();
         self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
 
-        let sampled = || self.reports_age.get() && self.state.borrow_mut().random.random_ratio(1, AGE_SAMPLE_EVERY);
-        if kind == Kind::Quote && result.is_ok() && sampled() {
-            result = self.in_time(terminal.connection.query("SHOW tidemark.lag_ms")).await;
-            self.note_age(&job, &result);
-        }
+        let result = match result {
+            Ok(_) if !self.is_sampled(kind) => Ok(()),
+            Ok(_) if kind == Kind::Quote => self.ask_age(&mut terminal.connection, &job).await,
+            Ok(answer) => self.ask_receipt(&mut terminal.connection, &job, &answer, exchange).await,
+            Err(failure) => Err(failure),
+        };
         let state = &mut *self.state.borrow_mut();
         state.running -= 1;
         match result {
@@ -192,15 +201,48 @@ impl Site {
         tokio::time::timeout(self.answer_timeout, exchange).await.map_err(std::io::Error::from)?
     }
 
-    fn note_age(&self, job: &Job, shown: &Result<Answer, Failure>) {
-        const UNKNOWN_SETTING: &str = "42704";
-        if shown.as_ref().is_err_and(|failure| failure.code() == UNKNOWN_SETTING) {
-            self.reports_age.set(false);
-        }
-        let age_ms = shown.as_ref().ok().and_then(|answer| answer.value()?.parse::<f64>().ok());
+    fn is_sampled(&self, kind: Kind) -> bool {
+        let always = kind.replans() || (self.every_receipt && kind != Kind::Quote);
+        self.is_tidemark.get() && (always || self.state.borrow_mut().random.random_ratio(1, SAMPLE_EVERY))
+    }
+
+    async fn ask_age(&self, connection: &mut Connection, job: &Job) -> Result<(), Failure> {
+        let shown = self.show(connection, "SHOW tidemark.lag_ms").await?;
+        let age_ms = shown.value().and_then(|age_ms| age_ms.parse::<f64>().ok());
         if let Some(age) = age_ms.and_then(|age_ms| Duration::try_from_secs_f64(age_ms / 1e3).ok()) {
             self.state.borrow_mut().books.copy_age(job.scheduled, age);
         }
+        Ok(())
+    }
+
+    async fn ask_receipt(
+        &self,
+        connection: &mut Connection,
+        job: &Job,
+        answer: &Answer,
+        exchange: Range<MachineTime>,
+    ) -> Result<(), Failure> {
+        let shown = self.show(connection, "SHOW tidemark.position; SHOW tidemark.waited_for").await?;
+        if let [position, waited_for] = &shown.outcomes[..] {
+            let kind = self.kind(job);
+            let receipt = Receipt {
+                position: position.value().unwrap_or_default().to_owned(),
+                is_local: waited_for.value() == Some(""),
+                exchange,
+                read_all_plans: kind.books() && answer.value() != Some("berth closed"),
+            };
+            self.state.borrow_mut().books.receipt(kind, job.transaction.route, job.scheduled, receipt);
+        }
+        Ok(())
+    }
+
+    async fn show(&self, connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
+        const UNKNOWN_SETTING: &str = "42704";
+        let shown = self.in_time(connection.query(sql)).await;
+        if shown.as_ref().is_err_and(|failure| failure.code() == UNKNOWN_SETTING) {
+            self.is_tidemark.set(false);
+        }
+        shown
     }
 
     fn release(self: &Rc<Self>, state: &mut State, terminal: Terminal) {
