@@ -8,13 +8,15 @@
 //! each site read each key, and the one safety property is that no write below that position is missing there, then or
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
-//! Raft is taken as given, and ranges, relays, collection and reseeding are left to the simulator.
+//! This is the model of one lane, with uncommitted entries and the schema. [`lanes`] has the second lane, summaries and
+//! reseeding. Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
 //! ```text
 //! cargo run --release -p tidemark-model --example explore -- cycle
 //! ```
 
 mod frontier;
+pub mod lanes;
 mod placement;
 mod properties;
 mod scenario;
