@@ -76,7 +76,9 @@ impl Holder<'_> {
 pub(super) fn take_own_notice(site: SiteId, own: &mut Promises, notice: &Notice) {
     match notice {
         Notice::Announce { spans, start, .. } => {
-            let mark = |fragment| if own.late.contains_key(&fragment) { own.marks.summary } else { own.marks.early };
+            // A holder may read a late fragment up to its start, whatever the marks, and the fence may outlast its stay.
+            let of_late = |late: &LateFragment| own.marks.summary.max(late.from.previous());
+            let mark = |fragment| own.late.get(&fragment).map_or(own.marks.early, of_late);
             let is_above = spans.iter().all(|span| *start > mark(span.fragment()));
             assert!(is_above, "a fence that is only announced starts above the marks");
         }
