@@ -46,6 +46,11 @@ impl Simulation {
         self.submit_with(node, ops, Terms { queueing, ..Terms::default() })
     }
 
+    /// Sends a cancel request for a transaction to the node that it went to.
+    pub fn cancel(&mut self, id: u64) -> Result<(), Violation> {
+        self.perform(self.history.submissions[&id].node, Task::Input(Input::Cancel(Ticket(id))))
+    }
+
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
         self.history.submissions[&id].ended.as_ref().map(|(_, outcome)| outcome)
     }

@@ -59,7 +59,7 @@ pub use divergence::RowChange;
 pub use fault::{Fault, Return};
 pub use history::Read;
 pub use mix::Mix;
-pub use program::{Observation, Op, Place, counter_up_to};
+pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
 pub use rot::Harm;
 pub use runner::{Failure, Summary, run_seed, run_seeds, run_sql_seed};
 pub use simulation::{Report, Simulation};

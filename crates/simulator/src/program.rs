@@ -226,6 +226,11 @@ pub fn counter_up_to(most: u8) -> Summary {
     Summary::from_iter([(0, Detail::Clamped { low, high: low + i64::from(most) })])
 }
 
+/// All that a transaction saw and did, as it told its client.
+pub fn transcript_of(finished: &tidemark_core::Finished) -> Transcript {
+    decode(&finished.answer)
+}
+
 pub fn receipt_key(owner: OwnerId, id: u64) -> Bytes {
     Fragment { table: RECEIPTS, owner }.key(&id.to_be_bytes())
 }

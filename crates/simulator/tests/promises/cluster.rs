@@ -23,6 +23,10 @@ pub fn millis(millis: u64) -> Duration {
 }
 
 pub fn mix() -> Mix {
+    Mix::quiet(plan())
+}
+
+pub fn plan() -> Plan {
     let copies = |owner: &str, holders: &[&str]| {
         (owner.to_string(), holders.iter().map(|holder| holder.to_string()).collect::<BTreeSet<_>>())
     };
@@ -32,13 +36,13 @@ pub fn mix() -> Mix {
         copies: [("berths".into(), berths), ("slots".into(), [copies("LOW", &["TOP"])].into())].into(),
         ..PlacementSpec::default()
     };
-    Mix::quiet(Plan {
+    Plan {
         placement: Placement::new(spec),
         round_trips: [[0, 80, 150], [80, 0, 80], [150, 80, 0]].map(|row| row.map(millis).into()).into(),
         relays: [((TOP, LOW), vec![MIDDLE])].into(),
         lags: [0, 45, 90].map(millis).into(),
         settings: Settings::default(),
-    })
+    }
 }
 
 /// A cluster that is up and at rest.

@@ -8,6 +8,7 @@ mod cluster;
 mod comparing;
 mod disks;
 mod hot_rows;
+mod lanes;
 mod large_updates;
 mod leaders_links;
 mod long_runs;

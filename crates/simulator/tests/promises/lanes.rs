@@ -1,0 +1,504 @@
+//! What the late lane promises, when all is well and when things fail.
+//!
+//! TOP and LOW copy each other's `slots` and `berths`, so one edge is lazy and the other a backedge. `slots` are late, with a
+//! summary that tells whether a row has room. `berths` are early.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{
+    FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId, TableId,
+};
+use tidemark_core::{Finished, Freshness, LaneStatus, Mistake, Outcome, Refusal};
+use tidemark_simulator::{
+    Concern, Fault, Mix, Observation, Op, Path, Place, Simulation, Terms, Violation, counter_up_to, transcript_of,
+};
+
+use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, plan, start_with};
+
+const PORTS: [SiteId; 2] = [TOP, LOW];
+/// The row that sells out, which starts with room for one, and a row that never does.
+const SCARCE: u8 = 0;
+const ROOMY: u8 = 1;
+/// Less than any link takes one way.
+const LOCAL: Duration = Duration::from_millis(30);
+
+#[test]
+fn a_booking_is_local_and_waits_for_nobody() -> Script {
+    let mut cluster = start()?;
+    let sent = keep_booking(&mut cluster, millis(2000))?;
+    for Sent { id, at, .. } in sent {
+        assert_eq!(finished(&mut cluster, id)?.waited_for, []);
+        assert!(took(&cluster, id, at) < LOCAL, "T{id} took {:?}", took(&cluster, id, at));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_sell_out_is_never_missed_and_never_seen_too_soon() -> Script {
+    for seller in PORTS {
+        let (mut cluster, reader) = (start()?, partner_of(seller));
+        let fenced_before = lanes(&cluster, seller).fenced_commits;
+        let sale = cluster.submit(members(seller)[0], vec![add(&cluster, seller, SCARCE, -1)])?;
+        let mut bookings = Vec::new();
+        for _ in 0..120 {
+            bookings.push(cluster.submit(
+                members(reader)[0],
+                vec![has_room(&cluster, seller, SCARCE), add(&cluster, reader, ROOMY, 0)],
+            )?);
+            cluster.run_for(millis(5))?;
+        }
+        let (sale, mut answers) = (finished(&mut cluster, sale)?, [0, 0]);
+        for id in bookings {
+            let booking = finished(&mut cluster, id)?;
+            assert_eq!(found_room(&booking), booking.position < sale.position);
+            answers[usize::from(found_room(&booking))] += 1;
+        }
+        assert!(answers[0] > 0 && answers[1] > 0, "{answers:?}");
+        assert_eq!(lanes(&cluster, seller).fenced_commits, fenced_before + 1);
+        assert!(sale.waited_for.contains(&reader));
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_exact_read_takes_a_turn_and_other_bookings_stay_local() -> Script {
+    for site in PORTS {
+        let mut cluster = start()?;
+        let ops = vec![Op::Get(place(&cluster, "slots", partner_of(site)), ROOMY), add(&cluster, site, 2, 0)];
+        let exact = cluster.submit(members(site)[0], ops)?;
+        for Sent { id, at, .. } in keep_booking(&mut cluster, millis(600))? {
+            assert_eq!(finished(&mut cluster, id)?.waited_for, []);
+            assert!(took(&cluster, id, at) < LOCAL);
+        }
+        assert_eq!(finished(&mut cluster, exact)?.waited_for, [partner_of(site)]);
+        assert_eq!(lanes(&cluster, site).turns_taken, 1);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_repeat_in_the_late_lane_finds_a_request_id_that_was_committed_early_and_waits_for_it() -> Script {
+    let mut cluster = start()?;
+    let table = TableId { layout: LayoutId::REQUESTS, serial: 1 };
+    let ids = Place::Fixed(Fragment { table, owner: cluster.placement().owner_of(TOP) });
+    let [leader, follower, _] = cluster.roles(TOP);
+    let first = commit_unanswered(&mut cluster, leader, vec![Op::put(ids, 7)], Terms::default())?;
+    let repeat = cluster.submit(follower, vec![Op::Get(ids, 7)])?;
+    let repeat = finished(&mut cluster, repeat)?;
+    assert!(matches!(transcript_of(&repeat)[0], Observation::Got { row: Some(_), .. }), "it would have run again");
+    let first = finished(&mut cluster, first)?;
+    assert!(repeat.position > first.position, "its answer came before the present had passed the first try");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_reseed_in_the_middle_of_a_sell_out_brings_the_fence() -> Script {
+    reseed_while_selling_out()?;
+    let broken = Mistake::ReseedDropsAnnouncedFences.plant(reseed_while_selling_out);
+    assert_eq!(broken.expect_err("no reseed ended inside a sell-out").concern, Concern::Serializability);
+    Ok(())
+}
+
+/// Each of several rows is always about to sell out or to get room again, so the reseed ends with fences open.
+fn reseed_while_selling_out() -> Script {
+    let mut mix = mix();
+    mix.tuning.stream_bytes_max = 3000;
+    let mut cluster = start_on(mix)?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    cluster.run_for(millis(1000))?;
+    let slots = place(&cluster, "slots", TOP);
+    for key in 10..60 {
+        cluster.write(members(TOP)[0], vec![Op::Put { place: slots, key, padding: 100 }])?;
+    }
+    assert_eq!(cluster.coverage().count(Path::Reseeded), 0);
+    for (some, others) in [(members(LOW), everyone_but(LOW)), (everyone_but(LOW), members(LOW))] {
+        cluster.inject(Fault::Mend(some, others))?;
+    }
+    let all = Op::Summarize { place: slots, key: None, summary: counter_up_to(1) };
+    for step in 0..600_u32 {
+        if step % 10 == 0 {
+            let (key, amount) = (10 + (step / 10 % 8) as u8, if step / 80 % 2 == 0 { 1 } else { -1 });
+            cluster.submit(members(TOP)[0], vec![Op::Add { place: slots, key, amount }])?;
+        }
+        cluster.read(members(LOW)[0], vec![all.clone()], Freshness::default()).expect("reads go on");
+        cluster.run_for(millis(5))?;
+    }
+    assert!(cluster.coverage().count(Path::Reseeded) > 0);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_feed_counts_in_position_order_although_a_late_write_follows_an_early_one_above_it_in_the_stream() -> Script {
+    let mut cluster = start()?;
+    let (berths, writer, before) = (place(&cluster, "berths", TOP), cluster.roles(TOP)[0], lanes(&cluster, TOP));
+    let spanning = cluster.submit(writer, vec![add(&cluster, TOP, ROOMY, 0), Op::put(berths, 8)])?;
+    let (mut early, mut committed_first, mut feeds) = (Vec::new(), 0, Vec::new());
+    for _ in 0..100 {
+        early.push(cluster.submit(writer, vec![Op::put(berths, 9)])?);
+        cluster.run_for(millis(20))?;
+        let now = lanes(&cluster, TOP);
+        if now.fenced_commits == before.fenced_commits {
+            committed_first = (now.early_commits - before.early_commits) as usize;
+        }
+        feeds.extend([TOP, MIDDLE, LOW].map(|site| feed(&mut cluster, site, berths)));
+    }
+    let spanning = finished(&mut cluster, spanning)?.position;
+    assert!(finished(&mut cluster, early[committed_first - 1])?.position > spanning, "the stream was in order");
+    cluster.run_for(millis(2000))?;
+    let whole = feed(&mut cluster, LOW, berths);
+    assert!(
+        whole.is_sorted_by_key(|(_, position)| *position) && whole.iter().any(|&(_, position)| position == spanning)
+    );
+    assert!(whole.iter().map(|(seq, _)| *seq).eq(1..=whole.len() as u64));
+    assert!(feeds.iter().all(|part| whole.starts_with(part)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn each_stalled_mark_keeps_a_snapshot_for_its_readers() -> Script {
+    let mut mix = mix();
+    mix.collection = 0.2;
+    let mut cluster = start_on(mix)?;
+    let (reader, notes) = (members(LOW)[0], place(&cluster, "notes", LOW));
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    let mut written = Vec::new();
+    for _ in 0..400 {
+        written.push(cluster.commit(reader, notes, 0)?);
+        cluster.run_for(millis(30))?;
+    }
+    let (slots, berths) = (place(&cluster, "slots", TOP), place(&cluster, "berths", TOP));
+    let reads = [Op::Get(slots, ROOMY), has_room(&cluster, TOP, ROOMY), Op::Get(berths, ROOMY)];
+    let [whole, summary, early] = reads.map(|op| {
+        cluster.read(reader, vec![op, Op::Get(notes, 0)], Freshness::default()).expect("reads go on").position
+    });
+    assert!(whole < summary && summary < early, "{whole}, {summary} and {early} should each go by their own mark");
+    assert!(written[399].tick.since(early.tick) > millis(10_000), "the window has moved past them all");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_early_write_is_answered_once_over_a_failover() -> Script {
+    for site in PORTS {
+        let mut cluster = start()?;
+        let [leader, follower, _] = cluster.roles(site);
+        let id = commit_unanswered(&mut cluster, follower, Vec::new(), Terms::default())?;
+        cluster.inject(Fault::Kill(leader))?;
+        let replan = finished(&mut cluster, id)?;
+        let next = cluster.submit(follower, booking(&cluster, site))?;
+        assert!(finished(&mut cluster, next)?.position > replan.position);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn neither_a_cancel_nor_a_timeout_refuses_an_early_write_that_has_committed() -> Script {
+    let mut cluster = start()?;
+    let node = cluster.roles(TOP)[1];
+    let cancelled = commit_unanswered(&mut cluster, node, Vec::new(), Terms::default())?;
+    cluster.cancel(cancelled)?;
+    finished(&mut cluster, cancelled)?;
+    let (began, timeout) = (cluster.now(), millis(50));
+    let impatient = commit_unanswered(&mut cluster, node, Vec::new(), Terms::within(timeout))?;
+    finished(&mut cluster, impatient)?;
+    assert!(took(&cluster, impatient, began) > timeout);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_early_write_whose_node_loses_its_majority_has_an_unknown_outcome() -> Script {
+    for role in 0..2 {
+        let mut cluster = start()?;
+        let node = cluster.roles(TOP)[role];
+        let id = commit_unanswered(&mut cluster, node, Vec::new(), Terms::default())?;
+        cluster.separate(vec![node], members(TOP).into_iter().filter(|&other| other != node).collect())?;
+        assert_eq!(cluster.await_outcome(id)?, Outcome::Unknown);
+        assert_eq!(cluster.finish()?.coverage.count(Path::UnknownButCommitted), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_late_write_is_refused_when_its_eager_peer_is_cut_off_and_one_without_a_peer_goes_on() -> Script {
+    let mut cluster = start()?;
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(500))?;
+    assert_eq!(
+        cluster.write(members(LOW)[0], vec![add(&cluster, LOW, ROOMY, 0)])?,
+        Outcome::Refused(Refusal::Unreachable(TOP))
+    );
+    cluster.run_for(millis(500))?;
+    for amount in [0, -1] {
+        let id = cluster.submit(members(TOP)[0], vec![add(&cluster, TOP, SCARCE, amount)])?;
+        finished(&mut cluster, id)?;
+    }
+    let outcome = cluster.write(members(TOP)[0], booking(&cluster, TOP))?;
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Behind { site: LOW, .. })), "{outcome:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_leaders_death_does_not_pause_bookings_for_the_lead() -> Script {
+    for site in PORTS {
+        let mut cluster = start()?;
+        keep_booking(&mut cluster, millis(500))?;
+        let [leader, follower, _] = cluster.roles(site);
+        let nodes = [follower, members(partner_of(site))[0]];
+        cluster.inject(Fault::Kill(leader))?;
+        let (mut sent, mut elected) = (Vec::new(), None);
+        for _ in 0..200 {
+            for node in nodes {
+                sent.push(Sent {
+                    id: cluster.submit(node, booking(&cluster, node.site))?,
+                    site: node.site,
+                    at: cluster.now(),
+                });
+            }
+            cluster.run_for(millis(10))?;
+            elected = elected.or(cluster.leader(site).map(|_| cluster.now()));
+        }
+        // A new leader needs one round trip, for proof that its eager peers are there.
+        let back = elected.expect("it has a leader") + millis(150);
+        for Sent { id, site: at_site, at } in sent {
+            assert_eq!(finished(&mut cluster, id)?.waited_for, []);
+            let from = if at_site == site { at.max(back) } else { at };
+            assert!(
+                took(&cluster, id, from) < LOCAL,
+                "{site:?} lost its leader, and T{id} took {:?} more",
+                took(&cluster, id, from)
+            );
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_schema_change_is_answered_only_when_every_late_clock_has_passed_it() -> Script {
+    for (author, slow) in [TOP, MIDDLE, LOW].into_iter().flat_map(|author| PORTS.map(|slow| (author, slow))) {
+        let mut cluster = start()?;
+        // Its partner's late clock waits for its marks, and so runs behind the time.
+        cluster.inject(Fault::SlowSite(slow, millis(150)))?;
+        keep_booking(&mut cluster, millis(1000))?;
+        let create = Op::CreateOrDrop { name: 9, layout: cluster.placement().layout("notes") };
+        let id = cluster.submit(members(author)[0], vec![create])?;
+        let created = finished(&mut cluster, id)?.position;
+        let mut uses = Vec::new();
+        for node in cluster.nodes() {
+            let table = Place::Named { name: 9, owner: cluster.placement().owner_of(node.site) };
+            uses.push(cluster.submit(node, vec![Op::Get(table, 0)])?);
+        }
+        for id in uses {
+            assert!(finished(&mut cluster, id)?.position > created, "{author:?} ran it, with {slow:?} slow");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn lanes_go_off_and_on_again_under_load_and_nothing_is_refused() -> Script {
+    let (mut cluster, mut sent) = (start()?, Vec::new());
+    for (is_on, seconds) in [(false, 12), (true, 4), (false, 1), (true, 1), (false, 12), (true, 4)] {
+        choose(&mut cluster, is_on);
+        for second in 0..seconds {
+            for site in PORTS {
+                let sale = vec![add(&cluster, site, SCARCE, if second % 2 == 0 { -1 } else { 1 })];
+                let replan = vec![
+                    Op::Get(place(&cluster, "berths", partner_of(site)), ROOMY),
+                    Op::put(place(&cluster, "berths", site), ROOMY),
+                ];
+                for ops in [sale, replan] {
+                    sent.push(cluster.submit(members(site)[1], ops)?);
+                }
+            }
+            sent.extend(keep_booking(&mut cluster, millis(1000))?.iter().map(|sent| sent.id));
+        }
+        assert!(seconds == 1 || PORTS.iter().all(|&site| lanes(&cluster, site).has_late_lane == is_on));
+    }
+    sent.into_iter().try_for_each(|id| finished(&mut cluster, id).map(drop))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_literal_protocol_and_a_site_that_leaves_nobody_behind_keep_one_lane() -> Script {
+    let usual = Settings::default;
+    for settings in [Settings { fences: FencePolicy::Own, ..usual() }, Settings { leave_behind: false, ..usual() }] {
+        let mut cluster = start_on(mix_with(settings))?;
+        let id = cluster.submit(members(LOW)[0], booking(&cluster, LOW))?;
+        assert!(finished(&mut cluster, id)?.waited_for.contains(&TOP));
+        assert_eq!(cluster.finish()?.coverage.count(Path::LateLane), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_chooser_turns_lanes_on_within_ten_seconds_and_then_leaves_them_alone() -> Script {
+    let mut cluster = start_with(mix_with(Settings::default()))?;
+    stock(&mut cluster)?;
+    let mut choices = Vec::new();
+    for second in 0..30 {
+        for site in PORTS {
+            cluster.submit(members(site)[1], vec![Op::put(place(&cluster, "berths", site), ROOMY)])?;
+        }
+        let sent = keep_booking(&mut cluster, millis(1000))?;
+        if second >= 10 {
+            choices.push(PORTS.map(|site| lanes(&cluster, site).late_tables));
+            for Sent { id, .. } in sent {
+                assert_eq!(finished(&mut cluster, id)?.waited_for, [], "in second {second}");
+            }
+        }
+    }
+    choices.dedup();
+    assert_eq!(choices, [PORTS.map(|_| vec![(table(&cluster, "slots"), true)])]);
+    cluster.finish().map(drop)
+}
+
+struct Sent {
+    id: u64,
+    site: SiteId,
+    at: Duration,
+}
+
+/// The scripts choose the lanes, so the chooser never takes a second look.
+fn mix() -> Mix {
+    let mut mix = mix_with(Settings::default());
+    mix.tuning.choice_interval = Duration::from_secs(3600);
+    mix
+}
+
+fn mix_with(settings: Settings) -> Mix {
+    let copies = |owner: &str, holders: &[&str]| (owner.into(), holders.iter().map(|it| it.to_string()).collect());
+    let mutual = BTreeMap::from([copies("TOP", &["MIDDLE", "LOW"]), copies("LOW", &["TOP"])]);
+    let spec = PlacementSpec {
+        sites: ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into(),
+        copies: [("berths".into(), mutual.clone()), ("slots".into(), mutual)].into(),
+        ..PlacementSpec::default()
+    };
+    Mix::quiet(Plan { placement: Placement::new(spec), settings, ..plan() })
+}
+
+fn start() -> Result<Simulation, Violation> {
+    start_on(mix())
+}
+
+/// A cluster whose `slots` have moved to the late lane, if its settings allow one, and whose lead has settled.
+fn start_on(mix: Mix) -> Result<Simulation, Violation> {
+    let mut cluster = start_with(mix)?;
+    stock(&mut cluster)?;
+    choose(&mut cluster, true);
+    for _ in 0..6 {
+        for site in PORTS {
+            cluster.submit(members(site)[0], booking(&cluster, site))?;
+        }
+        cluster.run_for(millis(1000))?;
+    }
+    Ok(cluster)
+}
+
+fn stock(cluster: &mut Simulation) -> Script {
+    for site in PORTS {
+        let (slots, berths) = (place(cluster, "slots", site), place(cluster, "berths", site));
+        let rows = [SCARCE, ROOMY, 2].into_iter().flat_map(|key| [Op::put(slots, key), Op::put(berths, key)]);
+        let room = [add(cluster, site, SCARCE, 1), add(cluster, site, ROOMY, 5)];
+        let id = cluster.submit(members(site)[0], rows.chain(room).collect())?;
+        finished(cluster, id)?;
+    }
+    cluster.run_for(millis(500))
+}
+
+fn choose(cluster: &mut Simulation, is_on: bool) {
+    let late = [(table(cluster, "slots"), Some(counter_up_to(1))), (table(cluster, "notes"), None)];
+    cluster.choose_lanes(TOP, late.into_iter().filter(|_| is_on).collect());
+}
+
+fn partner_of(site: SiteId) -> SiteId {
+    if site == TOP { LOW } else { TOP }
+}
+
+fn place(cluster: &Simulation, table: &str, site: SiteId) -> Place {
+    cluster.place(table, cluster.placement().site_name(site))
+}
+
+fn table(cluster: &Simulation, name: &str) -> TableId {
+    let Place::Fixed(fragment) = place(cluster, name, TOP) else { unreachable!("it always exists") };
+    fragment.table
+}
+
+fn add(cluster: &Simulation, site: SiteId, key: u8, amount: i8) -> Op {
+    Op::Add { place: place(cluster, "slots", site), key, amount }
+}
+
+fn has_room(cluster: &Simulation, site: SiteId, key: u8) -> Op {
+    Op::Summarize { place: place(cluster, "slots", site), key: Some(key), summary: counter_up_to(1) }
+}
+
+/// What the first step of a transaction, which must be a [`has_room`], found.
+fn found_room(finished: &Finished) -> bool {
+    let Observation::Summarized { rows, .. } = &transcript_of(finished)[0] else { panic!("it began otherwise") };
+    rows[0].1[0] > tidemark_simulator::COUNTER_START
+}
+
+/// Asks whether the partner has room, reads its plan, and changes a row here without changing its summary.
+fn booking(cluster: &Simulation, site: SiteId) -> Vec<Op> {
+    let partner = partner_of(site);
+    vec![
+        has_room(cluster, partner, ROOMY),
+        Op::Get(place(cluster, "berths", partner), ROOMY),
+        add(cluster, site, ROOMY, 0),
+    ]
+}
+
+/// Sends a hundred bookings a second to each port.
+fn keep_booking(cluster: &mut Simulation, span: Duration) -> Result<Vec<Sent>, Violation> {
+    let mut sent = Vec::new();
+    for step in 0..span.as_millis() as usize / 10 {
+        for site in PORTS {
+            sent.push(Sent {
+                id: cluster.submit(members(site)[step % 3], booking(cluster, site))?,
+                site,
+                at: cluster.now(),
+            });
+        }
+        cluster.run_for(millis(10))?;
+    }
+    Ok(sent)
+}
+
+/// Sends a write to an early row, with any `more` steps, and runs until it has committed and its answer is waiting.
+fn commit_unanswered(cluster: &mut Simulation, node: NodeId, more: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
+    let (site, ops) = (node.site, [vec![Op::put(place(cluster, "berths", node.site), 2)], more].concat());
+    let before = lanes(cluster, site).early_commits;
+    let id = cluster.submit_with(node, ops, terms)?;
+    assert!(cluster.run_until(millis(2000), |cluster| lanes(cluster, site).early_commits > before)?);
+    cluster.run_for(millis(15))?;
+    assert_eq!(cluster.outcome(id), None, "it was answered before the present had reached it");
+    Ok(id)
+}
+
+#[track_caller]
+fn finished(cluster: &mut Simulation, id: u64) -> Result<Finished, Violation> {
+    match cluster.await_outcome(id)? {
+        Outcome::Finished(finished) => Ok(finished),
+        other => panic!("T{id} ended at {:?} with {other:?}", cluster.ended_at(id)),
+    }
+}
+
+fn took(cluster: &Simulation, id: u64, from: Duration) -> Duration {
+    cluster.ended_at(id).expect("it has ended").saturating_sub(from)
+}
+
+fn lanes(cluster: &Simulation, site: SiteId) -> LaneStatus {
+    cluster.leader(site).and_then(|leader| cluster.status(leader)).expect("the site has a leader").lanes
+}
+
+/// The `seq` and position of each change that `site` shows.
+fn feed(cluster: &mut Simulation, site: SiteId, place: Place) -> Vec<(u64, Position)> {
+    let read =
+        cluster.read(members(site)[0], vec![Op::Changes { place, after_seq: 0, limit: 1000 }], Freshness::default());
+    let [Observation::Fed { changes, .. }] = &read.expect("reads go on").transcript[..] else { panic!("no feed") };
+    changes.iter().map(|change| (change.seq, change.position)).collect()
+}
