@@ -48,6 +48,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The simulator](simulator.md)
 - [The model check and the fuzzers](model-check-and-fuzzing.md)
 - [Judging a real cluster from outside](verify.md)
+- [Checking the late lane](checking-the-late-lane.md)
 - [Replaying random SQL on PostgreSQL](replay.md)
 - [An independent review](independent-review.md)
 - [A stranger at the ports](attack-review.md)

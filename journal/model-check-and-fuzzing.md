@@ -37,7 +37,8 @@ Each of eleven planted mistakes gives a counterexample of 1 to 10 steps. Three o
 - the writer raises its own start when it gives the notice;
 - a grant that crosses the notice must not lower the start again, so both ends keep the maximum.
 
-Raft, ranges, relays, collection and reseeding are not in the model. The simulator has them.
+Raft, ranges, relays and collection are not in the model. The simulator has them. The late lane and reseeding have
+[a second model](checking-the-late-lane.md).
 
 ## The fuzzers
 

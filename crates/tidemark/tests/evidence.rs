@@ -41,6 +41,15 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_under_faults_with_two_lanes() {
+    let folder = Cluster::new("", "");
+    let record = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("verify-lanes.jsonl");
+    let said =
+        folder.run(&format!("verify --lanes on --counters 4 --clients 1 --seconds 35 --record {}", record.display()));
+    assert!(said.contains("two lanes were in force") && said.ends_with("no anomaly\n"), "{said}");
+}
+
+#[test]
 fn bench_books_slots_through_a_failover_and_notices_a_double_sale() {
     let cluster = Cluster::new(SMALL_FREIGHT, "");
     cluster.run(&support::up().replace("--schema schema.sql", ""));

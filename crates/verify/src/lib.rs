@@ -3,6 +3,7 @@
 //! It knows the store only as its users do: by the PostgreSQL protocol, the command line and the published promises.
 //! `run` makes a `record`, `judge` holds it to each promise, and `summary` and `timeline` show the result.
 
+mod counters;
 mod fault_log;
 mod judge;
 mod record;
@@ -57,6 +58,12 @@ pub struct Options {
     /// on indexes
     #[arg(long, default_value_t = 4)]
     pub clients: usize,
+    /// More clients at each node, with counters and predicates, so that the store can give tables summaries
+    #[arg(long, value_name = "CLIENTS", default_value_t = 0)]
+    pub counters: usize,
+    /// The default cluster's setting `lanes`
+    #[arg(long, value_parser = ["auto", "on", "off"], conflicts_with_all = ["cluster", "dir"])]
+    pub lanes: Option<String>,
     /// Have writers read the copies that come up a backedge for only 3 s in every 45, so that fences open and close
     #[arg(long)]
     pub open_fences: bool,
@@ -74,6 +81,7 @@ pub fn run(options: Options) -> Result<()> {
         seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         seconds: options.seconds,
         clients: options.clients,
+        bookers: options.counters,
         pause: Duration::from_millis(options.pause),
         is_beside: options.beside,
         opens_fences: options.open_fences,
@@ -92,7 +100,7 @@ pub fn run(options: Options) -> Result<()> {
     }
     let text = match &options.cluster {
         Some(file) => std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
-        None => DEFAULT_CLUSTER.to_owned(),
+        None => format!("{DEFAULT_CLUSTER}\n[settings]\nlanes = {:?}\n", options.lanes.as_deref().unwrap_or("auto")),
     };
     runtime.block_on(on_new_cluster(&text, &settings, &path))
 }

@@ -12,6 +12,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
+use crate::counters::{CounterAttempt, CounterFeed, LaneSample};
 use crate::tags::{TagAttempt, TagFeed};
 
 /// Microseconds since the run began, on the one clock that all its clients share.
@@ -42,6 +43,9 @@ pub struct Record {
     pub table_probes: Vec<TableProbe>,
     pub tag_attempts: Vec<TagAttempt>,
     pub tag_feeds: Vec<TagFeed>,
+    pub counter_attempts: Vec<CounterAttempt>,
+    pub counter_feeds: Vec<CounterFeed>,
+    pub lane_samples: Vec<LaneSample>,
     pub phases: Vec<Phase>,
     pub recoveries: Vec<Recovery>,
     /// When the recording process itself did not run, as when the whole machine is suspended.
@@ -62,6 +66,9 @@ pub enum Event {
     TableProbe(TableProbe),
     TagAttempt(TagAttempt),
     TagFeed(TagFeed),
+    CounterAttempt(CounterAttempt),
+    CounterFeed(CounterFeed),
+    LaneSample(LaneSample),
     Phase(Phase),
     Recovery(Recovery),
     Blackout(Range<Time>),
@@ -81,6 +88,9 @@ pub struct Layout {
     /// The fragments of the table of tags.
     #[serde(default)]
     pub tags: Vec<Fragment>,
+    /// Those of the two tables of counters, if the run has them.
+    #[serde(default)]
+    pub counters: Vec<Fragment>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -291,6 +301,9 @@ impl Record {
                 Event::TableProbe(probe) => record.table_probes.push(probe),
                 Event::TagAttempt(attempt) => record.tag_attempts.push(attempt),
                 Event::TagFeed(feed) => record.tag_feeds.push(feed),
+                Event::CounterAttempt(attempt) => record.counter_attempts.push(attempt),
+                Event::CounterFeed(feed) => record.counter_feeds.push(feed),
+                Event::LaneSample(sample) => record.lane_samples.push(sample),
                 Event::Phase(phase) => record.phases.push(phase),
                 Event::Recovery(recovery) => record.recoveries.push(recovery),
                 Event::Blackout(blackout) => record.blackouts.push(blackout),

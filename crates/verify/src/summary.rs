@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::counters::Lanes;
 use crate::judge::{Promise, Verdict};
 use crate::record::{Outcome, Record, SECOND};
 
@@ -25,6 +26,7 @@ impl fmt::Display for Summary<'_> {
         }
         let outcomes: Vec<_> = outcomes.iter().map(|(name, count)| format!("{count} {name}")).collect();
         writeln!(out, "\nseed {}, {} attempts: {}", record.layout.seed, record.attempts.len(), outcomes.join(", "))?;
+        write_lanes(out, record)?;
         for blackout in &record.blackouts {
             writeln!(
                 out,
@@ -58,4 +60,36 @@ impl fmt::Display for Summary<'_> {
         }
         Ok(())
     }
+}
+
+/// Says how far the run used two lanes. If it did not, a kept promise says nothing about them.
+fn write_lanes(out: &mut fmt::Formatter<'_>, record: &Record) -> fmt::Result {
+    if record.layout.counters.is_empty() {
+        return Ok(());
+    }
+    let committed = record.counter_attempts.iter().filter(|attempt| attempt.outcome.code().is_none()).count();
+    writeln!(out, "{} more on counters, of which {committed} committed", record.counter_attempts.len())?;
+    let samples = &record.lane_samples;
+    let with_lanes = samples.iter().filter(|sample| sample.lanes.has_late_lane).count();
+    if with_lanes == 0 {
+        return writeln!(out, "two lanes were NEVER in force, in {} looks at a leader", samples.len());
+    }
+    let (mut latest, mut switches, mut moves) = (BTreeMap::new(), 0, 0);
+    for sample in samples {
+        if let Some(before) = latest.insert(&sample.site, &sample.lanes) {
+            switches += usize::from(before.has_late_lane != sample.lanes.has_late_lane);
+            moves += usize::from(before.late_tables != sample.lanes.late_tables);
+        }
+    }
+    writeln!(
+        out,
+        "two lanes were in force in {with_lanes} of {} looks at a leader; a site switched {switches} times, and changed its late \
+         tables {moves} times",
+        samples.len()
+    )?;
+    let by_leader: BTreeMap<_, _> = samples.iter().map(|sample| ((&sample.site, sample.term), &sample.lanes)).collect();
+    let sum = |count: fn(&Lanes) -> u64| by_leader.values().map(|lanes| count(lanes)).sum::<u64>();
+    let (local, early) = (sum(|it| it.local_commits), sum(|it| it.early_commits));
+    let (fenced, turns) = (sum(|it| it.fenced_commits), sum(|it| it.turns_taken));
+    writeln!(out, "commits: {local} local, {early} in the early lane, {fenced} behind a late fence, {turns} at a turn")
 }

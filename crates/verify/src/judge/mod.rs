@@ -3,6 +3,7 @@
 //! Serializability is checked twice. `cycles` trusts nothing but the lists that clients saw. `replay` takes the
 //! store's word for the order, and in return checks every answer exactly: ranges, deletes and absent rows too.
 
+mod counters;
 mod cycles;
 mod feed;
 mod history;
@@ -40,6 +41,7 @@ pub enum Promise {
     Schema,
     Indexes,
     Unique,
+    Counters,
     Cancel,
     Progress,
 }
@@ -71,13 +73,14 @@ pub fn judge(record: &Record) -> Verdict {
     refusals::check(&history, &mut verdict);
     schema::check(&history, &mut verdict);
     tags::check(&history, &mut verdict);
+    counters::check(&history, &mut verdict);
     progress::check(&history, &mut verdict);
     verdict.anomalies.sort_by_key(|anomaly| anomaly.time);
     verdict
 }
 
 impl Promise {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Durable,
         Self::NoEffect,
         Self::AtMostOnce,
@@ -92,6 +95,7 @@ impl Promise {
         Self::Schema,
         Self::Indexes,
         Self::Unique,
+        Self::Counters,
         Self::Cancel,
         Self::Progress,
     ];
@@ -112,6 +116,7 @@ impl Promise {
             Self::Schema => "a schema change is in force everywhere or nowhere",
             Self::Indexes => "indexes, joins and added columns give the answers of their position",
             Self::Unique => "no two of an owner's rows ever share a UNIQUE value",
+            Self::Counters => "counters and predicates give the answers of their position, in either lane",
             Self::Cancel => "a cancel request ends its statement promptly, and no other",
             Self::Progress => "what a fault does not touch goes on, and all recovers afterwards",
         }

@@ -3,7 +3,7 @@
 use tidemark_harness::is_passing_refusal;
 
 use super::history::{ALREADY_COMMITTED, History};
-use super::{Promise, Verdict, reach};
+use super::{Promise, Verdict, counters, reach};
 use crate::record::{Attempt, MILLISECOND, NodeIndex, Outcome, Phase, Purpose, SECOND, SiteIndex, Time};
 
 /// How long after a cut writes may still commit.
@@ -44,6 +44,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 check_cut(history, &write, &needed, || history.describe(attempt), verdict);
             }
         }
+    }
+    for attempt in history.record.counter_attempts.iter().filter(|it| !it.repeat && it.added_to().next().is_some()) {
+        let site = history.site_of(attempt.node);
+        let peers = attempt.added_to().filter_map(|fragment| history.layout.counters[fragment].eager_peers.get(&site));
+        let needed: Vec<_> = peers.flatten().copied().chain([site]).collect();
+        let write = Write { node: attempt.node, start: attempt.start, end: attempt.end, outcome: &attempt.outcome };
+        check_cut(history, &write, &needed, || counters::describe(history, attempt), verdict);
     }
     let every_site: Vec<_> = (0..history.layout.sites.len()).collect();
     for change in &history.record.schema_changes {

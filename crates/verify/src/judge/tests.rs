@@ -27,6 +27,7 @@ fn sound() -> Record {
         nodes: vec![Node { name: "A-1".into(), site: A }, Node { name: "B-1".into(), site: B }],
         fragments: vec![fragment("A", A, vec![]), fragment("B", B, vec![A])],
         tags: vec![],
+        counters: vec![],
     };
     let delete = (Step { fragment: A, action: Action::Delete { key: 4 } }, vec![]);
     let swap =

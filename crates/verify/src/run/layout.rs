@@ -9,7 +9,7 @@ use tidemark_harness::{Endpoints, Topology};
 
 use super::Settings;
 use crate::record::{Fragment, Layout, Node, SiteIndex};
-use crate::tags;
+use crate::{counters, tags};
 
 /// No cluster file gives copies of this table, so a site's writes to its own rows need no other site.
 pub const PRIVATE_TABLE: &str = "verify_private";
@@ -26,8 +26,11 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
     let copied = topology.copies.iter().map(|copies| (copies.table.as_str(), &copies.owner));
     let owners = topology.sites.iter().chain(topology.groups.iter().map(|(group, _)| group));
     let tags = owners.clone().map(|owner| fragment(topology, plan, tags::TABLE, owner)).collect::<Result<_>>()?;
-    let lists =
-        copied.filter(|(table, _)| *table != tags::TABLE && (!settings.is_beside || table.starts_with(OWN_PREFIX)));
+    let counters = [counters::STOCK, counters::PLANS].into_iter().filter(|_| settings.bookers > 0);
+    let counters = counters.flat_map(|table| owners.clone().map(move |owner| fragment(topology, plan, table, owner)));
+    let counters = counters.collect::<Result<_>>()?;
+    let is_list = |table| ![tags::TABLE, counters::STOCK, counters::PLANS].contains(&table);
+    let lists = copied.filter(|(table, _)| is_list(*table) && (!settings.is_beside || table.starts_with(OWN_PREFIX)));
     let names: BTreeSet<_> = lists.chain(owners.map(|owner| (PRIVATE_TABLE, owner))).collect();
     let fragments = names.into_iter().map(|(table, owner)| fragment(topology, plan, table, owner));
     Ok(Layout {
@@ -37,6 +40,7 @@ pub fn layout(settings: &Settings, topology: &Topology, endpoints: &Endpoints, p
         nodes,
         fragments: fragments.collect::<Result<_>>()?,
         tags,
+        counters,
     })
 }
 

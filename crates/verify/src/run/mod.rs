@@ -2,6 +2,7 @@
 //!
 //! Nothing here judges. The seed fixes the faults and each client's choices, but not how they interleave.
 
+mod booker;
 mod clients;
 mod episodes;
 mod layout;
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use tidemark_harness::{Control, Target, Topology, interrupted, is_passing_refusal};
 use tokio::task::JoinSet;
 
+use self::booker::Booker;
 use self::clients::{Client, Role};
 pub use self::episodes::Episode;
 use self::nemesis::Nemesis;
@@ -42,6 +44,8 @@ pub struct Settings {
     pub seconds: u64,
     /// At each node, beside its reader, local writer and feed follower.
     pub clients: usize,
+    /// At each node, on the counters.
+    pub bookers: usize,
     pub pause: Duration,
     /// Whether the cluster has other work, and somebody else makes the faults.
     pub is_beside: bool,
@@ -76,6 +80,9 @@ pub async fn record(control: &Control, settings: &Settings, path: &Path) -> Resu
     watch.spawn(note_blackouts(run.clone()));
     if !settings.is_beside {
         watch.spawn(note_disk_stalls(run.clone(), tempfile::tempfile_in(&control.dir)?.into()));
+    }
+    if settings.bookers > 0 {
+        watch.spawn(booker::note_lanes(run.clone(), Control { dir: control.dir.clone() }));
     }
     let recorded = tokio::select! {
         biased;
@@ -119,6 +126,9 @@ async fn exercise(run: &Arc<Run>, nemesis: &mut Nemesis, settings: &Settings, ra
     for node in 0..run.layout.nodes.len() {
         clients
             .spawn(Client::new(run, node, ChaCha8Rng::from_rng(&mut random)).work(Role::Canceller, settings.pause * 4));
+    }
+    for node in (0..run.layout.nodes.len()).flat_map(|node| vec![node; settings.bookers]) {
+        clients.spawn(Booker::new(run, node, ChaCha8Rng::from_rng(&mut random)).work(settings.pause));
     }
     let faults = async {
         let recovered = if settings.is_beside {
@@ -198,7 +208,9 @@ impl Run {
 
     async fn create_tables(&self) -> Result<()> {
         let tables: BTreeSet<_> = self.layout.fragments.iter().map(|fragment| fragment.table.as_str()).collect();
-        let statements: Vec<_> = tables.into_iter().map(sql::create_table).chain([tagger::create_table()]).collect();
+        let counters = booker::create_tables().into_iter().filter(|_| !self.layout.counters.is_empty());
+        let statements: Vec<_> =
+            tables.into_iter().map(sql::create_table).chain([tagger::create_table()]).chain(counters).collect();
         let (mut connection, deadline) =
             (self.targets[0].connect_to(0).await?, Instant::now() + Duration::from_secs(30));
         loop {

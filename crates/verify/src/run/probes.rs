@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use super::clients::read_feed;
 use super::requests::Requests;
 use super::session::{Failed, Session};
-use super::{Run, tagger};
+use super::{Run, booker, tagger};
 use crate::record::{
     Action, Change, Event, FeedRead, FragmentIndex, NodeIndex, Outcome, Purpose, Recovery, Request, Step, Style,
     TableProbe,
@@ -35,11 +35,13 @@ pub enum Probe {
     Tables(usize),
     /// Its tags by then, through the indexes, and the feeds of those that it is the first to write.
     Tags,
+    /// The feeds of its counters by then.
+    Counters,
 }
 
 /// All that is asked at the very end.
 pub fn final_probes() -> Vec<Probe> {
-    (0..TABLE_LANES).map(Probe::Tables).chain([Probe::Holdings, Probe::Tags]).collect()
+    (0..TABLE_LANES).map(Probe::Tables).chain([Probe::Holdings, Probe::Tags, Probe::Counters]).collect()
 }
 
 /// Probes every node until it passes, records how long that took, and returns whether all did.
@@ -81,6 +83,10 @@ impl Prober {
                 (Ok(()), Probe::Holdings) => self.holdings().await?,
                 (Ok(()), Probe::Tags) => match self.set_after().await {
                     Ok(()) => tagger::read_everything(&self.run, &mut self.session).await?,
+                    failed => failed,
+                },
+                (Ok(()), Probe::Counters) => match self.set_after().await {
+                    Ok(()) => booker::read_feeds(&self.run, &mut self.session).await?,
                     failed => failed,
                 },
                 (Ok(()), Probe::Tables(lane)) => self.tables(lane).await?,

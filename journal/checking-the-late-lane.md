@@ -1,0 +1,55 @@
+# Checking the late lane
+
+The late lane gave each site a second clock and three marks, and let a row move between the lanes. Random simulator seeds
+covered it from the start. But seeds sample, the model check knew only one lane, and `verify` could not make a summary at all,
+since each of its reads needs a whole row. These checks were written from the design and the code, after both.
+
+## The model
+
+`crates/model/src/lanes/` follows `rules.rs`, `site/notices.rs` and `site/frontier.rs` by hand, with no policy.
+
+**The first try was too large.** Like the one-lane model, it kept every notice in a stream until it was delivered, each with the
+marks before it. With three marks and nine kinds of notice, six of the searches were still running after 85 s. Three observations
+shrank them without losing a counterexample, by the arguments in `lanes/mod.rs`: a row needs no values, a write can be the last
+step, and only grants need take time. All of it now takes about 3 s.
+
+| scenario | ticks | terms set, fences | also | states |
+| --- | --- | --- | --- | --- |
+| a lazy holder | 4 | 3, 2 | a postponement; no summary, a narrow one or a wide one | 171,924 |
+| a holder on a backedge | 4 | 2, 1 | | 202,890 |
+| one holder of each kind | 4 | 1, 1 | a postponement | 44,350 |
+| a group of two | 3 | 2, 1 | each member has its own lanes | 197,717 |
+| a new leader | 3 | 1, 2 | a failover | 41,884 |
+| a reseed | 3 | 2, 1 | notices or grants are lost | 530,430 |
+
+In all of them, lanes split and join as often as the ticks allow. None has a counterexample, and each of 24 planted mistakes has one.
+
+**It found one gap.** The core asserted that an announced fence starts above the summary mark. That is not enough:
+
+1. A row moves to the late lane from tick 2, while the summary mark is still 0. Its holder reads it through tick 1.
+2. The writer announces a fence from tick 1, which is above the mark.
+3. The row moves back to the early lane. The fence stays, and the write rule allows a late write behind it at tick 1.
+
+The scheduler never asks for such a fence, because it also starts fences no earlier than the row's stay. But that was policy, and
+safety must not rest on policy. The assertion in `take_own_notice` now demands it, and `FenceBeforeStay` keeps the counterexample.
+
+**Two planted mistakes went unnoticed at first.** Joining the lanes while a row is still late is in fact safe, since all three marks
+then move together. It was dropped. A reseed that keeps the holder's old terms is harmless on a backedge, where the writer waits
+for a grant that never comes. It needs a lazy holder, so that scenario got one.
+
+The design's own model planted two more that are no matter of the rules: an answer given before the present, and a connection that goes
+back. The simulator's checkers and `verify` judge those. Ranges, large updates, the gap that a reseed leaves, and entries that a
+failover loses while there are two lanes are also left to the simulator.
+
+## Scripts
+
+`crates/simulator/tests/promises/lanes.rs` has sixteen, for the cases that the design had only reasoned about. None found a fault.
+Each also asserts that its case arose. For example, the feed's script checks that a late write really entered the stream behind an early
+write above it. The reseed's runs twice, and must fail when the end of a reseed drops the announced fences.
+
+## `verify`
+
+The counters have tables and clients of their own, and are off unless asked for, so the lists are tested as before. The judge knows
+nothing of summaries. It runs every transaction again on whole rows, so a predicate that was answered from a stale summary differs.
+Eleven anomalies planted in a small record are each found. The store picks its own lanes, so the run also records `status`, and says
+whether there were any.
