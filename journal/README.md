@@ -5,12 +5,18 @@ One file for each key decision: the problem, the options with their numbers, wha
 **The protocol**
 
 - [The shape of the core](core-structure.md)
+- [The rules as pure functions, and the scheduler in parts](rules-and-scheduler.md)
 - [The baseline, and why it convoys](baseline.md)
 - [Choosing the order of sites](site-order.md)
 - [Hot rows: standing fences, tides, and a period that sets itself](tides.md)
 - [A booking's second run, taken off the critical path](second-runs.md)
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
 - [One group row, written from four ports](hot-group-rows.md)
+- [Two lanes make bookings local](lanes.md)
+- [Exact reads take turns](turns.md)
+- [How far ahead the early lane runs](lead.md)
+- [Learning the lanes from the traffic](choosing-lanes.md)
+- [Bookings that use a replaced berth plan](stale-plans.md)
 
 **A node**
 
@@ -43,6 +49,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Ten minutes without a port, and a power cut](long-outages.md)
 - [A reseed must end, and must not crash its writer](reseeding.md)
 - [When most of a site's disks are bad](restart-rule.md)
+- [A site that wakes must not trust its copies](woken-site.md)
 - [A leader that has lost its links](leaders-links.md)
 - [A clock that is wrong by years](wrong-clocks.md)
 - [The simulator](simulator.md)
