@@ -9,7 +9,8 @@
 //! The holder merges versions by position, so their order does not matter, it loses nothing newer from another writer,
 //! and the scan needs no snapshot. The last chunk says how far the stream has been covered, and the stream goes on from
 //! there. Because the reseed reads the stream as it grows, the stream need not be kept for as long as the scan takes.
-//! So a reseed ends however long that is, provided that the link is faster than the site writes.
+//! So a reseed ends however long that is, provided that the link is faster than the site writes. The scan fills the window
+//! again and again, so the stream is read even then, within an allowance of its own.
 //!
 //! A large update may be on its way at the base. If it has committed, the scan waits until it is installed. If not, its
 //! pieces so far are sent first, and the stream brings the rest.
@@ -53,6 +54,8 @@ struct Pass {
     scan: Scan,
     /// The stream has been read up to here.
     followed: StreamNumber,
+    /// How much of it has been read since the window last had room.
+    overflow_bytes: usize,
     /// For the next chunk.
     gathered: Gathered,
     window: Window,
@@ -107,6 +110,9 @@ impl Reseed {
         let Some(leader) = leader.filter(|_| around.replica.stored >= self.barrier) else { return Ok(false) };
         let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
         if pass.has_room(context.tuning.in_flight_bytes_max) {
+            pass.overflow_bytes = 0;
+        }
+        if pass.end.is_none() && pass.overflow_bytes < context.tuning.in_flight_bytes_max {
             pass.gather(context, around, self.holder, recent)?;
         }
         let chunks = pass.window.take_due(around.now, &context.tuning);
@@ -124,6 +130,7 @@ impl Pass {
             uninstalled: uninstalled.filter(|position| position.site == context.site).collect(),
             scan: Scan::new(holder, since),
             followed: state.outbox.last,
+            overflow_bytes: 0,
             gathered: Gathered::default(),
             window: Window::default(),
             end: None,
@@ -167,6 +174,9 @@ impl Pass {
         self.followed = self.followed.max(state.outbox.trimmed);
         for record in recent.read(store, self.followed, state.outbox.last, 2 * chunk_bytes)?.iter() {
             self.followed = record.number;
+            if !self.has_room(context.tuning.in_flight_bytes_max) {
+                self.overflow_bytes += record.bytes();
+            }
             #[cfg(debug_assertions)]
             if crate::Mistake::ReseedSkipsStream.is_planted() {
                 continue;

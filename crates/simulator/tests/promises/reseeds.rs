@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tidemark_core::Outcome;
-use tidemark_simulator::{Op, Path, Simulation};
+use tidemark_simulator::{Mix, Op, Path, Simulation};
 
 use crate::cluster::{LOW, Script, TOP, Words, everyone_but, members, millis, mix, start_with};
 
@@ -13,6 +13,19 @@ fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> 
     let mut mix = mix();
     // The reseed takes several seconds, and the stream keeps about a second of the writes.
     (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    reseed_while_writing(mix)
+}
+
+#[test]
+fn a_reseed_ends_although_the_stream_is_trimmed_while_its_window_is_full() -> Script {
+    let mut mix = mix();
+    // One step of the scan fills the window, and the stream keeps less than a round trip of the writes.
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (300, 2000, 4000);
+    mix.tuning.window = millis(600);
+    reseed_while_writing(mix)
+}
+
+fn reseed_while_writing(mix: Mix) -> Script {
     let mut cluster = start_with(mix)?;
     let (berths, writer, holder) = (cluster.place("berths", "TOP"), members(TOP)[0], members(LOW)[0]);
     cluster.separate(members(LOW), everyone_but(LOW))?;
