@@ -277,7 +277,7 @@ impl Leader {
         self.tidy(now);
 
         let entry = self.ahead.seal(now, &self.context.tuning);
-        let has_work = self.scheduler.has_work() && !around.is_congested;
+        let has_work = self.scheduler.has_work() && !around.is_congested && !self.recognition.is_waiting();
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
         let early_at =
             self.clocks.early.wake_at(now, self.clocks.early_time(around.time), &self.clocks.tides.timetable);

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Moment, SiteId, Tick};
+use tidemark_base::{Lane, Moment, SiteId, Tick};
 use tidemark_wire::message::Acquaintance;
 
 use crate::DiskError;
@@ -32,7 +32,9 @@ pub(super) struct Recognition {
 
 impl Recognition {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
-        let is_new = frontier.present().tick == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
+        // The late clock may stay at zero for a while after an earlier leader was recognized and moved the early one.
+        let is_new =
+            frontier.clock(Lane::Early) == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
         #[cfg(debug_assertions)]
         let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
         let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();

@@ -63,6 +63,26 @@ fn a_sell_out_is_never_missed_and_never_seen_too_soon() -> Script {
 }
 
 #[test]
+fn a_new_site_whose_late_clock_has_yet_to_move_does_not_ask_to_be_recognized_again() -> Script {
+    let mut cluster = Simulation::new(Mix::quiet(plan()), 0)?;
+    // TOP never hears from LOW, so it sends no marks. It does tell MIDDLE that it knows of no earlier data.
+    cluster.inject(Fault::Cut(members(LOW), members(TOP)))?;
+    assert!(cluster.run_until(millis(1000), |it| it.leader(MIDDLE).is_some())?);
+    cluster.run_for(millis(20))?;
+    let Place::Fixed(Fragment { table, .. }) = cluster.place("berths", "TOP") else { unreachable!() };
+    cluster.choose_lanes(MIDDLE, [(table, None)].into());
+    let leader = cluster.roles(MIDDLE)[0];
+    assert!(cluster.run_until(millis(2000), |it| it.status(leader).is_some_and(|it| it.lanes.has_late_lane))?);
+    cluster.run_for(millis(10))?;
+    assert!(cluster.status(leader).is_some_and(|status| !status.serving), "the late clock is still at zero");
+    cluster.inject(Fault::Kill(leader))?;
+    cluster.separate(members(TOP), everyone_but(TOP))?;
+    cluster.run_for(millis(3000))?;
+    cluster.commit(cluster.roles(MIDDLE)[0], cluster.place("notes", "MIDDLE"), 0)?;
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn an_exact_read_takes_a_turn_and_other_bookings_stay_local() -> Script {
     for site in PORTS {
         let mut cluster = start()?;
