@@ -39,6 +39,11 @@ impl Consensus {
         self.leader_base.filter(|base| base.index.0 > self.raft.raft.raft_log.committed)
     }
 
+    /// For how long this node has known of a committed entry that its log lacks.
+    pub fn trails_by(&self, now: Moment) -> Duration {
+        self.trail.length(now, LogIndex(self.raft.raft.raft_log.committed))
+    }
+
     /// The id of this node's group, once it knows that.
     pub fn log_id(&self) -> Option<LogId> {
         self.recovery.state().log_id

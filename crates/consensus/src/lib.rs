@@ -23,7 +23,7 @@
 //! | `wire`, `receive` | The messages, and which of them may reach Raft. |
 //! | `elections` | When to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
-//! | `catching_up` | Members that are too far behind for the log. |
+//! | `catching_up`, `trail` | Members that are too far behind for the log; how far behind a follower is. |
 
 mod catching_up;
 mod census;
@@ -38,6 +38,7 @@ mod ready;
 mod receive;
 mod recovery;
 mod restart;
+mod trail;
 mod wire;
 
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub use self::mistake::Mistake;
 use self::ready::Syncs;
 use self::recovery::Recovery;
 use self::restart::Stop;
+use self::trail::Trail;
 use self::wire::Message;
 
 #[derive(Clone, Debug)]
@@ -124,6 +126,7 @@ pub struct Consensus {
     campaign_at: Option<Moment>,
     /// Where the leader's log started, when it last said that this node was behind that.
     leader_base: Option<EntryId>,
+    trail: Trail,
     /// It is about to stop, so it hands over and does not stand for election.
     is_leaving: bool,
     /// The caller keeps these two current.
@@ -173,6 +176,7 @@ impl Consensus {
             tick_at: now,
             campaign_at: None,
             leader_base: None,
+            trail: Trail::default(),
             is_leaving: false,
             is_disk_full: false,
             store: StoreCondition::default(),

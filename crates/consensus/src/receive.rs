@@ -27,7 +27,10 @@ impl Consensus {
             Message::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Message::Raft(message) => self.handle_raft(member, message),
-            Message::Committed(entry) if self.recovery.has_joined() => self.learn_committed(entry),
+            Message::Committed(entry) if self.recovery.has_joined() => {
+                self.learn_committed(entry);
+                self.trail.note(now, entry.index, LogIndex(self.raft.raft.raft_log.committed), self.config.heartbeat);
+            }
             Message::Committed(_) => {}
             Message::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }

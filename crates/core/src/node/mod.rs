@@ -257,7 +257,10 @@ impl Node {
     fn reach(&self, now: Moment) -> Reach {
         let can_run = |member| self.consensus.store_of(member).is_some_and(|store| store.is_usable);
         // A node that needs a snapshot would never see the outcome of a request, which is in the log that it skips.
-        let can_follow = self.is_serving() && self.consensus.store.is_usable;
+        // One that is far behind the leader's log would see it long after the client's deadline.
+        let can_follow = self.is_serving()
+            && self.consensus.store.is_usable
+            && self.consensus.trails_by(now) < self.context.tuning.wait_max * 3 / 4;
         let has_leader = self.consensus.reachable_leader(now).is_some_and(can_run)
             && can_follow
             && !self.consensus.awaits_snapshot(now);
