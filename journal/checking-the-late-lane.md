@@ -43,9 +43,15 @@ failover loses while there are two lanes are also left to the simulator.
 
 ## Scripts
 
-`crates/simulator/tests/promises/lanes.rs` has sixteen, for the cases that the design had only reasoned about. None found a fault.
+`crates/simulator/tests/promises/lanes.rs` has 21, for the cases that the design had only reasoned about. None found a wrong answer.
 Each also asserts that its case arose. For example, the feed's script checks that a late write really entered the stream behind an early
-write above it. The reseed's runs twice, and must fail when the end of a reseed drops the announced fences.
+write above it. The reseed's runs twice, and must fail when the end of a reseed drops the announced fences. Three more
+mistakes were made by hand, and each failed its script: request ids looked up at the run's position, no pin for the summary mark, and
+DDL answered by the holders' early clocks.
+
+**One found a limit.** The design says that bookings stay local beside a slow port. With an eager peer 150 ms slower they do. At 300 ms
+slower, on a link of 150 ms, one took 108 ms. A late write needs proof that its eager peers answered within the last 450 ms, and
+that round trip is itself 450 ms. The promise to refuse a write 500 ms after a cut leaves no way around it, so the script asserts both cases.
 
 ## `verify`
 
@@ -53,3 +59,14 @@ The counters have tables and clients of their own, and are off unless asked for,
 nothing of summaries. It runs every transaction again on whole rows, so a predicate that was answered from a stale summary differs.
 Eleven anomalies planted in a small record are each found. The store picks its own lanes, so the run also records `status`, and says
 whether there were any.
+
+**It can fail on a real cluster.** A build in which sell-outs took no fence gave 687 anomalies in 20 s. All were on the counters:
+the lists and the tags, which were all that `verify` had before, kept every promise.
+
+These runs found nothing. They used the default cluster of four sites, on a busy machine, at 5985df3 or just before.
+
+| run | transactions | lanes |
+| --- | --- | --- |
+| `verify --lanes on --counters 4 --clients 1`, 100 s of faults | 90,436 attempts | 2,467 early commits, 3,129 behind a late fence, 9,179 at a turn |
+| `verify --lanes auto --counters 8 --clients 0`, 170 s of faults | 325,160 attempts | on in 100 of 322 looks; 32 switches over the four sites |
+| `replay --mix bookings --set 'settings.lanes="on"'`, 60 s of faults | 34,375 compared with PostgreSQL | at every site; 3,754 of 7,890 lone bookings local |

@@ -62,6 +62,11 @@ impl Simulation {
         self.perform(node, Task::Read(reader))
     }
 
+    /// The read or the block that was answered last. There must have been one.
+    pub fn last_read(&self) -> &Read {
+        self.history.reads.last().expect("something has been read")
+    }
+
     pub(crate) fn advance_reader(&mut self, node: NodeId, mut reader: Box<Reader>) -> Result<(), Violation> {
         // A reader that is still open when `divergence.rs` changes a row would be told wrong, through no fault of the node's.
         if self.has_changed_rows && self.is_healed {

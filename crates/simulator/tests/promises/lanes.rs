@@ -11,7 +11,8 @@ use tidemark_base::{
 };
 use tidemark_core::{Finished, Freshness, LaneStatus, Mistake, Outcome, Refusal};
 use tidemark_simulator::{
-    Concern, Fault, Mix, Observation, Op, Path, Place, Simulation, Terms, Violation, counter_up_to, transcript_of,
+    Concern, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, Violation, counter_up_to,
+    transcript_of,
 };
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, everyone_but, members, millis, plan, start_with};
@@ -374,6 +375,86 @@ fn the_chooser_turns_lanes_on_within_ten_seconds_and_then_leaves_them_alone() ->
     }
     choices.dedup();
     assert_eq!(choices, [PORTS.map(|_| vec![(table(&cluster, "slots"), true)])]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn readers_stop_at_the_present_which_covers_all_that_is_acknowledged() -> Script {
+    let mut cluster = start()?;
+    let (node, berths) = (cluster.roles(TOP)[1], place(&cluster, "berths", TOP));
+    let id = commit_unanswered(&mut cluster, node, Vec::new(), Terms::default())?;
+    let before = cluster.scan(node, berths);
+    let after = Some(finished(&mut cluster, id)?.position);
+    let read = cluster.read(node, vec![Op::scan_all(berths)], Freshness { after, max_lag: None });
+    assert!(Some(before.position) < after && read.expect("it need not wait").transcript != before.transcript);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn no_booking_uses_a_plan_whose_replacement_was_acknowledged_before_it_began() -> Script {
+    let mut cluster = start()?;
+    for site in PORTS.repeat(10) {
+        keep_booking(&mut cluster, millis(70))?;
+        let berths = place(&cluster, "berths", site);
+        let replan = cluster.commit(members(site)[0], berths, ROOMY)?;
+        let id = cluster.submit(cluster.roles(partner_of(site))[0], booking(&cluster, partner_of(site)))?;
+        assert!(finished(&mut cluster, id)?.position > replan);
+    }
+    cluster.finish().map(drop)
+}
+
+/// A late write needs proof that its eager peer answered within the last 450 ms. Once a round trip and the gap between two
+/// pings take longer than that, it waits for the excess.
+#[test]
+fn beside_a_slow_port_bookings_go_on_and_the_held_clock_shows_as_lag() -> Script {
+    for (delay, wait_max) in [(millis(150), LOCAL), (millis(300), millis(150))] {
+        let mut cluster = start()?;
+        cluster.inject(Fault::SlowSite(TOP, delay))?;
+        let sent = keep_booking(&mut cluster, millis(3000))?;
+        let mut lag = Duration::ZERO;
+        for Sent { id, at, .. } in sent.into_iter().filter(|sent| sent.site == LOW) {
+            lag = finished(&mut cluster, id)?.lag;
+            assert!(took(&cluster, id, at) < wait_max, "{delay:?} slower, T{id} took {:?}", took(&cluster, id, at));
+        }
+        assert!(lag > delay / 2, "{delay:?} slower, the lag is {lag:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+/// Its COMMIT runs the same steps in one piece, as the other scripts do.
+#[test]
+fn an_open_block_stays_at_the_present_with_summaries_and_moves_back_for_an_exact_read() -> Script {
+    let mut cluster = start()?;
+    let (node, notes) = (members(LOW)[0], place(&cluster, "notes", LOW));
+    for exact in [None, Some(Op::Get(place(&cluster, "slots", TOP), ROOMY))] {
+        let present = cluster.scan(node, notes).position;
+        let answered = cluster.coverage().count(Path::SnapshotAnswered);
+        let statements = exact.clone().into_iter().chain(booking(&cluster, LOW)).map(|op| vec![op]).collect();
+        cluster.begin_snapshot(node, statements, Freshness::default(), true)?;
+        assert!(
+            cluster.run_until(millis(20_000), |cluster| cluster.coverage().count(Path::SnapshotAnswered) > answered)?
+        );
+        assert_eq!(cluster.last_read().position < present, exact.is_some());
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn failovers_do_not_push_the_time_forward_by_the_lead() -> Script {
+    let mut cluster = start()?;
+    for site in PORTS.repeat(2) {
+        assert!(lanes(&cluster, site).lead_ms > 100);
+        let leader = cluster.roles(site)[0];
+        cluster.inject(Fault::Kill(leader))?;
+        cluster.run_for(millis(1500))?;
+        cluster.inject(Fault::Start(leader, Return::Intact))?;
+        keep_booking(&mut cluster, millis(2000))?;
+    }
+    for node in cluster.nodes() {
+        let behind = cluster.status(node).expect("it runs").wall_clock_behind_ms;
+        assert!(behind < 10.0, "the sites' time is {behind} ms ahead of the wall clock of {node:?}");
+    }
     cluster.finish().map(drop)
 }
 
