@@ -5,7 +5,7 @@
 //! [`Access::spend`] in every loop.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{Fragment, Mode, OwnerId, Placement, Position, SiteId, Span, Summary, TableId};
 
@@ -130,23 +130,31 @@ pub struct Verdict {
 }
 
 /// Why a run cannot go on. Pass it up unchanged: whoever started the run knows what to do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Stop {
     /// This site holds no copy that this transaction may use.
-    NotHeld(Fragment),
+    #[n(0)]
+    NotHeld(#[n(0)] Fragment),
     /// A write to rows that this site does not own.
-    NotOwned(Fragment),
+    #[n(1)]
+    NotOwned(#[n(0)] Fragment),
     /// A write in a read-only transaction.
+    #[n(2)]
     ReadOnly,
     /// More rows or bytes than one transaction may write, or more memory than it may hold.
+    #[n(3)]
     TooLarge,
     /// The run has had its share of the thread, or has been cancelled.
+    #[n(4)]
     OutOfTime,
     /// The copy is not complete at this run's position.
+    #[n(5)]
     Incomplete,
     /// The disk failed.
-    Disk(String),
+    #[n(6)]
+    Disk(#[n(0)] String),
     /// Other large statements are using the memory pool. It may be tried again.
+    #[n(7)]
     OutOfMemory,
 }
 
@@ -186,10 +194,14 @@ pub enum Direction {
     Backward,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Operation {
+    #[n(0)]
     Insert,
+    #[n(1)]
     Update,
+    #[n(2)]
     Delete,
 }
 

@@ -4,15 +4,18 @@
 //! another**: the store relies on that to keep a row's versions together.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{LayoutId, OwnerId};
+use crate::{LayoutId, OwnerId, adapter};
 
 /// A table. The layout is part of the id, so that the protocol can place a row without knowing the schema.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct TableId {
+    #[n(0)]
     pub layout: LayoutId,
     /// Never reused, so a table that is dropped and made again starts empty.
+    #[n(1)]
     pub serial: u32,
 }
 
@@ -27,9 +30,11 @@ impl TableId {
 }
 
 /// One table's rows for one owner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Fragment {
+    #[n(0)]
     pub table: TableId,
+    #[n(1)]
     pub owner: OwnerId,
 }
 
@@ -77,9 +82,11 @@ impl Fragment {
 }
 
 /// The keys from `start` up to but not including `end`, all in the fragment of `start`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Span {
+    #[cbor(n(0), with = "adapter")]
     pub start: Bytes,
+    #[cbor(n(1), with = "adapter")]
     pub end: Bytes,
 }
 

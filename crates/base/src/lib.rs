@@ -4,6 +4,8 @@
 //! decides when and at which [`Position`] those calls may run.
 
 mod access;
+pub mod adapter;
+pub mod encoding;
 mod key;
 mod memory;
 mod names;

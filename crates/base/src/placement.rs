@@ -2,18 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Fragment, LayoutId, NodeId, OwnerId, SiteId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct PlacementSpec {
     /// Each site with its number of nodes, in the planner's order.
+    #[n(0)]
     pub sites: Vec<(String, u8)>,
+    #[n(1)]
     pub groups: BTreeMap<String, BTreeSet<String>>,
     /// Table, then owner, to the sites that hold a copy.
+    #[n(2)]
     pub copies: BTreeMap<String, BTreeMap<String, BTreeSet<String>>>,
+    #[n(3)]
     pub report_copies: BTreeMap<String, BTreeMap<String, BTreeSet<String>>>,
 }
 

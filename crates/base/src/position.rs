@@ -3,25 +3,31 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{SiteId, Tick};
 
 /// Where a transaction stands in the serial order. Writers count from 1 within a tick, so no two share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Position {
+    #[n(0)]
     pub tick: Tick,
+    #[n(1)]
     pub site: SiteId,
     /// Its top bit is set in the late lane.
+    #[n(2)]
     pub counter: u32,
 }
 
 /// One of a site's two clocks, and the transactions that run by it. A site that has only one has the early lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Lane {
     /// Runs ahead of the present, so that its writes have reached their holders by the time that they take effect.
+    #[n(0)]
     Early,
     /// Runs at the present.
+    #[n(1)]
     Late,
 }
 

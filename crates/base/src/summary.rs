@@ -4,24 +4,31 @@
 //! whether `free` is at least 1. Its summary has the one column `free`, clamped to the range from 0 to 1. A booking that
 //! takes `free` from 50 to 49 leaves that summary as it was, so such a reader need not wait to hear of the booking.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
+
+use crate::adapter;
 
 /// Says which columns of a row are kept, and how exactly. Whether the row exists, and its key, are always kept. A column
 /// that it does not name is dropped, and so is `_version`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Summary {
     /// By the column's number in the stored row, rising.
+    #[cbor(n(0), with = "adapter")]
     columns: SmallVec<[(u16, Detail); 2]>,
 }
 
 /// How much of one column a summary keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub enum Detail {
+    #[n(0)]
     Whole,
     /// An integer below `low` counts as `low`, and one above `high` as `high`. NULL stays NULL.
+    #[n(1)]
     Clamped {
+        #[n(0)]
         low: i64,
+        #[n(1)]
         high: i64,
     },
 }

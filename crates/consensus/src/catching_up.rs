@@ -3,27 +3,33 @@
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use raft::{INVALID_ID, StateRole};
-use serde::{Deserialize, Serialize};
 use tidemark_base::Moment;
 
 use crate::wire::{Message, RaftMessage};
 use crate::{Consensus, EntryId, LogId, LogIndex, Term, raft_id};
 
 /// What a member says of its store. From this the others tell who can lead, and whose snapshot would be of use.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub struct StoreCondition {
     /// False from when the store is found damaged until it has been rebuilt, and whenever it needs a snapshot.
+    #[n(0)]
     pub is_usable: bool,
     /// The last entry whose effects it holds.
+    #[n(1)]
     pub stored: LogIndex,
     /// The entry that a snapshot of it would reach. `None` while it must not be copied.
+    #[n(2)]
     pub offers: Option<LogIndex>,
     /// The committed entry that a snapshot for it must reach, if it needs one.
+    #[n(3)]
     pub needs: Option<EntryId>,
     /// Whether its log ends before the leader's begins, so that it can acknowledge nothing until it has that snapshot.
+    #[n(4)]
     pub is_behind_leader: bool,
     /// For how long it has been writing one batch that another member has finished.
+    #[n(5)]
     pub stalled_for: Duration,
 }
 

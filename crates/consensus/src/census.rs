@@ -17,19 +17,25 @@
 //!
 //! If most disks are emptied or rolled back and leave no trace, the group goes on from the best log that is left.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{EntryId, LogId, LostLog, RecoveryState, Term};
 
 /// What a member says of its disk.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct Report {
+    #[n(0)]
     pub is_voter: bool,
+    #[n(1)]
     pub term: Term,
+    #[n(2)]
     pub last: EntryId,
+    #[n(3)]
     pub state: RecoveryState,
+    #[n(4)]
     pub lost_log: Option<LostLog>,
     /// An operator has agreed to go on without missing entries, as long as no member is past this term.
+    #[n(5)]
     pub accepted_loss: Option<Term>,
 }
 

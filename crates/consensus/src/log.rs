@@ -1,7 +1,8 @@
 //! The log on disk. This crate only reads it, through [`Log`]. What it wants written it hands out as a [`LogWrite`].
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use tidemark_base::adapter;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
@@ -20,59 +21,77 @@ pub enum DiskError {
     Failed(String),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct LogIndex(pub u64);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Term(pub u64);
 
 /// Names a log entry. Of two logs, the one whose last entry's id is greater is the more advanced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct EntryId {
+    #[n(0)]
     pub term: Term,
+    #[n(1)]
     pub index: LogIndex,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LogEntry {
+    #[n(0)]
     pub id: EntryId,
+    #[cbor(n(1), with = "adapter")]
     pub data: Bytes,
 }
 
 /// What Raft must remember of elections.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct HardState {
+    #[n(0)]
     pub term: Term,
+    #[n(1)]
     pub vote: u64,
 }
 
 /// Tells one Raft group's log from any other's, such as that of the same site in an earlier cluster. A group that was
 /// founded later has a greater id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct LogId(pub u64);
 
 /// What the restart rule keeps beside the log. An empty disk gives the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct RecoveryState {
+    #[n(0)]
     pub log_id: Option<LogId>,
     /// The latest entry that the node knew to be committed. It may be past the end of the log.
+    #[n(1)]
     pub committed: EntryId,
     /// Whether the node has been a voter with this log. Until then, the log may lack entries that the node acknowledged
     /// with an earlier disk.
+    #[n(2)]
     pub is_complete: bool,
     /// The last term after which the group went on although a set-aside log may have held more. Logs from that term or
     /// before may be the last copies of acknowledged writes.
+    #[n(3)]
     pub abandoned: Option<Term>,
 }
 
 /// What can still be told of a log that has been set aside. The default is for one of which nothing can be read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct LostLog {
+    #[n(0)]
     pub log_id: Option<LogId>,
+    #[n(1)]
     pub term: Term,
+    #[n(2)]
     pub last: Option<EntryId>,
+    #[n(3)]
     pub committed: EntryId,
     /// Whether its node is known to have acknowledged nothing after `last`.
+    #[n(4)]
     pub is_complete: bool,
 }
 
@@ -100,13 +119,17 @@ impl From<LogState> for LostLog {
 }
 
 /// The outline of a log. An empty disk gives the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct LogState {
+    #[n(0)]
     pub hard_state: HardState,
+    #[n(1)]
     pub recovery: RecoveryState,
     /// The entry just before the first that is kept.
+    #[n(2)]
     pub trimmed: EntryId,
     /// The last entry, or `trimmed` if none is kept.
+    #[n(3)]
     pub last: EntryId,
 }
 

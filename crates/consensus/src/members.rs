@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::Moment;
 
 use crate::census::Report;
@@ -27,13 +27,17 @@ use crate::{Output, StoreCondition};
 const RIVALS_MAX: usize = 3;
 
 /// One life of a node, from a start to the next stop or crash. It is random, since an old disk would repeat a counter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Incarnation(pub u64);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Envelope {
+    #[n(0)]
     pub(crate) from: Incarnation,
+    #[n(1)]
     to: Option<Incarnation>,
+    #[n(2)]
     pub(crate) message: Message,
 }
 
@@ -49,29 +53,41 @@ impl Envelope {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Hello {
+    #[n(0)]
     pub sent: Moment,
     /// When the receiver's latest hello was sent. It shows that messages get through both ways.
+    #[n(1)]
     pub echo: Moment,
+    #[n(2)]
     pub condition: Condition,
+    #[n(3)]
     pub wants_admission: bool,
+    #[n(4)]
     pub has_joined: bool,
     /// By member, the incarnation that the sender is talking to.
+    #[n(5)]
     pub incarnations: Vec<Option<Incarnation>>,
     /// The sender has stopped gracefully, and asks the receiver to keep this.
+    #[n(6)]
     pub final_state: Option<FinalState>,
     /// Where the receiver's previous incarnation stopped.
+    #[n(7)]
     pub voucher: Option<FinalState>,
 }
 
 /// What a member says of itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct Condition {
+    #[n(0)]
     pub report: Report,
+    #[n(1)]
     pub is_disk_full: bool,
     /// It is about to stop, and will not lead.
+    #[n(2)]
     pub is_leaving: bool,
+    #[n(3)]
     pub store: StoreCondition,
 }
 

@@ -19,16 +19,19 @@
 //! Nor would it be safe there: they could do so without the keeper's knowledge, and the keeper would later vouch for
 //! a disk that had been rolled back.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::census::Resumption;
 use crate::{EntryId, HardState, LogId, LogIndex, LostLog, RecoveryState};
 
 /// All that a voter had promised when it stopped gracefully.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct FinalState {
+    #[n(0)]
     pub log_id: Option<LogId>,
+    #[n(1)]
     pub hard_state: HardState,
+    #[n(2)]
     pub last: EntryId,
 }
 

@@ -2,41 +2,61 @@
 //! network reaches the protobuf decoder, and only the kinds that we use can be expressed.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
+use tidemark_base::adapter;
 
 use crate::members::Hello;
 use crate::{EntryId, LogEntry, LogId, LogIndex, Term};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) enum Message {
-    Hello(Box<Hello>),
-    Raft(RaftMessage),
-    Committed(EntryId),
+    #[n(0)]
+    Hello(#[n(0)] Box<Hello>),
+    #[n(1)]
+    Raft(#[n(0)] RaftMessage),
+    #[n(2)]
+    Committed(#[n(0)] EntryId),
     /// This entry was proposed after the receiver started, and is committed.
+    #[n(3)]
     Admitted {
+        #[n(0)]
         log_id: Option<LogId>,
+        #[n(1)]
         entry: EntryId,
     },
     /// The leader has nothing before `base`, and believes that the receiver needs it.
+    #[n(4)]
     Trimmed {
+        #[n(0)]
         term: Term,
+        #[n(1)]
         base: EntryId,
     },
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct RaftMessage {
     /// An index into [`KINDS`].
+    #[n(0)]
     kind: u8,
+    #[n(1)]
     term: u64,
+    #[n(2)]
     log_term: u64,
+    #[n(3)]
     index: u64,
+    #[n(4)]
     pub entries: Vec<LogEntry>,
+    #[n(5)]
     commit: u64,
+    #[n(6)]
     commit_term: u64,
+    #[n(7)]
     reject: bool,
+    #[n(8)]
     reject_hint: u64,
+    #[cbor(n(9), with = "adapter")]
     context: Bytes,
 }
 

@@ -1,31 +1,35 @@
-//! The encoding of log entries and of the core's records in the store: a version byte, and then postcard.
+//! The encoding of log entries and of the core's records in the store: a version byte, and then tagged fields.
 
 use bytes::Bytes;
-use postcard::experimental::serialized_size;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use tidemark_base::encoding::{self, Decodable, Encodable};
 
 use crate::DiskError;
 
-/// Postcard names no fields, so raise this with any change to a type that is encoded here, once there is a release.
-const VERSION: u8 = 1;
+/// A field that an older release may skip needs no new version. Raise this only for a change that it must not overlook.
+const VERSION: u8 = 2;
 
-/// Measures first, because a buffer that grows to hold a large transaction copies all of it again.
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let value = &(VERSION, value);
-    let write = |size| postcard::to_extend(value, Vec::with_capacity(size));
-    serialized_size(value).and_then(write).expect("writing to memory does not fail").into()
+pub(crate) fn encode(value: &impl Encodable) -> Bytes {
+    let mut bytes = Vec::with_capacity(1 + encoding::length(value));
+    bytes.push(VERSION);
+    encoding::append(value, &mut bytes);
+    bytes.into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DiskError> {
+/// What a newer release wrote is not called corrupt, since that would have sound data set aside.
+pub(crate) fn decode<T: Decodable>(bytes: &[u8]) -> Result<T, DiskError> {
+    let advice = "run the version of the program that wrote it";
     let (&version, rest) = bytes.split_first().ok_or_else(|| DiskError::Corrupt("a record is empty".into()))?;
     if version != VERSION {
-        // Not corruption, which would have sound data set aside.
-        let advice = "run the version of the program that wrote it";
         return Err(DiskError::Failed(format!("a record has format {version}, and not {VERSION}; {advice}")));
     }
-    postcard::from_bytes(rest)
-        .map_err(|error| DiskError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>())))
+    encoding::decode(rest).map_err(|error| {
+        let problem = format!("cannot decode {}: {error}", std::any::type_name::<T>());
+        if error.is_unknown_variant() {
+            DiskError::Failed(format!("{problem}; {advice}"))
+        } else {
+            DiskError::Corrupt(problem)
+        }
+    })
 }
 
 #[cfg(test)]
@@ -41,7 +45,7 @@ mod tests {
     use tidemark_wire::event::{Event, Tidy};
     use tidemark_wire::stream::{Item, Lineage, StreamNumber, Update, Write};
 
-    const ADVICE: &str = "the format on disk has changed: see VERSION, and the peer protocol's";
+    const ADVICE: &str = "the format on disk has changed: see the rule on formats in CONTRIBUTING.md";
 
     fn entry() -> Vec<Event> {
         let position = Position { tick: Tick(300), site: SiteId(0), counter: 1 };
@@ -73,14 +77,15 @@ mod tests {
         ]
     }
 
-    fn hex(value: &impl Serialize) -> String {
+    fn hex(value: &impl Encodable) -> String {
         encode(value).iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     #[test]
     fn the_bytes_of_a_log_entry_are_pinned() {
-        let pinned = "0107000701010902ac020700ac020001010900000000000000006b010501760009ac0200010a01080003c801c8\
-                      01c8010c01000101000500643c00655a00";
+        let pinned = "028782008107820182010982028119012c820781820081828319012c000181844900000000000000006b0105\
+                      41768209818319012c0001820a85010880038318c818c818c8820c818782010081820100820500186482183c\
+                      00186582185a00";
         assert_eq!(hex(&entry()), pinned, "{ADVICE}");
     }
 
@@ -88,12 +93,30 @@ mod tests {
     fn the_bytes_of_the_state_record_are_pinned() {
         let sites = vec![("A".into(), 3), ("B".into(), 3)];
         let placement = Placement::new(PlacementSpec { sites, ..Default::default() });
-        let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
+        let mut state = SiteState::load(&MemoryStore::default(), SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
-        let pinned = "010204ac02000100ab02ab02ab0200000000000000010702000000000000000000000000000000000000010803\
-                      c801c801c80100000000000000000000000000000001000101010000000001011e00000000000000000000ffff\
-                      03ffffffff0f000000000000000100010100ac02000100000000000000";
+        let pinned = "0288820204888319012c0001f6838319012b19012b19012ba0808383000000a08007a101860803838318c818\
+                      c818c8a080828300000083000000f68300000080a0840100a10184010000f4818401182883000000f485a0a0\
+                      a080008484830019ffff1affffffff80830000008300000082010081828201008319012c0001a083a0a00082\
+                      800080";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
+    }
+
+    #[test]
+    fn an_entry_may_gain_fields_and_lack_optional_ones() {
+        // `Event::Admit`, with a list after its two fields, and then `Event::JoinLanes`, with a first field.
+        let newer = [VERSION, 0x82, 0x82, 1, 0x83, 1, 9, 0x82, 5, 6, 0x82, 5, 0x81, 7];
+        let events: Vec<Event> = decode(&newer).unwrap();
+        assert!(matches!(events[..], [Event::Admit { member: 1, incarnation: Incarnation(9) }, Event::JoinLanes]));
+        // An update as it would be had `manifest` been added later: a position and no writes.
+        let update: Update = decode(&[VERSION, 0x82, 0x83, 1, 0, 1, 0x80]).unwrap();
+        assert!(update.manifest.is_none() && update.position.tick == Tick(1));
+    }
+
+    #[test]
+    fn an_event_of_a_newer_release_stops_the_node_without_calling_its_data_corrupt() {
+        assert!(matches!(decode::<Vec<Event>>(&[VERSION, 0x81, 0x82, 0x18, 200, 0x80]), Err(DiskError::Failed(_))));
+        assert!(matches!(decode::<Vec<Event>>(&[VERSION, 0x81, 0x82, 1]), Err(DiskError::Corrupt(_))));
     }
 
     #[test]

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
 use tidemark_wire::message::Body;
 
@@ -25,7 +25,8 @@ use crate::{
 };
 
 /// A message between two nodes. Drivers only carry it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Message(pub(crate) Body);
 
 /// All that a node starts from.

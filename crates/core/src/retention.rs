@@ -1,18 +1,22 @@
 //! Which old versions are still needed.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, LayoutId, Position};
 
 /// Reads run only at or after the horizon, or exactly at a pin. A store may collect whatever no such read can see.
 /// The default keeps everything.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Retention {
+    #[n(0)]
     pub horizon: Position,
     /// Rising.
+    #[n(1)]
     pub pins: Vec<Position>,
     /// Before this, no older version can still arrive and no holder can still need to be told of a deletion.
+    #[n(2)]
     pub settled: Position,
     /// Request ids before this have expired.
+    #[n(3)]
     pub requests_from: Position,
 }
 

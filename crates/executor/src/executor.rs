@@ -1,7 +1,7 @@
 //! Runs programs for the leader.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Executor, Stop, Summary, Verdict};
+use tidemark_base::{Access, Executor, Stop, Summary, Verdict, encoding};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
 use crate::program::encode;
@@ -67,7 +67,7 @@ impl Executor for SqlExecutor {
     fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
         // Paid for first, so that a large program is not decoded on the leader's own thread.
         access.spend(u32::try_from(program.len() / DECODED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-        let Ok(program) = postcard::from_bytes::<Program>(program) else {
+        let Ok(program) = encoding::decode::<Program>(program) else {
             let report = Report::failed(errors::internal("the leader cannot read this node's program"));
             return Ok(Verdict { commit: false, answer: encode(&report) });
         };

@@ -6,10 +6,10 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SiteId, Span,
-    Stop, Summary, TableId,
+    Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -22,10 +22,12 @@ use crate::panics::in_storage;
 const READS_MAX: usize = 256;
 
 /// A look at one of users' rows.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Read {
+    #[cbor(n(0), with = "adapter")]
     pub key: Bytes,
     /// Where the version that was seen was written, if there was one.
+    #[n(1)]
     pub written: Option<Position>,
 }
 

@@ -7,113 +7,153 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::Position;
+use minicbor::{Decode, Encode};
+use tidemark_base::encoding::{self, Encodable};
+use tidemark_base::{Position, adapter};
 use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
 use crate::{Identity, RequestId};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Program {
+    #[n(0)]
     pub now: Timestamp,
+    #[n(1)]
     pub seed: u64,
     /// None is the founder.
+    #[cbor(n(2), with = "adapter")]
     pub identity: Option<Arc<Identity>>,
+    #[n(3)]
     pub calls: Vec<Call>,
+    #[n(4)]
     pub request_id: Option<RequestId>,
     /// False if the client wants the answers but not the effects.
+    #[n(5)]
     pub commit: bool,
 }
 
 /// One execution of a statement.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Call {
+    #[cbor(n(0), with = "adapter")]
     pub statement: Arc<Statement>,
+    #[n(1)]
     pub input: Input,
+    #[n(2)]
     pub read_only: bool,
     /// How long after the program's `now` its statement arrived.
+    #[n(3)]
     pub delay_micros: u64,
     /// How many rows the client fetches at first, if it has set a limit. No later row may have side effects.
+    #[n(4)]
     pub rows_max: Option<u32>,
     /// The client has not been told the statement's columns after all, and will be told those of the answer.
+    #[n(5)]
     pub allows_other_columns: bool,
     /// The answer that the client has been given, which every later run must give too.
+    #[n(6)]
     pub seen: Option<Digest>,
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
+    #[n(7)]
     pub won: Option<Box<RowVersion>>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub struct Statement {
+    #[n(0)]
     pub text: String,
+    #[n(1)]
     pub parameters: Vec<Type>,
     /// The columns of its result, if the client has been promised them.
+    #[n(2)]
     pub results: Option<Vec<Column>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Input {
-    Parameters(Vec<Value>),
-    Copy(Box<CopyData>),
+    #[n(0)]
+    Parameters(#[n(0)] Vec<Value>),
+    #[n(1)]
+    Copy(#[n(0)] Box<CopyData>),
     /// A step in the validation of a new unique index, instead of a statement. Only the node itself makes such a call.
-    Validation(Box<(Trial, TrialStep)>),
+    #[n(2)]
+    Validation(#[n(0)] Box<(Trial, TrialStep)>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct CopyData {
+    #[n(0)]
     pub table: String,
+    #[n(1)]
     pub options: CopyOptions,
+    #[cbor(n(2), with = "adapter")]
     pub data: Bytes,
 }
 
-pub type Digest = [u8; 16];
+pub type Digest = minicbor::bytes::ByteArray<16>;
 
 /// What came of a run.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub struct Report {
     /// For the calls that the client has not seen, as far as the run got.
+    #[n(0)]
     pub answers: Vec<Answer>,
+    #[n(1)]
     pub end: End,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub enum End {
+    #[n(0)]
     Done,
     /// The call after the last answer failed.
-    Failed(SqlError),
+    #[n(1)]
+    Failed(#[n(0)] SqlError),
     /// This call did not give the answer that the client saw.
+    #[n(2)]
     Changed {
+        #[n(0)]
         call: usize,
+        #[n(1)]
         reads: Vec<Read>,
     },
     /// The request id was used by the transaction at this position. The answers, if any, are its own.
-    Repeat(Position),
+    #[n(3)]
+    Repeat(#[n(0)] Position),
     /// The request id was used by the transaction at this position, which had other statements or parameters.
-    RequestIdTaken(Position),
+    #[n(4)]
+    RequestIdTaken(#[n(0)] Position),
     /// This call adds a unique index, and can go on only once every site has validated its own rows against it.
+    #[n(5)]
     NeedsValidation {
+        #[n(0)]
         call: usize,
+        #[n(1)]
         indexes: Vec<Trial>,
     },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub struct Answer {
+    #[n(0)]
     pub columns: Option<Vec<Column>>,
+    #[n(1)]
     pub rows: Vec<Vec<Value>>,
+    #[n(2)]
     pub tag: Tag,
+    #[n(3)]
     pub notices: Vec<Notice>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub locks_rows: bool,
     /// Only kept on a snapshot.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub notes: Notes,
-    #[serde(skip)]
+    #[cbor(skip)]
     pub won: Option<RowVersion>,
-    #[serde(skip)]
+    #[cbor(skip)]
     pub unvalidated: Vec<Trial>,
 }
 
@@ -219,11 +259,11 @@ pub fn footprint(rows: &[Vec<Value>]) -> usize {
     size_of_val(rows) + rows.iter().flatten().map(Value::footprint).sum::<usize>()
 }
 
-pub(crate) fn digest(value: &impl Serialize) -> Digest {
+pub(crate) fn digest(value: &impl Encodable) -> Digest {
     let digest = ring::digest::digest(&ring::digest::SHA256, &encode(value));
-    *digest.as_ref().first_chunk().expect("a digest has 32 bytes")
+    Digest::from(*digest.as_ref().first_chunk().expect("a digest has 32 bytes"))
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, Vec::with_capacity(64)).expect("these types always serialize").into()
+pub(crate) fn encode(value: &impl Encodable) -> Bytes {
+    encoding::encode(value).into()
 }

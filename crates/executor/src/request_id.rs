@@ -6,8 +6,8 @@
 //! statements, so that another request under the same id is told so and does not get those answers.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Fragment, Position, Stop};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Fragment, Position, Stop, adapter, encoding};
 
 use crate::program::{Digest, digest, encode};
 use crate::{Answer, Call, End, Identity, Input, Report, errors};
@@ -15,31 +15,40 @@ use crate::{Answer, Call, End, Identity, Input, Report, errors};
 /// This many calls have a digest each. Any later ones share one more, so that a used id stays small.
 const SEPARATE_DIGESTS_MAX: usize = 15;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct RequestId {
+    #[n(0)]
     name: String,
+    #[n(1)]
     fingerprint: Fingerprint,
     /// Whether a repeat gets the first answers. If not, it gets `55T05`.
+    #[n(2)]
     repeats_answers: bool,
     /// Set if the transaction only read, and so has already run on the client's node.
+    #[n(3)]
     read: Option<Box<FinishedRead>>,
 }
 
 /// Identifies the statements and parameters of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
 struct Fingerprint(Vec<Digest>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 struct FinishedRead {
+    #[n(0)]
     position: Position,
+    #[cbor(n(1), with = "adapter")]
     encoded_answers: Bytes,
 }
 
 /// The start of the row for a used id. The encoded answers follow it.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Header {
+    #[n(0)]
     fingerprint: Fingerprint,
     /// The position of a transaction that only read. One that wrote has the row's own position.
+    #[n(1)]
     read_at: Option<Position>,
 }
 
@@ -68,13 +77,13 @@ impl RequestId {
     /// calls, and counts as a repeat if the first attempt began with those.
     pub(crate) fn look_up(&self, key: &[u8], commits: bool, access: &mut dyn Access) -> Result<Option<Report>, Stop> {
         let Some(row) = access.get(key)? else { return Ok(None) };
-        let Ok((first, answers)) = postcard::take_from_bytes::<Header>(&row.value) else {
+        let Ok((first, answers)) = encoding::decode_first::<Header>(&row.value) else {
             return Ok(Some(Report::failed(errors::internal("the record of this request id cannot be read"))));
         };
         let position = first.read_at.unwrap_or(row.position);
         let is_identical = self.fingerprint == first.fingerprint;
         let is_repeat = is_identical || (!commits && self.fingerprint.is_prefix_of(&first.fingerprint));
-        let answers = (is_identical && self.repeats_answers).then(|| postcard::from_bytes(answers).ok()).flatten();
+        let answers = (is_identical && self.repeats_answers).then(|| encoding::decode(answers).ok()).flatten();
         let end = if is_repeat { End::Repeat(position) } else { End::RequestIdTaken(position) };
         Ok(Some(Report { answers: answers.unwrap_or_default(), end }))
     }

@@ -3,7 +3,7 @@
 //! The role is read inside each run, from the catalog. So the leader takes no session's word for it, and a REVOKE or
 //! DROP ROLE is part of the serial order: no transaction at a later position has the old rights, on any connection.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::Access;
 use tidemark_sql::{Error, Rights, Role};
 use tidemark_value::{SqlError, sqlstate};
@@ -12,9 +12,11 @@ use crate::Statement;
 use crate::errors::denied;
 
 /// A role, as it was when a client proved its password.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Identity {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub serial: u32,
 }
 

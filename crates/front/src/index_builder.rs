@@ -7,14 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::Moment;
+use tidemark_base::{Moment, encoding};
 use tidemark_core::Outcome;
+use tidemark_executor::{Call, Input, Program, Report, Statement};
 use tidemark_sql::unbuilt_indexes;
 use tidemark_value::{Type, Value};
 use tokio::time::sleep;
 
 use crate::Backend;
-use tidemark_executor::{Call, Input, Program, Report, Statement};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A page writes as much as a hundred bookings do, on every node that holds the rows. So a step has one page at a site
@@ -75,7 +75,7 @@ async fn step(backend: &dyn Backend, index: &str, owner: &str, rows_built: i64, 
     let input = Input::Parameters(vec![Value::text(index), Value::text(owner), rows_built.into(), pages.into()]);
     let program = Program::of(Call::new(Arc::new(statement), input));
     let Outcome::Finished(finished) = backend.run(&program).await else { return None };
-    let report: Report = postcard::from_bytes(&finished.answer).ok()?;
+    let report: Report = encoding::decode(&finished.answer).ok()?;
     match report.answers.first()?.rows.first()?[..] {
         [Value::Int(rows), Value::Bool(advanced)] => Some((rows, advanced)),
         _ => None,

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use tidemark_base::encoding;
 use tidemark_core::Message;
 
 /// The server's own source, so that fuzzing it does not mean building RocksDB.
@@ -14,8 +15,8 @@ use tidemark_core::Message;
 #[allow(dead_code, reason = "nodes read messages only with `parse`")]
 mod frame;
 
-/// serde reserves up to a megabyte for each list that is open, on the word of its length alone.
-const RESERVED_BYTES_MAX: u64 = 4 << 20;
+/// Nothing is reserved on the word of a length, so this is only for errors and the first items of lists.
+const RESERVED_BYTES_MAX: u64 = 64 << 10;
 const GROWTH_MAX: u64 = 128;
 
 pub fn feed(bytes: &[u8]) -> bool {
@@ -45,9 +46,9 @@ pub fn examples() -> Vec<Vec<u8>> {
         let (mut simulation, length) = crate::peer::simulation(seed);
         let found = found.clone();
         simulation.tap(move |_, _, message| {
-            let bytes = postcard::to_stdvec(message).expect("it is plain data");
+            let bytes = encoding::encode(message);
             if bytes.len() < 2000 {
-                found.borrow_mut().entry((bytes[0], bytes.len() / 4)).or_insert(bytes);
+                found.borrow_mut().entry((bytes[1], bytes.len() / 4)).or_insert(bytes);
             }
         });
         simulation.run_for(length).expect("nothing has been damaged");

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-/// At the edges of signed and unsigned integers, and of postcard's seven-bit groups.
+/// At the edges of signed and unsigned integers, and of the sizes that CBOR gives them.
 const EDGES: [&[u8]; 8] = [
     &[0],
     &[1],

@@ -9,9 +9,13 @@
 //!   they are when read from the disk, and are left alone here.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use minicbor::Decoder;
+use minicbor::data::Type;
+use tidemark_base::encoding;
 use tidemark_core::Message;
 use tidemark_simulator::{Concern, Mix, Simulation};
 
@@ -69,12 +73,9 @@ fn damage(message: &mut Message, [place, manner, value]: [u8; 3]) -> bool {
     if format!("{message:?}").contains("LogEntry") {
         return false;
     }
-    let mut bytes = postcard::to_stdvec(message).expect("it is plain data");
-    // postcard ends a number with a byte whose top bit is clear.
-    let numbers: Vec<_> = bytes.split_inclusive(|byte| byte & 0x80 == 0).map(<[u8]>::len).collect();
-    let place = usize::from(place) % numbers.len();
-    let start: usize = numbers[..place].iter().sum();
-    let old: u64 = postcard::from_bytes(&bytes[start..]).unwrap_or_default();
+    let mut bytes = encoding::encode(message);
+    let numbers = numbers_in(&bytes);
+    let (range, old) = numbers[usize::from(place) % numbers.len()].clone();
     let new = match manner % 6 {
         0 => old.wrapping_add(1),
         1 => old.wrapping_sub(1),
@@ -83,6 +84,30 @@ fn damage(message: &mut Message, [place, manner, value]: [u8; 3]) -> bool {
         4 => u64::from(value % 4),
         _ => value.into(),
     };
-    bytes.splice(start..start + numbers[place], postcard::to_stdvec(&new).expect("it is a number"));
-    postcard::from_bytes(&bytes).map(|changed| *message = changed).is_ok()
+    bytes.splice(range, encoding::encode(&new));
+    encoding::decode(&bytes).map(|changed| *message = changed).is_ok()
+}
+
+/// Every unsigned number in an encoded message, with where it is. Each byte of a key or value that would be one counts too.
+fn numbers_in(bytes: &[u8]) -> Vec<(Range<usize>, u64)> {
+    let (mut decoder, mut numbers) = (Decoder::new(bytes), Vec::new());
+    while let Ok(kind) = decoder.datatype() {
+        let start = decoder.position();
+        match kind {
+            Type::Array => drop(decoder.array()),
+            Type::Map => drop(decoder.map()),
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => {
+                let number = decoder.u64().expect("it has that type");
+                numbers.push((start..decoder.position(), number));
+            }
+            Type::Bytes => {
+                let content = decoder.bytes().expect("it has that type");
+                let places = decoder.position() - content.len()..;
+                let small = places.zip(content).filter(|(_, byte)| **byte < 24);
+                numbers.extend(small.map(|(place, &byte)| (place..place + 1, byte.into())));
+            }
+            _ => decoder.skip().expect("it has just been encoded"),
+        }
+    }
+    numbers
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Access, Position, Workload};
+use tidemark_base::{Access, Position, Workload, encoding};
 use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
 use tidemark_sql::{Error, Finding, Trial, TrialStep};
@@ -105,7 +105,7 @@ impl<Lease> Validations<Lease> {
         let submission = runner.submit(request_for(&validation_step(index, TrialStep::Begin)), limit).await;
         match submission.outcome {
             _ if submission.was_cancelled => Err(errors::cancelled()),
-            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+            Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(Report { end: End::Failed(error), .. }) => Err(error),
                 _ => Ok(finished.position),
             },

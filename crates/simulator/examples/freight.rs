@@ -13,7 +13,7 @@ use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Fragment, LanePolicy, NodeId, SiteId, TableId};
+use tidemark_base::{Fragment, LanePolicy, NodeId, SiteId, TableId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, counter_up_to};
@@ -135,7 +135,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
 fn stale_share(simulation: &Simulation, sent: &[Sent], first: usize) -> f64 {
     let plans = simulation.placement().layout("berth_plans");
     let transcript = |id| match simulation.outcome(id) {
-        Some(Outcome::Finished(finished)) => postcard::from_bytes(&finished.answer).expect("it is a transcript"),
+        Some(Outcome::Finished(finished)) => encoding::decode(&finished.answer).expect("it is a transcript"),
         _ => Vec::<Observation>::new(),
     };
     let mut acknowledged: BTreeMap<(Bytes, u64), Duration> = BTreeMap::new();

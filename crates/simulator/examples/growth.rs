@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{NodeId, SiteId};
+use tidemark_base::{NodeId, SiteId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Mix, Op, Place, Simulation, Violation};
@@ -144,7 +144,7 @@ fn count_traffic(simulation: &mut Simulation) -> Rc<Cell<Traffic>> {
             traffic.local_messages += 1;
         } else {
             traffic.wide_messages += 1;
-            traffic.wide_bytes += postcard::to_stdvec(message).expect("it is plain data").len();
+            traffic.wide_bytes += encoding::encode(message).len();
         }
         tapped.set(traffic);
     });

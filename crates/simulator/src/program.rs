@@ -8,10 +8,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::encode::Write;
+use minicbor::{Decode, Decoder, Encode, Encoder};
+use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{
     Access, Changes, Detail, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, Span, Stop,
-    Summary, TableId, Verdict,
+    Summary, TableId, Verdict, adapter,
 };
 
 /// Receipts are kept as request ids are, so that writing one ties a transaction to neither lane.
@@ -24,110 +26,226 @@ thread_local! {
 
 pub const COUNTER_START: u8 = b'T';
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Program {
+    #[n(0)]
     pub id: u64,
+    #[n(1)]
     pub ops: Vec<Op>,
 }
 
 /// Where rows are.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub enum Place {
     /// In a table that always exists.
-    Fixed(Fragment),
+    #[n(0)]
+    Fixed(#[n(0)] Fragment),
     /// In a table that DDL makes and drops, and that is looked up in the schema. If it is not there, nothing is done.
-    Named { name: u8, owner: OwnerId },
+    #[n(1)]
+    Named {
+        #[n(0)]
+        name: u8,
+        #[n(1)]
+        owner: OwnerId,
+    },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Op {
-    Get(Place, u8),
+    #[n(0)]
+    Get(#[n(0)] Place, #[n(1)] u8),
     /// An end that is `None` is the fragment's own.
+    #[n(1)]
     Scan {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         from: Option<u8>,
+        #[n(2)]
         to: Option<u8>,
+        #[n(3)]
         backward: bool,
+        #[n(4)]
         limit: usize,
     },
+    #[n(2)]
     Put {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         key: u8,
+        #[n(2)]
         padding: u16,
     },
     /// Writes one of the first `keys` keys, chosen by all that has been read so far.
+    #[n(3)]
     PutDerived {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         keys: u8,
     },
-    Delete(Place, u8),
+    #[n(4)]
+    Delete(#[n(0)] Place, #[n(1)] u8),
     /// Adds to a row's counter, which is the first byte of its value, if the row exists. A put sets it to [`COUNTER_START`].
+    #[n(5)]
     Add {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         key: u8,
+        #[n(2)]
         amount: i8,
     },
     /// Reads only the summary of one row, or with no key, of all.
+    #[n(6)]
     Summarize {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         key: Option<u8>,
+        #[n(2)]
         summary: Summary,
     },
     /// Writes the row only if it has this version.
+    #[n(7)]
     CompareAndSet {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         key: u8,
+        #[n(2)]
         version: u64,
     },
+    #[n(8)]
     Changes {
+        #[n(0)]
         place: Place,
+        #[n(1)]
         after_seq: u64,
+        #[n(2)]
         limit: usize,
     },
     /// Makes the table if the name is free, and otherwise drops it.
+    #[n(9)]
     CreateOrDrop {
+        #[n(0)]
         name: u8,
+        #[n(1)]
         layout: LayoutId,
     },
+    #[n(10)]
     ListTables,
-    Compute(u32),
+    #[n(11)]
+    Compute(#[n(0)] u32),
     /// Takes this long without spending any budget, as a built-in with a wrong cost would. Only a background job notices: a
     /// script that wants a leader held up must pause it.
-    Stall(Duration),
+    #[n(12)]
+    Stall(#[n(0)] Duration),
     /// The same, but only if the row exists.
-    StallIfFound(Place, u8, Duration),
+    #[n(13)]
+    StallIfFound(#[n(0)] Place, #[n(1)] u8, #[n(2)] Duration),
     /// Ends the program without a commit.
+    #[n(14)]
     Fail,
 }
 
 /// One call on [`Access`], with its result.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Observation {
-    Got { key: Bytes, row: Option<Seen> },
-    Scanned { span: Span, backward: bool, limit: usize, rows: Vec<(Bytes, Seen)> },
-    Summarized { span: Span, summary: Summary, rows: Vec<(Bytes, Bytes)> },
-    Put { key: Bytes, value: Bytes, version: u64 },
-    Deleted { key: Bytes },
-    PastVersion { key: Bytes, version: u64 },
-    Fed { fragment: Fragment, after_seq: u64, limit: usize, changes: Vec<Fed> },
-    FeedGone { fragment: Fragment, after_seq: u64, through_seq: u64 },
+    #[n(0)]
+    Got {
+        #[cbor(n(0), with = "adapter")]
+        key: Bytes,
+        #[n(1)]
+        row: Option<Seen>,
+    },
+    #[n(1)]
+    Scanned {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        backward: bool,
+        #[n(2)]
+        limit: usize,
+        #[cbor(n(3), with = "adapter")]
+        rows: Vec<(Bytes, Seen)>,
+    },
+    #[n(2)]
+    Summarized {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        summary: Summary,
+        #[cbor(n(2), with = "adapter")]
+        rows: Vec<(Bytes, Bytes)>,
+    },
+    #[n(3)]
+    Put {
+        #[cbor(n(0), with = "adapter")]
+        key: Bytes,
+        #[cbor(n(1), with = "adapter")]
+        value: Bytes,
+        #[n(2)]
+        version: u64,
+    },
+    #[n(4)]
+    Deleted {
+        #[cbor(n(0), with = "adapter")]
+        key: Bytes,
+    },
+    #[n(5)]
+    PastVersion {
+        #[cbor(n(0), with = "adapter")]
+        key: Bytes,
+        #[n(1)]
+        version: u64,
+    },
+    #[n(6)]
+    Fed {
+        #[n(0)]
+        fragment: Fragment,
+        #[n(1)]
+        after_seq: u64,
+        #[n(2)]
+        limit: usize,
+        #[n(3)]
+        changes: Vec<Fed>,
+    },
+    #[n(7)]
+    FeedGone {
+        #[n(0)]
+        fragment: Fragment,
+        #[n(1)]
+        after_seq: u64,
+        #[n(2)]
+        through_seq: u64,
+    },
 }
 
 /// A [`Row`], as a transcript holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Seen {
+    #[cbor(n(0), with = "adapter")]
     pub value: Bytes,
+    #[n(1)]
     pub version: u64,
+    #[n(2)]
     pub position: Position,
 }
 
 /// A [`tidemark_base::Change`], as a transcript holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Fed {
+    #[n(0)]
     pub seq: u64,
+    #[n(1)]
     pub position: Position,
+    #[n(2)]
     pub operation: Operation,
+    #[cbor(n(3), with = "adapter")]
     pub key: Bytes,
+    #[cbor(n(4), with = "adapter")]
     pub value: Bytes,
 }
 
@@ -240,12 +358,12 @@ pub fn receipt_id(key: &[u8]) -> Option<u64> {
     key.last_chunk().filter(|_| Fragment::of(key).table == RECEIPTS).map(|id| u64::from_be_bytes(*id))
 }
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("it is plain data").into()
+pub fn encode(value: &impl Encodable) -> Bytes {
+    encoding::encode(value).into()
 }
 
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("the bytes come back as they were encoded")
+pub fn decode<T: Decodable>(bytes: &[u8]) -> T {
+    encoding::decode(bytes).expect("the bytes come back as they were encoded")
 }
 
 /// Serials from here on are those of named tables.
@@ -426,5 +544,20 @@ impl Run<'_> {
 
     fn absorb(&mut self, version: u64) {
         self.digest = (self.digest ^ version).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}
+
+/// So that it can stand beside a key.
+impl<C> adapter::Adapted<C> for Seen {
+    fn write<W: Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        self.encode(encoder, context)
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, minicbor::decode::Error> {
+        Self::decode(decoder, context)
     }
 }

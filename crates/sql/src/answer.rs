@@ -4,7 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use tidemark_base::adapter;
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
 use crate::Trial;
@@ -22,10 +23,13 @@ pub struct Description {
     pub locks_rows: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Column {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub of: Type,
+    #[n(2)]
     pub modifier: Modifier,
 }
 
@@ -44,46 +48,73 @@ pub struct Answer {
 }
 
 /// A row's key, and a value of its `_version`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct RowVersion {
+    #[cbor(n(0), with = "adapter")]
     pub key: Bytes,
+    #[n(1)]
     pub version: u64,
 }
 
 /// `Display` gives PostgreSQL's command tag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub enum Tag {
-    Select(u64),
-    Insert(u64),
-    Update(u64),
-    Delete(u64),
-    Copy(u64),
+    #[n(0)]
+    Select(#[n(0)] u64),
+    #[n(1)]
+    Insert(#[n(0)] u64),
+    #[n(2)]
+    Update(#[n(0)] u64),
+    #[n(3)]
+    Delete(#[n(0)] u64),
+    #[n(4)]
+    Copy(#[n(0)] u64),
+    #[n(5)]
     CreateTable,
+    #[n(6)]
     DropTable,
+    #[n(7)]
     CreateFunction,
+    #[n(8)]
     DropFunction,
+    #[n(9)]
     Do,
+    #[n(10)]
     AlterTable,
+    #[n(11)]
     CreateIndex,
+    #[n(12)]
     DropIndex,
+    #[n(13)]
     Explain,
+    #[n(14)]
     CreateRole,
+    #[n(15)]
     AlterRole,
+    #[n(16)]
     DropRole,
+    #[n(17)]
     GrantRole,
+    #[n(18)]
     RevokeRole,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Notice {
+    #[n(0)]
     pub severity: Severity,
+    #[n(1)]
     pub fields: SqlError,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Severity {
+    #[n(0)]
     Info,
+    #[n(1)]
     Notice,
+    #[n(2)]
     Warning,
 }
 

@@ -1,5 +1,7 @@
 //! What a query string holds: statements for the [`crate::Engine`], and commands that a session runs by itself.
 
+use minicbor::{Decode, Encode};
+
 /// One statement of a query string.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement<'query> {
@@ -92,19 +94,29 @@ pub enum Discard {
 }
 
 /// The options of `COPY`, checked against each other and with the format's defaults filled in.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct CopyOptions {
+    #[n(0)]
     pub format: CopyFormat,
+    #[n(1)]
     pub delimiter: u8,
+    #[n(2)]
     pub null: String,
+    #[n(3)]
     pub header: bool,
+    #[n(4)]
     pub quote: u8,
+    #[n(5)]
     pub escape: u8,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum CopyFormat {
+    #[n(0)]
     Text,
+    #[n(1)]
     Csv,
+    #[n(2)]
     Binary,
 }

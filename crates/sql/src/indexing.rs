@@ -10,8 +10,8 @@
 //! check needs no such stand-in: the index is made only once every row that could be a rival has its entry.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Direction, Fragment, OwnerId, Span};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Span, encoding};
 use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
@@ -24,22 +24,30 @@ pub const PAGE_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
 /// How far one owner has built one index. This is a disk format.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub struct Progress {
+    #[n(0)]
     pub stage: Stage,
+    #[n(1)]
     pub rows: u64,
     /// The keys still to do. Rows that come to lie beyond are newer than the index, so the end does not run away.
+    #[n(2)]
     left: Option<Span>,
     /// The first values of a unique index that were found in two rows.
+    #[n(3)]
     pub duplicate: Option<String>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Stage {
     #[default]
+    #[n(0)]
     Building,
+    #[n(1)]
     Built,
     /// An older row has an entry that is too long, so the part will never be built.
+    #[n(2)]
     Failed,
 }
 
@@ -87,7 +95,7 @@ pub fn unbuilt_part(index: &Index, access: &mut dyn Access) -> Result<Option<Byt
 }
 
 fn decode_progress(value: Option<Bytes>) -> Result<Progress> {
-    let stored = value.map(|value| postcard::from_bytes(&value)).transpose();
+    let stored = value.map(|value| encoding::decode(&value)).transpose();
     Ok(stored.map_err(|_| fail(sqlstate::DATA_CORRUPTED, "an index's progress cannot be read"))?.unwrap_or_default())
 }
 
@@ -113,7 +121,7 @@ pub fn build(
     if index.is_trial() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
         give_verdict(index, owner, progress, access)?;
     }
-    access.put(index.progress_key(owner), postcard::to_stdvec(progress).expect("it is plain data").into())?;
+    access.put(index.progress_key(owner), encoding::encode(progress).into())?;
     Ok(())
 }
 

@@ -12,7 +12,8 @@
 //! writing. Ending a trial is always safe, since a statement that does not find it asks again.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{Access, OwnerId, Position, TableId};
 use tidemark_value::SqlError;
 
@@ -23,25 +24,35 @@ use crate::indexing::{Progress, Stage};
 use crate::syntax::schema_tree::IndexKind;
 
 /// The trial that a statement needs. It is also the value of the lease, and so a disk format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Trial {
     /// The same at each run of the statement, and for no other.
+    #[n(0)]
     pub(crate) name: String,
     /// The name that it is to have.
+    #[n(1)]
     pub(crate) index: String,
+    #[n(2)]
     pub(crate) table: String,
+    #[n(3)]
     pub(crate) table_id: TableId,
+    #[n(4)]
     pub(crate) columns: Vec<usize>,
     /// The owners whose rows the statement compares itself, after its own transaction's changes to them.
+    #[n(5)]
     pub(crate) compared: Vec<OwnerId>,
 }
 
 /// A transaction that a session runs for a trial. Each is a change to the schema, and so needs every site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum TrialStep {
+    #[n(0)]
     Begin,
+    #[n(1)]
     Renew,
     /// Clears away all that the statement has not adopted.
+    #[n(2)]
     End,
 }
 
@@ -56,11 +67,14 @@ pub enum Finding {
 }
 
 /// What one owner has found so far. This is a disk format.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Verdict {
     /// A trial that has been dropped and begun again keeps its name, but not this.
+    #[n(0)]
     index: TableId,
+    #[n(1)]
     stage: Stage,
+    #[n(2)]
     duplicate: Option<String>,
 }
 
@@ -171,10 +185,10 @@ fn verdict_key(trial: &str, owner: OwnerId) -> Bytes {
     catalog::key(VERDICT, &format!("{trial}/{}", owner.0))
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("it is plain data").into()
+fn encode(value: &impl Encodable) -> Bytes {
+    encoding::encode(value).into()
 }
 
-fn decode<T: serde::de::DeserializeOwned>(value: &[u8]) -> Checked<T> {
-    postcard::from_bytes(value).map_err(|_| catalog::unreadable())
+fn decode<T: Decodable>(value: &[u8]) -> Checked<T> {
+    encoding::decode(value).map_err(|_| catalog::unreadable())
 }

@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use tidemark_base::adapter;
 use tidemark_core::{DiskError, LogIndex, Store};
 
 use crate::DiskStore;
@@ -27,17 +28,22 @@ use crate::uncached::unreadable;
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// A piece of a checkpoint, of at most about 1 MiB. Opaque to whoever carries it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Chunk {
+    #[n(0)]
     piece: Piece,
+    #[n(1)]
     checksum: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 enum Piece {
     /// The data that follows is of a file with this name.
-    File(String),
-    Data(Bytes),
+    #[n(0)]
+    File(#[n(0)] String),
+    #[n(1)]
+    Data(#[cbor(n(0), with = "adapter")] Bytes),
+    #[n(2)]
     End,
 }
 

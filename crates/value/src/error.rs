@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{SqlState, Type, sqlstate};
 
@@ -14,22 +14,32 @@ pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 pub const ERROR_TEXT_BYTES_MAX: usize = 8 << 10;
 
 /// An error for a client. It is one pointer wide, so that a `Result` stays small; it derefs to its [`ErrorFields`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct SqlError(Box<ErrorFields>);
 
 /// The fields of PostgreSQL's ErrorResponse.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct ErrorFields {
+    #[n(0)]
     pub code: SqlState,
+    #[n(1)]
     pub message: String,
+    #[n(2)]
     pub detail: Option<String>,
+    #[n(3)]
     pub hint: Option<String>,
     /// Where in the query text, in characters from 1.
+    #[n(4)]
     pub position: Option<u32>,
     /// The calls that led here, innermost first, one a line.
+    #[n(5)]
     pub context: Option<String>,
+    #[n(6)]
     pub table: Option<String>,
+    #[n(7)]
     pub column: Option<String>,
+    #[n(8)]
     pub constraint: Option<String>,
 }
 

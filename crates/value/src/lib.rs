@@ -16,6 +16,7 @@ mod aggregate;
 pub mod array;
 mod builtin;
 mod cast;
+mod cbor;
 mod context;
 mod error;
 pub mod json;

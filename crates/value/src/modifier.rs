@@ -1,24 +1,30 @@
 //! Type modifiers: the numbers in `numeric(10, 2)`, `varchar(5)` and `timestamptz(3)`.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::numeric::Rounding;
 use crate::work::{self, Rate};
 use crate::{CastContext, Numeric, Result, SqlError, Timestamp, Type, Value, sqlstate};
 
 /// The catalog stores these, so add variants only at the end.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub enum Modifier {
     #[default]
+    #[n(0)]
     None,
+    #[n(1)]
     Numeric {
+        #[n(0)]
         precision: u16,
+        #[n(1)]
         scale: i16,
     },
     /// `varchar(n)`
-    Length(u32),
+    #[n(2)]
+    Length(#[n(0)] u32),
     /// `timestamptz(p)` or `timestamp(p)`
-    Fraction(u8),
+    #[n(3)]
+    Fraction(#[n(0)] u8),
 }
 
 impl Modifier {

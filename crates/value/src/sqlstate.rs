@@ -2,11 +2,12 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// Five digits or capital letters.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SqlState([u8; 5]);
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct SqlState(#[cbor(with = "minicbor::bytes")] [u8; 5]);
 
 impl SqlState {
     /// The code spelled `code`, if it is well formed.

@@ -2,56 +2,91 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::{Modifier, Result, SqlError, Value, oid, sqlstate};
 
 /// The catalog stores these, so add variants only at the end. `Display` gives the name that messages use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub enum Type {
+    #[n(0)]
     Bool,
+    #[n(1)]
     Int2,
+    #[n(2)]
     Int4,
+    #[n(3)]
     Int8,
+    #[n(4)]
     Numeric,
+    #[n(5)]
     Float8,
+    #[n(6)]
     Text,
+    #[n(7)]
     Uuid,
+    #[n(8)]
     Timestamptz,
+    #[n(9)]
     Interval,
+    #[n(10)]
     Bytea,
+    #[n(11)]
     Json,
+    #[n(12)]
     Jsonb,
     /// A quoted literal, NULL or parameter that its context has not yet given a type. Held as text.
+    #[n(13)]
     Unknown,
     /// Held as empty text.
+    #[n(14)]
     Void,
     /// One dimension, numbered from 1.
-    Array(Element),
+    #[n(15)]
+    Array(#[n(0)] Element),
+    #[n(16)]
     Date,
     /// `timestamp without time zone`.
+    #[n(17)]
     Timestamp,
     /// Only a parameter can be declared so. Held as the `Float8` of the same value, but cast to fewer digits.
+    #[n(18)]
     Real,
 }
 
 /// The types that an array can hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Element {
+    #[n(0)]
     Bool,
+    #[n(1)]
     Int2,
+    #[n(2)]
     Int4,
+    #[n(3)]
     Int8,
+    #[n(4)]
     Numeric,
+    #[n(5)]
     Float8,
+    #[n(6)]
     Text,
+    #[n(7)]
     Uuid,
+    #[n(8)]
     Timestamptz,
+    #[n(9)]
     Interval,
+    #[n(10)]
     Bytea,
+    #[n(11)]
     Json,
+    #[n(12)]
     Jsonb,
+    #[n(13)]
     Date,
+    #[n(14)]
     Timestamp,
 }
 

@@ -7,9 +7,9 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, sqlstate, work};
+use crate::{Interval, Numeric, Result, SqlError, Timestamp, cbor, sqlstate, work};
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -18,26 +18,40 @@ pub type Text = smol_str::SmolStr;
 pub const VALUE_BYTES_MAX: usize = 32 << 20;
 
 /// `Display` gives PostgreSQL's text output, and `null` for NULL.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[cbor(flat)]
 pub enum Value {
     #[default]
+    #[n(0)]
     Null,
-    Bool(bool),
+    #[n(1)]
+    Bool(#[n(0)] bool),
     /// Any of smallint, integer and bigint, so widening an integer costs nothing.
-    Int(i64),
-    Numeric(Numeric),
-    Float(f64),
+    #[n(2)]
+    Int(#[n(0)] i64),
+    #[n(3)]
+    Numeric(#[n(0)] Numeric),
+    #[n(4)]
+    Float(#[n(0)] f64),
     /// Any of text, json, jsonb, unknown and void. Never contains a zero byte.
-    Text(Text),
-    Uuid([u8; 16]),
-    Timestamp(Timestamp),
-    Interval(Interval),
-    Bytea(Arc<[u8]>),
-    Array(Arc<[Value]>),
+    #[n(5)]
+    Text(#[cbor(n(0), encode_with = "cbor::encode_text", decode_with = "cbor::decode_text")] Text),
+    #[n(6)]
+    Uuid(#[cbor(n(0), with = "minicbor::bytes")] [u8; 16]),
+    #[n(7)]
+    Timestamp(#[n(0)] Timestamp),
+    #[n(8)]
+    Interval(#[n(0)] Interval),
+    #[n(9)]
+    Bytea(#[cbor(n(0), encode_with = "cbor::encode_bytes", decode_with = "cbor::decode_bytes")] Arc<[u8]>),
+    #[n(10)]
+    Array(#[cbor(n(0), encode_with = "cbor::encode_array", decode_with = "cbor::decode_array")] Arc<[Value]>),
     /// Its midnight in UTC.
-    Date(Timestamp),
+    #[n(11)]
+    Date(#[n(0)] Timestamp),
     /// A timestamp without a time zone.
-    WallTime(Timestamp),
+    #[n(12)]
+    WallTime(#[n(0)] Timestamp),
 }
 
 /// Which allocation a value is in, and how many values are in that one.

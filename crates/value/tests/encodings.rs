@@ -102,14 +102,14 @@ proptest! {
     }
 
     #[test]
-    fn values_survive_the_wire_and_serde(columns in columns()) {
+    fn values_survive_the_wire_and_the_log(columns in columns()) {
         for (of, value, _) in columns.iter().filter(|column| !column.1.is_null()) {
             let (mut text, mut binary) = (Vec::new(), Vec::new());
             wire::write_text(value, &mut text);
             wire::write_binary(value, *of, &mut binary);
             prop_assert!(are_identical(&wire::read_parameter(of.oid(), false, &text).unwrap(), value));
             prop_assert!(are_identical(&wire::read_parameter(of.oid(), true, &binary).unwrap(), value));
-            let copy: Value = postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap();
+            let copy: Value = minicbor::decode(&minicbor::to_vec(value).unwrap()).unwrap();
             prop_assert!(are_identical(&copy, value));
         }
     }

@@ -3,44 +3,55 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{OwnerId, Position, SiteId, Stop, Tick};
+use minicbor::{Decode, Encode};
+use tidemark_base::{OwnerId, Position, SiteId, Stop, Tick, adapter};
 
 /// The driver's name for a request. It must not repeat while the node runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Ticket(pub u64);
 
 /// A transaction that can write. Any node takes it; the leader runs it, at the site's present.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Request {
     /// For the [`tidemark_base::Executor`].
+    #[cbor(n(0), with = "adapter")]
     pub program: Bytes,
+    #[n(1)]
     pub freshness: Freshness,
     /// The client's `statement_timeout`. Without one, waits for other nodes end after `Tuning::wait_max`.
+    #[n(2)]
     pub timeout: Option<Duration>,
+    #[n(3)]
     pub queueing: Option<Queueing>,
     /// Eager peers that it is already known to need. If one is lost it is refused, whatever else a run would find.
+    #[n(4)]
     pub peers: Vec<SiteId>,
 }
 
 /// Names an open BEGIN...COMMIT in its site's queues for rows. Drawn at random; a clash would cost only a retry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Party(pub u64);
 
 /// What a request means to the queues behind `SELECT ... FOR UPDATE`. They save retries, and promise nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Queueing {
     /// Run only once the party is first for these rows and could write them, and then keep its place for a while.
     /// It gives up its place for any others.
-    Join(Party, Vec<Bytes>),
+    #[n(0)]
+    Join(#[n(0)] Party, #[cbor(n(1), with = "adapter")] Vec<Bytes>),
     /// Give up the party's place when this request ends.
-    Leave(Party),
+    #[n(1)]
+    Leave(#[n(0)] Party),
 }
 
 /// What a client demands of a transaction's view. The transaction waits for it, or else is refused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Freshness {
+    #[n(0)]
     pub max_lag: Option<Duration>,
+    #[n(1)]
     pub after: Option<Position>,
 }
 
@@ -57,39 +68,60 @@ impl Freshness {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Outcome {
     /// The program ran to its end, and a majority has synced what it did. The published view includes it.
-    Finished(Finished),
+    #[n(0)]
+    Finished(#[n(0)] Finished),
     /// It had no effect, and never will.
-    Refused(Refusal),
+    #[n(1)]
+    Refused(#[n(0)] Refusal),
     /// A failure inside this site hides what became of it (`40003`).
+    #[n(2)]
     Unknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Finished {
+    #[cbor(n(0), with = "adapter")]
     pub answer: Bytes,
+    #[n(1)]
     pub position: Position,
     /// How far its view was behind the moment it began.
+    #[n(2)]
     pub lag: Duration,
+    #[n(3)]
     pub waited_for: Vec<SiteId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Refusal {
     /// An eager peer, or this site's own majority, is out of reach (`55T01`).
-    Unreachable(SiteId),
+    #[n(0)]
+    Unreachable(#[n(0)] SiteId),
     /// A copy is too far behind, because of `site` (`55T02`). With no owner, it is the schema or the site's own clock.
-    Behind { owner: Option<OwnerId>, site: SiteId, lag: Duration },
+    #[n(1)]
+    Behind {
+        #[n(0)]
+        owner: Option<OwnerId>,
+        #[n(1)]
+        site: SiteId,
+        #[n(2)]
+        lag: Duration,
+    },
     /// Shed before it ran (`53T01`).
+    #[n(2)]
     Overloaded,
     /// `53100`.
+    #[n(3)]
     DiskFull,
     /// Its time ran out, or it was cancelled (`57014`).
+    #[n(4)]
     TimedOut,
     /// The run could not go on: `55T03`, `42501`, `54000` and the like.
-    Stopped(Stop),
+    #[n(5)]
+    Stopped(#[n(0)] Stop),
     /// The position that a reader named is no longer kept (`55T02`).
-    Expired(Position),
+    #[n(6)]
+    Expired(#[n(0)] Position),
 }

@@ -1,57 +1,77 @@
 //! What nodes say to each other to compare their rows. Any of it may be lost, repeated or late.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Position, Span};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, Position, Span, adapter};
 
 /// Whoever asks, a node does not read more than this many rows for one question.
 const ROWS_MAX: u32 = 1 << 20;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum CompareMessage {
-    Ask(Question),
+    #[n(0)]
+    Ask(#[n(0)] Question),
+    #[n(1)]
     Answer {
+        #[n(0)]
         question: u64,
+        #[n(1)]
         answer: Answer,
     },
     /// A majority of the receiver's site has given this digest, and the receiver gave another.
-    Outvoted(Question, Digest),
+    #[n(2)]
+    Outvoted(#[n(0)] Question, #[n(1)] Digest),
 }
 
 /// Asks for a digest of the first rows of `span`, as a read at `at` would see them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Question {
+    #[n(0)]
     pub id: u64,
+    #[n(1)]
     pub span: Span,
+    #[n(2)]
     pub at: Position,
     /// Rows that were last written before this are left out. Each member forgets old request ids in its own time.
+    #[n(3)]
     pub written_from: Position,
     /// The digest stops after this many rows, or after fewer if they are large. Equal copies stop at the same key.
+    #[n(4)]
     pub rows_max: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Answer {
+    #[n(0)]
     Digest {
+        #[n(0)]
         digest: Digest,
         /// If the digest reaches the end of its fragment: the serial of the next table in the layout that has rows here.
+        #[n(1)]
         next_table: Option<u32>,
     },
     /// The span has too many old versions and deletions to read at once. Ask again, for the part before this key.
-    Shorten(Bytes),
+    #[n(1)]
+    Shorten(#[cbor(n(0), with = "adapter")] Bytes),
     /// The table has been dropped, and each node removes its rows in its own time.
+    #[n(2)]
     Dropped,
     /// The node does not serve, is too busy, or cannot read at that position.
+    #[n(3)]
     Unavailable,
 }
 
 /// Sums up the rows from the start of a question's span up to but not including `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Digest {
+    #[cbor(n(0), with = "adapter")]
     pub end: Bytes,
+    #[n(1)]
     pub rows: u32,
+    #[n(2)]
     pub bytes: u64,
     /// SHA-256 of each row's key, position, `_version` and value.
+    #[cbor(n(3), with = "minicbor::bytes")]
     pub hash: [u8; 32],
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Position, SiteId, Tick};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, Position, SiteId, Tick, adapter};
 use tidemark_consensus::Incarnation;
 
 use crate::client::Outcome;
@@ -13,92 +13,138 @@ use crate::promises::Marks;
 use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
 use crate::traffic::LaneChoice;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Event {
     /// The site's first event.
-    Found(Lineage),
+    #[n(0)]
+    Found(#[n(0)] Lineage),
     /// Proposed after this run of a member started. See the restart rule.
+    #[n(1)]
     Admit {
+        #[n(0)]
         member: u8,
+        #[n(1)]
         incarnation: Incarnation,
     },
     /// The site's early clock, which may be its only one, moves forward.
-    Advance(Tick),
+    #[n(2)]
+    Advance(#[n(0)] Tick),
     /// The late clock or the summary mark moves forward, or both do.
+    #[n(3)]
     AdvanceLate {
+        #[n(0)]
         clock: Tick,
+        #[n(1)]
         summary: Tick,
     },
     /// The site gets a late lane. That stays at the present, while the early clock moves forward to this tick.
-    SplitLanes(Tick),
+    #[n(4)]
+    SplitLanes(#[n(0)] Tick),
     /// The late lane, which has no fragments or fences left, ends. The early clock is the present again.
+    #[n(5)]
     JoinLanes,
     /// The site learns of a newer choice of lanes. That binds it to nothing: only its notices do.
-    Choose(LaneChoice),
+    #[n(6)]
+    Choose(#[n(0)] LaneChoice),
     /// The site commits an update, or gives notice of a fence. Whatever of it concerns other sites joins the stream.
-    Publish(Item),
+    #[n(7)]
+    Publish(#[n(0)] Item),
     /// What became of a request. It is in the same entry as the request's update, so whoever sees neither knows that
     /// there was none.
+    #[n(8)]
     Conclude {
+        #[n(0)]
         origin: Origin,
+        #[n(1)]
         outcome: Outcome,
         /// Whether the answer waits for a [`Self::Spread`].
+        #[n(2)]
         is_spreading: bool,
     },
     /// The holders of what was committed at this position can now see it, or have had their time to.
-    Spread(Position),
+    #[n(9)]
+    Spread(#[n(0)] Position),
     /// The next stretch of another site's stream, cut down to what concerns this one.
+    #[n(10)]
     Receive {
+        #[n(0)]
         writer: SiteId,
+        #[n(1)]
         lineage: Lineage,
+        #[n(2)]
         items: Vec<Item>,
+        #[n(3)]
         through: StreamNumber,
+        #[n(4)]
         marks: Marks,
     },
+    #[n(11)]
     Reseed {
+        #[n(0)]
         writer: SiteId,
+        #[n(1)]
         chunk: ReseedChunk,
         /// Whether any copy here goes by the writer's marks, and not only by its fences.
+        #[n(2)]
         is_marked: bool,
     },
-    Tidy(Tidy),
+    #[n(12)]
+    Tidy(#[n(0)] Tidy),
     /// This site's copy of a fragment differs from its writer's.
-    KeepCopy(Fragment, KeptCopy),
+    #[n(13)]
+    KeepCopy(#[n(0)] Fragment, #[n(1)] KeptCopy),
     /// It agrees again, and an operator has no more use for the kept rows.
-    ReleaseCopy(Fragment),
+    #[n(14)]
+    ReleaseCopy(#[n(0)] Fragment),
     /// Writes about this much more of the committed large updates to the store.
+    #[n(15)]
     Install {
+        #[n(0)]
         bytes: usize,
     },
     /// Part of an answer that is too long for [`Self::Conclude`], which has the end of it. It replaces whatever earlier
     /// parts had from `offset` on.
+    #[n(16)]
     AnswerPart {
+        #[n(0)]
         origin: Origin,
+        #[n(1)]
         offset: usize,
+        #[cbor(n(2), with = "adapter")]
         part: Bytes,
     },
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Tidy {
     /// The time since the last one, by the leader's monotonic clock.
+    #[n(0)]
     pub elapsed: Duration,
+    #[n(1)]
     pub confirmed: Vec<(SiteId, StreamNumber)>,
+    #[n(2)]
     pub window: Duration,
+    #[n(3)]
     pub stream_bytes_max: u64,
+    #[n(4)]
     pub feed_age_max: Duration,
+    #[n(5)]
     pub feed_bytes_max: u64,
+    #[n(6)]
     pub request_age_max: Duration,
 }
 
 /// A copy that was found to differ from its writer's. It may be the last good one, and the writer's later updates or a
 /// reseed would cover its rows. So the snapshot at `position` is pinned until an operator releases it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct KeptCopy {
     /// Its name at the time, as the table may be dropped later.
+    #[n(0)]
     pub table: String,
+    #[n(1)]
     pub writer: SiteId,
+    #[n(2)]
     pub position: Position,
 }
 

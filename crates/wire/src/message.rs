@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Moment, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
@@ -13,132 +13,188 @@ use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Body {
     /// Between the members of a site's Raft group. Those that are sent at each heartbeat also carry the network's time.
+    #[n(0)]
     Member {
+        #[n(0)]
         envelope: Envelope,
+        #[n(1)]
         time: Option<Tick>,
     },
     /// Between a gateway and its site's leader. It is dropped if either has restarted meanwhile.
+    #[n(1)]
     Gateway {
+        #[n(0)]
         from: Incarnation,
+        #[n(1)]
         to: Incarnation,
+        #[n(2)]
         message: GatewayMessage,
     },
     /// Between any two nodes, while a leader's links to other sites are in doubt.
-    Survey(SurveyMessage),
+    #[n(2)]
+    Survey(#[n(0)] SurveyMessage),
     /// Between any two nodes that hold the same rows.
-    Compare(CompareMessage),
+    #[n(3)]
+    Compare(#[n(0)] CompareMessage),
     /// The rest go between the leaders of different sites.
-    Ping(Ping),
-    Packet(Packet),
-    Reseed(ReseedChunk),
+    #[n(4)]
+    Ping(#[n(0)] Ping),
+    #[n(5)]
+    Packet(#[n(0)] Packet),
+    #[n(6)]
+    Reseed(#[n(0)] ReseedChunk),
     /// To every node of the first site in the order. Only its leader takes it in.
-    Traffic(Traffic),
+    #[n(7)]
+    Traffic(#[n(0)] Traffic),
 }
 
 /// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Ping {
+    #[n(0)]
     pub term: Term,
+    #[n(1)]
     pub lineage: Lineage,
+    #[n(2)]
     pub sent: Moment,
+    #[n(3)]
     pub time: Tick,
     /// The sender's wall clock. It serves only to report offsets.
+    #[n(4)]
     pub wall: Tick,
+    #[n(5)]
     pub acquaintance: Acquaintance,
+    #[n(6)]
     pub timetable: TimetableNews,
+    #[n(7)]
     pub lanes: LaneChoice,
     /// The receiver's fragments that the sender's writers have lately read, if they come up a backedge.
+    #[n(8)]
     pub interest: Vec<Fragment>,
     /// Asks for pings in return, from a site that would not send any for its own sake.
+    #[n(9)]
     pub wants_reply: bool,
     /// Absent until the sender has heard from the receiver's leader.
+    #[n(10)]
     pub reply: Option<Reply>,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct TimetableNews {
     /// By epoch: the longest round that any site expects.
+    #[n(0)]
     pub rounds: BTreeMap<u64, Duration>,
     /// By epoch: the longest lead that any site needs.
+    #[n(1)]
     pub leads: BTreeMap<u64, Duration>,
     /// Until when some early clock may be waiting for a late one. A longer lead would only make it wait longer.
+    #[n(2)]
     pub lead_capped_until: Tick,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
+    #[n(3)]
     pub brisk_until: Tick,
 }
 
 /// What the sender of a ping durably remembers of its receiver.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Acquaintance {
     /// The lineage that the receiver's stream came with.
+    #[n(0)]
     pub lineage: Option<Lineage>,
     /// Whether the receiver has ever confirmed part of the sender's stream.
+    #[n(1)]
     pub has_confirmed: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Reply {
     /// The term of the leader that this is for. The moments below are on that leader's clock.
+    #[n(0)]
     pub term: Term,
     /// When its latest ping was sent, and how long the sender has held it.
+    #[n(1)]
     pub echo: (Moment, Duration),
     /// How long before that ping came the sender last knew that it had a majority. It goes on answering for a while without.
+    #[n(2)]
     pub doubt: Duration,
+    #[n(3)]
     pub progress: Progress,
 }
 
 /// How far a holder has got with a writer's stream.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Progress {
+    #[n(0)]
     pub lineage: Option<Lineage>,
     /// Everything up to here is committed in the holder's log.
+    #[n(1)]
     pub confirmed: StreamNumber,
     /// Everything up to here is at least on its way into that log.
+    #[n(2)]
     pub accepted: StreamNumber,
     /// Readers at the holder can see all that the writer committed up to this tick.
+    #[n(3)]
     pub visible_through: Tick,
+    #[n(4)]
     pub reseed: Option<ReseedProgress>,
     /// When the latest packet that did not follow on from `accepted` was sent.
+    #[n(5)]
     pub gap: Moment,
     /// When the latest packet that came through relays was sent.
+    #[n(6)]
     pub relayed: Moment,
 }
 
 /// One try at a request, as the log and the leader know it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Origin {
+    #[n(0)]
     pub member: u8,
+    #[n(1)]
     pub incarnation: Incarnation,
+    #[n(2)]
     pub sequence: u64,
 }
 
 /// From a gateway to its leader, and back.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum GatewayMessage {
     /// Only the leader of `term` may run these. No request below `oldest_open` is of interest any more.
+    #[n(0)]
     Run {
+        #[n(0)]
         term: Term,
+        #[n(1)]
         oldest_open: u64,
+        #[n(2)]
         requests: Vec<Forwarded>,
     },
+    #[n(1)]
     Cancel {
+        #[n(0)]
         sequence: u64,
     },
     /// The leader has not run these and never will.
+    #[n(2)]
     Returned {
+        #[n(0)]
         sequences: Vec<u64>,
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Forwarded {
+    #[n(0)]
     pub sequence: u64,
+    #[n(1)]
     pub request: Request,
+    #[n(2)]
     pub began: Tick,
     /// How much longer it may wait.
+    #[n(3)]
     pub patience: Duration,
 }

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Operation};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+use tidemark_base::{Fragment, Operation, adapter, encoding};
 use tidemark_consensus::Term;
 
 /// `_version` and `seq` are bigints. A holder counts on from what it is told, and must not overflow.
@@ -18,41 +18,49 @@ pub const COUNT_MAX: u64 = i64::MAX as u64;
 pub const ROW_WEIGHT: usize = 64;
 
 /// Unique among one writer's stages, across failovers too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct StageId {
+    #[n(0)]
     pub term: Term,
+    #[n(1)]
     pub serial: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Piece {
-    Rows(Block),
+    #[n(0)]
+    Rows(#[n(0)] Block),
     /// Part of a value that is too long for one piece. The first row of the next block has the end of it.
-    ValuePart(Fragment, Bytes),
+    #[n(1)]
+    ValuePart(#[n(0)] Fragment, #[cbor(n(1), with = "adapter")] Bytes),
 }
 
 /// What a commit record says of the pieces that it commits.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Manifest {
+    #[n(0)]
     pub stage: StageId,
+    #[n(1)]
     pub fragments: Vec<FragmentSummary>,
 }
 
 /// What must be known of a large update's rows in one fragment as soon as it commits, without going through them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct FragmentSummary {
+    #[n(0)]
     pub fragment: Fragment,
+    #[n(1)]
     pub row_count: u32,
     /// The highest `_version` among the deletions, or zero.
+    #[n(2)]
     pub deleted: u64,
 }
 
 /// One or more writes to one fragment, in key order, packed in one buffer.
 ///
-/// Each is a [`RowHeader`] in postcard, the key and the value. Only the buffer is serialized, and it is checked as it is
-/// deserialized, so a block is always well formed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "Bytes", into = "Bytes")]
+/// Each is an encoded `RowHeader`, the key and the value. Only the buffer is encoded, and it is checked as it is
+/// decoded, so a block is always well formed.
+#[derive(Clone, Debug)]
 pub struct Block {
     bytes: Bytes,
     starts: Arc<[u32]>,
@@ -67,11 +75,15 @@ pub struct RowRef<'a> {
     pub value: &'a [u8],
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct RowHeader {
+    #[n(0)]
     key_bytes: u32,
+    #[n(1)]
     value_bytes: u32,
+    #[n(2)]
     operation: Operation,
+    #[n(3)]
     number: u64,
 }
 
@@ -148,6 +160,18 @@ impl Block {
     }
 }
 
+impl<C> Encode<C> for Block {
+    fn encode<W: encode::Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), encode::Error<W::Error>> {
+        encoder.bytes(&self.bytes)?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Block {
+    fn decode(decoder: &mut Decoder, _: &mut C) -> Result<Self, decode::Error> {
+        Self::try_from(Bytes::copy_from_slice(decoder.bytes()?)).map_err(decode::Error::message)
+    }
+}
+
 impl TryFrom<Bytes> for Block {
     type Error = &'static str;
 
@@ -203,7 +227,7 @@ impl Packer {
         }
         self.starts.push(self.bytes.len() as u32);
         let header = RowHeader { key_bytes: key.len() as u32, value_bytes: value.len() as u32, operation, number };
-        postcard::to_io(&header, &mut self.bytes).expect("a vector takes all");
+        encoding::append(&header, &mut self.bytes);
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(value);
     }
@@ -225,7 +249,7 @@ impl Packer {
 
 /// The row that `bytes` begin with, and what follows it.
 fn parse_row(bytes: &[u8]) -> Option<(RowRef<'_>, &[u8])> {
-    let (RowHeader { key_bytes, value_bytes, operation, number }, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let (RowHeader { key_bytes, value_bytes, operation, number }, rest) = encoding::decode_first(bytes).ok()?;
     let (key, rest) = rest.split_at_checked(key_bytes as usize)?;
     let (value, rest) = rest.split_at_checked(value_bytes as usize)?;
     Some((RowRef { key, operation, number, value }, rest))

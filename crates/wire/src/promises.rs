@@ -5,28 +5,35 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Summary, Tick};
+use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Summary, Tick, adapter};
 use tidemark_consensus::Term;
 
 /// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
 /// holds it to that, and its early lane reads by it as if the late lane were another writer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Promises {
+    #[n(0)]
     pub marks: Marks,
     /// The fragments that it writes in its late lane. All others are early.
+    #[cbor(n(1), with = "adapter")]
     pub late: Arc<BTreeMap<Fragment, LateFragment>>,
     /// The fences that are not lifted. Among a site's own promises, only those that it has announced.
+    #[cbor(n(2), with = "adapter")]
     pub fences: Arc<Vec<Fence>>,
 }
 
 /// A fence as its holder knows it: from `start` on, the holder will not read `spans` until the writer lifts it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Fence {
+    #[n(0)]
     pub id: FenceId,
+    #[n(1)]
     pub start: Position,
+    #[cbor(n(2), with = "adapter")]
     pub spans: Arc<[Span]>,
+    #[n(3)]
     pub kind: FenceKind,
 }
 
@@ -34,44 +41,57 @@ pub type Sites = SmallVec<[SiteId; 8]>;
 
 /// A writer's marks. They never go back, and none is above the next: `late <= summary <= early`. With one lane, all three
 /// are the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Marks {
     /// It commits nothing more at or before this tick.
+    #[n(0)]
     pub late: Tick,
     /// It changes no summary of a late fragment at or before this tick, except behind a fence.
+    #[n(1)]
     pub summary: Tick,
     /// It writes no early fragment at or before this tick, except behind a fence.
+    #[n(2)]
     pub early: Tick,
 }
 
 /// The terms on which a writer writes a fragment in its late lane. Every holder then goes by the late and summary marks
 /// for it, on a backedge too.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LateFragment {
     /// Names one stay in the late lane, in the holders' grants.
+    #[n(0)]
     pub id: FenceId,
     /// The writer does not write it before this tick.
+    #[n(1)]
     pub from: Tick,
     /// The holders on a backedge that have yet to grant a start. Nor does it write it before they all have.
+    #[cbor(n(2), with = "adapter")]
     pub missing: Sites,
+    #[n(3)]
     pub summary: Option<Summary>,
 }
 
 /// What a fence is for. It tells a holder how to wait, and does not bear on safety.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum FenceKind {
     /// For one transaction in the early lane.
+    #[n(0)]
     Early,
     /// For all of a fragment's writers in the early lane. It is postponed again and again.
+    #[n(1)]
     Standing,
     /// For transactions in the late lane.
+    #[n(2)]
     Late,
 }
 
 /// Unique among one writer's fences, across failovers too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct FenceId {
+    #[n(0)]
     pub term: Term,
+    #[n(1)]
     pub serial: u64,
 }
 

@@ -8,19 +8,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick};
+use minicbor::{Decode, Encode};
+use tidemark_base::{
+    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick, adapter,
+};
 use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
 use crate::promises::{FenceId, FenceKind, LateFragment, Marks, Promises, Sites};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct StreamNumber(pub u64);
 
 /// Drawn at random when a site first starts. A site that has lost every disk draws another, and so cannot pass off
 /// its new stream as the old one. A site that was founded later has a greater one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Lineage(pub u64);
 
 impl Lineage {
@@ -30,159 +34,228 @@ impl Lineage {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Record {
+    #[n(0)]
     pub number: StreamNumber,
+    #[n(1)]
     pub items: Vec<Item>,
     /// They bind all that the writer commits after this record.
+    #[n(2)]
     pub marks: Marks,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Item {
     /// For every holder of each row.
-    Update(Update),
+    #[n(0)]
+    Update(#[n(0)] Update),
+    #[n(1)]
     Notice {
+        #[cbor(n(0), with = "adapter")]
         to: Sites,
+        #[n(1)]
         notice: Notice,
     },
     /// Part of a large update that has not committed yet, for every holder of its fragment.
+    #[n(2)]
     Piece {
+        #[n(0)]
         stage: StageId,
+        #[n(1)]
         piece: Piece,
     },
     /// These pieces will never be committed.
+    #[n(3)]
     Discard {
+        #[n(0)]
         stage: StageId,
+        #[n(1)]
         fragments: Vec<Fragment>,
     },
 }
 
 /// What one transaction wrote.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Update {
+    #[n(0)]
     pub position: Position,
+    #[n(1)]
     pub writes: Vec<Write>,
     /// The rest of its writes, if they have gone ahead in pieces. Writes to the schema never do.
+    #[n(2)]
     pub manifest: Option<Box<Manifest>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Write {
+    #[cbor(n(0), with = "adapter")]
     pub key: Bytes,
+    #[n(1)]
     pub operation: Operation,
     /// The row's `_version` afterwards.
+    #[n(2)]
     pub number: u64,
     /// Empty for a delete.
+    #[cbor(n(3), with = "adapter")]
     pub value: Bytes,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub enum Notice {
     /// Asks for a fence that starts no earlier than `wanted`.
+    #[n(0)]
     Ask {
+        #[n(0)]
         fence: FenceId,
+        #[cbor(n(1), with = "adapter")]
         spans: Arc<[Span]>,
+        #[n(2)]
         wanted: Tick,
+        #[n(3)]
         kind: FenceKind,
     },
     /// Tells of a fence that needs no grant, because it starts above the writer's marks. No holder may move its start.
+    #[n(1)]
     Announce {
+        #[n(0)]
         fence: FenceId,
+        #[cbor(n(1), with = "adapter")]
         spans: Arc<[Span]>,
+        #[n(2)]
         start: Tick,
     },
     /// The answer to `Ask` or `MoveToLate`, in the holder's own stream.
+    #[n(2)]
     Grant {
+        #[n(0)]
         fence: FenceId,
+        #[n(1)]
         start: Position,
     },
     /// The writer will not use the fence before this tick, so it need not start sooner.
+    #[n(3)]
     Postpone {
+        #[n(0)]
         fence: FenceId,
+        #[n(1)]
         until: Tick,
     },
-    Lift(FenceId),
+    #[n(4)]
+    Lift(#[n(0)] FenceId),
     /// A new leader lifts all of its predecessors' fences.
+    #[n(5)]
     LiftAll,
     /// Also changes the terms of a fragment that is late already.
+    #[n(6)]
     MoveToLate {
+        #[n(0)]
         fragment: Fragment,
+        #[n(1)]
         late: LateFragment,
     },
-    MoveToEarly(Fragment),
+    #[n(7)]
+    MoveToEarly(#[n(0)] Fragment),
 }
 
 /// A stretch of one writer's stream, cut down to what its destinations hold.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Packet {
+    #[n(0)]
     pub writer: SiteId,
+    #[n(1)]
     pub lineage: Lineage,
     /// The term of the leader that sent it, and when, on that leader's clock.
+    #[n(2)]
     pub sent: (Term, Moment),
+    #[n(3)]
     pub destinations: Vec<Destination>,
+    #[n(4)]
     pub records: Vec<Record>,
+    #[n(5)]
     pub through: StreamNumber,
+    #[n(6)]
     pub marks: Marks,
     /// The writer's next tide. Only a hint.
+    #[n(7)]
     pub tide: Tick,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Destination {
+    #[n(0)]
     pub site: SiteId,
     /// The packet has all that is for this site after this number. `None` if it is only a test of the route.
+    #[n(1)]
     pub after: Option<StreamNumber>,
 }
 
 /// Part of what a holder has missed, taken from the writer's rows since the stream no longer has it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct ReseedChunk {
+    #[n(0)]
     pub lineage: Lineage,
+    #[n(1)]
     pub progress: ReseedProgress,
     /// No notices.
+    #[n(2)]
     pub items: Vec<Item>,
+    #[n(3)]
     pub end: Option<ReseedEnd>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct ReseedProgress {
     /// With `base`, tells one reseed from another. A later one is greater.
+    #[n(0)]
     pub term: Term,
     /// Where the stream stood when the reseed began.
+    #[n(1)]
     pub base: StreamNumber,
+    #[n(2)]
     pub chunk: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct ReseedEnd {
     /// The reseed stands in for the stream up to this number.
+    #[n(0)]
     pub through: StreamNumber,
     /// The writer's present there, and the position of its early lane.
+    #[n(1)]
     pub position: Position,
+    #[n(2)]
     pub early_position: Position,
     /// What it had promised this holder there.
+    #[n(3)]
     pub promises: Promises,
     /// The writer may have collected versions that a read before this position would need.
+    #[n(4)]
     pub exact_from: Position,
     /// Where the writer's change feeds stood there.
+    #[n(5)]
     pub feeds: Vec<(Fragment, Lane, FeedEnd)>,
 }
 
 /// How many changes one lane of one writer has made to a fragment up to some point, and where the last of them is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct FeedEnd {
+    #[n(0)]
     pub count: u64,
+    #[n(1)]
     pub position: Position,
 }
 
 /// A row as one transaction left it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Version {
+    #[n(0)]
     pub position: Position,
     /// The hidden column `_version`.
+    #[n(1)]
     pub number: u64,
     /// `None` marks a deletion.
+    #[cbor(n(2), with = "adapter")]
     pub value: Option<Bytes>,
 }
 

@@ -3,54 +3,70 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Position, Summary, TableId};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Position, Summary, TableId, adapter};
 
 /// Tables for the late lane, each with the summary that other sites' writers may rely on, if any.
 pub type LateTables = BTreeMap<TableId, Option<Summary>>;
 
 /// Which tables all sites should write in their late lanes. Sites pass on the newest that they know. While they disagree
 /// they are safe, but slow.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct LaneChoice {
     /// When and where it was made.
+    #[n(0)]
     pub made: Position,
     /// With none, sites should have one lane.
+    #[cbor(n(1), with = "adapter")]
     pub late: Arc<LateTables>,
     /// Summaries that writers read. Sites should count how often their writes change each.
+    #[cbor(n(2), with = "adapter")]
     pub candidates: Arc<Vec<(TableId, Summary)>>,
 }
 
 /// One site's writers over about a second. All counts are estimates from a sample.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Traffic {
     /// The choice that the site had.
+    #[n(0)]
     pub choice: Position,
+    #[n(1)]
     pub shapes: BTreeMap<Shape, u32>,
     /// For each table and [`Summary::pattern`]: a summary that covers all the reads of other sites' rows that had it.
+    #[n(2)]
     pub needs: BTreeMap<(TableId, Summary), Summary>,
     /// For each candidate: how many transactions changed it, and how many wrote its table.
+    #[n(3)]
     pub changes: BTreeMap<(TableId, Summary), (u32, u32)>,
 }
 
 /// What a transaction did, as far as that decides its lane and its wait. Each list is sorted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Shape {
+    #[n(0)]
     pub writes: Vec<TableId>,
     /// The tables of which it read only rows that no other site writes.
+    #[n(1)]
     pub own_reads: Vec<TableId>,
+    #[n(2)]
     pub remote_reads: Vec<RemoteRead>,
+    #[n(3)]
     pub has_eager_peers: bool,
     /// Whether it is the COMMIT of a block that has selected rows `FOR UPDATE`.
+    #[n(4)]
     pub holds_rows: bool,
 }
 
 /// A transaction's reads of one table's rows that other sites write.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct RemoteRead {
+    #[n(0)]
     pub table: TableId,
     /// The [`Summary::pattern`] of what it needed, or `None` for whole rows.
+    #[n(1)]
     pub pattern: Option<Summary>,
+    #[n(2)]
     pub has_several_writers: bool,
+    #[n(3)]
     pub is_on_backedge: bool,
 }

@@ -149,7 +149,7 @@ mod tests {
 
     impl Site {
         fn new() -> Self {
-            let frontier = Frontier::new(SiteId(0), 2);
+            let frontier = Frontier::new(SiteId(0));
             Self { changed: Changed::new(&frontier), frontier }
         }
 

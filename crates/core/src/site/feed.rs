@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Lane, LayoutId, Position, SiteId, Span};
 use tidemark_wire::event::Tidy;
 use tidemark_wire::stream::{FeedEnd, Update, Write};
@@ -31,30 +31,41 @@ const SEGMENTS: u32 = 8;
 pub(super) type Strand = (Fragment, SiteId, Lane);
 
 /// Consecutive changes of a strand, stored under the end that they reach.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(super) struct Page<W> {
+    #[n(0)]
     pub count_before: u64,
+    #[n(1)]
     pub changes: Vec<(Position, W)>,
     /// In a placeholder, which has no changes: the end that the large update reaches.
+    #[n(2)]
     pub reserved: Option<FeedEnd>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Feed {
+    #[n(0)]
     ends: BTreeMap<Strand, FeedEnd>,
     /// How much of each strand is no longer kept.
+    #[n(1)]
     gone: BTreeMap<Strand, FeedEnd>,
     /// For each large update and fragment whose pages are not all written: the numbers of the changes that are left,
     /// counted from zero.
+    #[n(2)]
     reserved: BTreeMap<(Position, Fragment), Range<u64>>,
+    #[n(3)]
     closed: VecDeque<Segment>,
+    #[n(4)]
     open_bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 struct Segment {
+    #[n(0)]
     age: Duration,
+    #[n(1)]
     bytes: u64,
+    #[n(2)]
     ends: BTreeMap<Strand, FeedEnd>,
 }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Position, SiteId, TableId, Tick};
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Position, SiteId, TableId, Tick, adapter};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
 use tidemark_wire::stream::{Item, Lineage, Notice, ReseedChunk, Update};
@@ -19,22 +19,30 @@ use super::notices::{Holder, take_grant, take_own_notice};
 use crate::rules::{Obstacle, Read, read_rule};
 use crate::{Refusal, Version};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Frontier {
     /// The position of the early lane's last commit, or the start of its clock's tick if none has happened in it.
+    #[n(0)]
     early: Position,
     /// The same for the late lane, if the site has one. Its tick is below the early lane's.
+    #[n(1)]
     late: Option<Position>,
+    #[n(2)]
     pub own: Promises,
+    #[n(3)]
     pub choice: LaneChoice,
+    #[n(4)]
     pub lineage: Option<Lineage>,
+    #[n(5)]
     pub inboxes: Inboxes,
     /// The writers with a fence on part of the schema. Nearly always there are none, and every transaction reads it.
+    #[n(6)]
     fencing_schema: Vec<SiteId>,
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
+    #[cbor(n(7), with = "adapter")]
     deleted: Arc<BTreeMap<Fragment, u64>>,
     /// Every version of every row of the schema, oldest first. The store has them too.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
 }
 
@@ -52,14 +60,14 @@ pub(crate) struct Limit {
 }
 
 impl Frontier {
-    pub fn new(site: SiteId, site_count: usize) -> Self {
+    pub fn new(site: SiteId) -> Self {
         Self {
             early: Position::start_of(Tick(0), site),
             late: None,
             own: Promises::default(),
             choice: LaneChoice::default(),
             lineage: None,
-            inboxes: Inboxes::new(site_count),
+            inboxes: Inboxes::default(),
             fencing_schema: Vec::new(),
             deleted: Arc::default(),
             schema: Arc::default(),

@@ -7,20 +7,24 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position};
 use tidemark_wire::event::{KeptCopy, Tidy};
 
 use super::Frontier;
 use crate::Retention;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct History {
+    #[n(0)]
     pub retention: Retention,
     /// How long the site has been running in all. Unlike its clock, this cannot jump.
+    #[n(1)]
     pub age: Duration,
     /// Where the site stood at some earlier ages, to tell which request ids are old enough to forget.
+    #[n(2)]
     milestones: VecDeque<(Duration, Position)>,
+    #[n(3)]
     pub kept_copies: BTreeMap<Fragment, KeptCopy>,
 }
 

@@ -4,35 +4,40 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use serde::{Deserialize, Serialize, Serializer};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Position, SiteId};
 use tidemark_wire::promises::Promises;
 use tidemark_wire::stream::{Lineage, ReseedProgress, StreamNumber};
 
-/// On disk it is a list with an inbox for every site.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(from = "Vec<Inbox>")]
+#[derive(Clone, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
 pub(crate) struct Inboxes {
     used: BTreeMap<SiteId, Inbox>,
-    site_count: usize,
 }
 
 /// What has come from one other writer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Inbox {
+    #[n(0)]
     pub lineage: Option<Lineage>,
+    #[n(1)]
     pub received: StreamNumber,
+    #[n(2)]
     pub promises: Promises,
     /// By lane: the position of the last update that has come.
+    #[n(3)]
     pub(super) last_update: [Position; 2],
     /// A reseed brings rows without their history, so no read may run strictly between these two positions.
+    #[n(4)]
     pub gap: Option<(Position, Position)>,
     /// Nor before this, which is where the gaps that no longer matter ended.
+    #[n(5)]
     pub floor: Position,
     /// The last chunk of a reseed that is under way.
+    #[n(6)]
     pub reseed: Option<ReseedProgress>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub reseed_chunks: u64,
 }
 
@@ -55,16 +60,11 @@ impl Inbox {
 }
 
 impl Inboxes {
-    pub fn new(site_count: usize) -> Self {
-        Self { used: BTreeMap::new(), site_count }
-    }
-
     pub fn get(&self, writer: SiteId) -> &Inbox {
         self.used.get(&writer).unwrap_or_else(|| &UNUSED)
     }
 
     pub fn get_mut(&mut self, writer: SiteId) -> &mut Inbox {
-        assert!(writer.index() < self.site_count, "only a site of the plan has an inbox");
         self.used.entry(writer).or_default()
     }
 
@@ -83,20 +83,5 @@ impl Inboxes {
     /// The writers that have a fence here.
     pub fn fencing(&self) -> impl Iterator<Item = SiteId> {
         self.used.iter().filter(|(_, inbox)| !inbox.promises.fences.is_empty()).map(|(&writer, _)| writer)
-    }
-}
-
-impl Serialize for Inboxes {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq((0..self.site_count as u16).map(|writer| self.get(SiteId(writer))))
-    }
-}
-
-impl From<Vec<Inbox>> for Inboxes {
-    /// Whatever first comes from a writer brings its lineage.
-    fn from(all: Vec<Inbox>) -> Self {
-        let site_count = all.len();
-        let used = (0..=u16::MAX).map(SiteId).zip(all).filter(|(_, inbox)| inbox.lineage.is_some()).collect();
-        Self { used, site_count }
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::Position;
 
 use super::feed::Feed;
@@ -16,25 +16,31 @@ use super::stages::{PieceRecords, StageChange};
 use crate::large_update::LargeUpdate;
 use crate::{Batch, DiskError, RecordWrite, Store};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Installs {
     /// In the order of their commits.
+    #[n(0)]
     queue: VecDeque<Install>,
     /// The updates of `queue`, one for one.
-    #[serde(skip)]
+    #[cbor(skip)]
     updates: VecDeque<Arc<LargeUpdate>>,
     /// The weight of all that has yet to be written.
+    #[n(1)]
     backlog_bytes: usize,
     /// No longer needed, but the state that was saved last may name them. So they go only when it is saved again.
-    #[serde(skip)]
+    #[cbor(skip)]
     released: Vec<PieceRecords>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 struct Install {
+    #[n(0)]
     records: PieceRecords,
+    #[n(1)]
     position: Position,
+    #[n(2)]
     is_in_feed: bool,
+    #[n(3)]
     sections_written: usize,
 }
 

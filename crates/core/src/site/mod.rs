@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableId};
 use tidemark_wire::event::{Event, Tidy};
 use tidemark_wire::stream::Record;
@@ -34,24 +34,32 @@ use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
 
 const STATE_KEY: &[u8] = b"s";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct SiteState {
+    #[n(0)]
     pub applied: EntryId,
+    #[n(1)]
     pub frontier: Frontier,
+    #[n(2)]
     pub outbox: Outbox,
+    #[n(3)]
     pub feed: Feed,
+    #[n(4)]
     pub history: History,
+    #[n(5)]
     pub stages: Stages,
+    #[n(6)]
     pub installs: Installs,
     /// The dropped tables whose rows have been removed.
+    #[n(7)]
     reclaimed: BTreeSet<TableId>,
 }
 
 impl SiteState {
-    pub fn load(store: &dyn Store, placement: &Placement, site: SiteId) -> Result<Self, DiskError> {
+    pub fn load(store: &dyn Store, site: SiteId) -> Result<Self, DiskError> {
         let mut state = Self::saved_in(store)?.unwrap_or_else(|| Self {
             applied: EntryId::default(),
-            frontier: Frontier::new(site, placement.site_count()),
+            frontier: Frontier::new(site),
             outbox: Outbox::default(),
             feed: Feed::default(),
             history: History::default(),

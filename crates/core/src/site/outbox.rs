@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
 use tidemark_wire::event::Tidy;
 use tidemark_wire::promises::Marks;
@@ -16,43 +16,58 @@ use tidemark_wire::stream::{Item, Notice, Record, StreamNumber};
 use crate::codec::{decode, encode};
 use crate::{DiskError, RecordWrite, Store};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Outbox {
+    #[n(0)]
     pub last: StreamNumber,
     /// Records up to and including this one are gone.
+    #[n(1)]
     pub trimmed: StreamNumber,
+    #[n(2)]
     pub holders: BTreeMap<SiteId, Holder>,
     /// The kept records, in runs that are trimmed whole.
+    #[n(3)]
     segments: VecDeque<Segment>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Holder {
     /// The last record with anything for it.
+    #[n(0)]
     pub addressed: StreamNumber,
     /// The last number that it confirmed, as of the last tidying.
+    #[n(1)]
     pub confirmed: StreamNumber,
     /// It needs nothing up to here. Past `confirmed` when the records in between were not for it.
+    #[n(2)]
     needless: StreamNumber,
     /// Whether it may hold fences for this site.
+    #[n(3)]
     pub has_fences: bool,
+    #[n(4)]
     pub cut_short: Option<CutShort>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct CutShort {
     /// A holder that has less than this cannot go on from the stream.
+    #[n(0)]
     pub through: StreamNumber,
     /// It has all that this site committed before this position.
+    #[n(1)]
     pub since: Position,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 struct Segment {
+    #[n(0)]
     last: StreamNumber,
+    #[n(1)]
     bytes: u64,
     /// Nothing in it is before this.
+    #[n(2)]
     since: Position,
+    #[n(3)]
     is_open: bool,
 }
 

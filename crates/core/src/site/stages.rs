@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Position, SiteId};
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::{Piece, StageId};
@@ -31,35 +31,42 @@ use tidemark_wire::stream::{Item, StreamNumber, Update};
 use crate::codec::{decode, encode};
 use crate::{DiskError, RecordWrite, Store};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Stages {
     /// Those that came in a writer's stream, and this site's own.
+    #[n(0)]
     streamed: BTreeMap<SiteId, Open>,
     /// Those that came with a reseed that is under way, with its base. They replace the streamed ones when it ends. Until
     /// then they are kept apart, since late packets may yet make the reseed needless.
+    #[n(1)]
     reseeded: BTreeMap<SiteId, (StreamNumber, Open)>,
+    #[n(2)]
     last_slot: Slot,
 }
 
 /// One writer's stages.
 type Open = BTreeMap<StageId, Stage>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct Stage {
+    #[n(0)]
     pub records: PieceRecords,
-    #[serde(skip)]
+    #[cbor(skip)]
     pub pieces: Vec<Piece>,
 }
 
 /// Where the store has a stage's pieces.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct PieceRecords {
+    #[n(0)]
     slot: Slot,
+    #[n(1)]
     count: u32,
 }
 
 /// This site's own number for a stage, whoever wrote it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+#[cbor(transparent)]
 struct Slot(u64);
 
 /// What an event has done to a stage.

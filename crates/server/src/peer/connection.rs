@@ -2,8 +2,8 @@
 
 use std::io;
 
-use serde::de::DeserializeOwned;
 use tidemark_base::NodeId;
+use tidemark_base::encoding::Decodable;
 
 use super::frame;
 use super::wire::{READ_BYTES, Wire};
@@ -50,7 +50,7 @@ impl Connection {
     }
 
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.
-    pub fn receive<T: DeserializeOwned>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
+    pub fn receive<T: Decodable>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
         frame::expect_rest(&mut self.input);
         let received = self.wire.receive(&mut self.input)?;
         let mut parsed = 0;

@@ -1,23 +1,21 @@
-//! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload in postcard.
+//! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload, encoded.
 //! The handshake has settled the version.
 
 use std::io::{self, ErrorKind, Read};
 
-use postcard::experimental::serialized_size;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use tidemark_base::encoding::{self, Decodable, Encodable};
 
 const HEADER_BYTES: usize = 8;
 /// The largest request that a gateway forwards, with room to spare. All other messages are far smaller.
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 
 /// Leaves `buffer` as it was if the value is too large for any peer to take.
-pub fn append(value: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {
-    let (start, length) = (buffer.len(), serialized_size(value).expect("postcard can encode every message"));
+pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let (start, length) = (buffer.len(), encoding::length(value));
     check_length(length)?;
     make_room(buffer, HEADER_BYTES + length);
     buffer.extend([0; HEADER_BYTES]);
-    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("postcard can encode every message");
+    encoding::append(value, buffer);
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
@@ -32,7 +30,7 @@ pub fn expect_rest(input: &mut Vec<u8>) {
 }
 
 /// The value in the first frame of `bytes`, and that frame's size. `None` if it has not all come yet.
-pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
+pub fn parse<T: Decodable>(bytes: &[u8]) -> io::Result<Option<(T, usize)>> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let (length, checksum) = parse_header(*header)?;
     let Some(payload) = rest.get(..length) else { return Ok(None) };
@@ -40,7 +38,7 @@ pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<Option<(T, usize)>
 }
 
 /// Waits for one frame.
-pub fn read<T: DeserializeOwned>(stream: &mut impl Read) -> io::Result<T> {
+pub fn read<T: Decodable>(stream: &mut impl Read) -> io::Result<T> {
     let mut header = [0; HEADER_BYTES];
     stream.read_exact(&mut header)?;
     let (length, checksum) = parse_header(header)?;
@@ -69,15 +67,11 @@ fn check_length(length: usize) -> io::Result<usize> {
     }
 }
 
-fn decode<T: DeserializeOwned>(payload: &[u8], checksum: u32) -> io::Result<T> {
+fn decode<T: Decodable>(payload: &[u8], checksum: u32) -> io::Result<T> {
     if crc32fast::hash(payload) != checksum {
         return Err(invalid("a frame's checksum is wrong".into()));
     }
-    match postcard::take_from_bytes(payload) {
-        Ok((value, [])) => Ok(value),
-        Ok(_) => Err(invalid("a frame is longer than its message".into())),
-        Err(error) => Err(invalid(format!("a frame holds no message: {error}"))),
-    }
+    encoding::decode(payload).map_err(|error| invalid(format!("a frame holds no message: {error}")))
 }
 
 fn invalid(reason: String) -> io::Error {
@@ -88,7 +82,7 @@ fn invalid(reason: String) -> io::Error {
 mod tests {
     use super::*;
 
-    const FRAME: [u8; 11] = [3, 0, 0, 0, 0x2f, 0x35, 0x8f, 0x65, 2, b'h', b'i'];
+    const FRAME: [u8; 11] = [3, 0, 0, 0, 0x0f, 0xfe, 0x58, 0x2d, 0x62, b'h', b'i'];
 
     #[test]
     fn the_format_is_pinned() {

@@ -1,16 +1,19 @@
 //! Two nodes prove to each other that they know the node secret, and agree on the version and the placement.
 //!
-//! Each sends a greeting of a fixed size, with a fresh nonce. Then each sends an HMAC of its role and both greetings,
-//! so a proof can be neither replayed nor reflected. The dialer goes first: a stranger who dials learns nothing to
+//! Each sends a greeting with the range of versions that it speaks, and a fresh nonce. They use the highest version that
+//! both speak. Then each sends an HMAC of its role and both greetings, so a proof can be neither replayed nor reflected.
+//! The dialer goes first: a stranger who dials learns nothing to
 //! test guesses against. This keeps out strangers and misconfigured nodes, but not someone who can alter traffic, nor
 //! one node that claims to be another. For those, TLS goes beneath, and the claim must match the certificate.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Buf;
+use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{NodeId, Plan, SiteId};
+use tidemark_base::{NodeId, Plan, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -20,24 +23,30 @@ use crate::secrets::random_bytes;
 use crate::tls::{self, Credentials};
 
 const MAGIC: &[u8; 8] = b"tidemark";
-/// Raise this with any change to the greeting, the frames or the messages in them.
-const VERSION: u16 = 3;
-/// The magic and the version, which every version's greeting starts with.
+/// The versions of the peer protocol that this release speaks. A new message or variant needs a new version, and may be
+/// sent only to a peer that has agreed to it. A new field that the peer may skip needs none.
+const VERSIONS: RangeInclusive<u16> = 4..=4;
+/// Every version's greeting starts with the magic and the newest version that its sender speaks. Since version 4, one
+/// byte of length and a [`Greeting`] follow.
 const OPENING_BYTES: usize = MAGIC.len() + size_of::<u16>();
-const GREETING_BYTES: usize = 81;
 const PROOF_BYTES: usize = 32;
 
 /// What the dialer wants the connection for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Purpose {
-    Messages = 0,
-    Snapshot = 1,
+    #[n(0)]
+    Messages,
+    #[n(1)]
+    Snapshot,
 }
 
 /// A connection that another node has dialed, once it has proved who it is.
 pub struct Call {
     pub peer: NodeId,
     pub purpose: Purpose,
+    /// The highest version of the peer protocol that both nodes speak.
+    pub version: u16,
     pub wire: Wire,
 }
 
@@ -45,25 +54,43 @@ pub struct Handshake {
     node: NodeId,
     key: hmac::Key,
     placement_digest: digest::Digest,
-    /// By site.
-    node_counts: Vec<u8>,
+    versions: RangeInclusive<u16>,
     plan: Arc<Plan>,
     tls: Option<Arc<Credentials>>,
 }
 
-/// After the magic and the version: the site (2 bytes), the member (1), the purpose (4), the placement's digest (32)
-/// and the nonce (32).
-type Greeting = [u8; GREETING_BYTES];
+#[derive(Encode, Decode)]
+struct Greeting {
+    #[n(0)]
+    oldest_version: u16,
+    #[n(1)]
+    node: NodeId,
+    #[n(2)]
+    purpose: Purpose,
+    #[cbor(n(3), with = "minicbor::bytes")]
+    nonce: [u8; 32],
+    #[cbor(n(4), with = "minicbor::bytes")]
+    placement_digest: Vec<u8>,
+}
+
+/// The greetings of one connection.
+struct Exchange {
+    /// Both as they were sent, for the proofs.
+    ours: Vec<u8>,
+    theirs: Vec<u8>,
+    greeting: Greeting,
+    version: u16,
+}
 
 impl Handshake {
     pub fn new(config: &Config) -> Self {
         let spec = config.plan.placement.spec();
-        let encoded = postcard::to_stdvec(spec).expect("postcard can encode a placement");
+        let encoded = encoding::encode(spec);
         Self {
             node: config.node,
             key: hmac::Key::new(hmac::HMAC_SHA256, config.secrets.node_secret.as_bytes()),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
-            node_counts: spec.sites.iter().map(|&(_, count)| count).collect(),
+            versions: VERSIONS,
             plan: config.plan.clone(),
             tls: config.tls.clone(),
         }
@@ -82,83 +109,95 @@ impl Handshake {
 
     pub async fn answer(&self, mut socket: TcpStream) -> anyhow::Result<Call> {
         let Some(credentials) = &self.tls else {
-            let (peer, purpose) = self.accept(&mut socket).await?;
-            return Ok(Call { peer, purpose, wire: Wire::plain(socket.into_std()?) });
+            let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut socket).await?;
+            return Ok(Call { peer, purpose, version, wire: Wire::plain(socket.into_std()?) });
         };
         let mut stream = credentials.peers.accept(socket).await.map_err(explain_tls_failure)?;
-        let (peer, purpose) = self.accept(&mut stream).await?;
+        let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         tls::check_identity(chain, &self.plan.placement.node_name(peer))?;
-        Ok(Call { peer, purpose, wire: Wire::encrypted(stream.into())? })
+        Ok(Call { peer, purpose, version, wire: Wire::encrypted(stream.into())? })
     }
 
-    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<()>
+    /// Returns the agreed version.
+    async fn dial<S>(&self, stream: &mut S, peer: NodeId, purpose: Purpose) -> anyhow::Result<u16>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let (ours, theirs) = self.exchange_greetings(stream, purpose).await?;
-        ensure!(self.check(&theirs)?.0 == peer, "another node of the cluster listens at its address");
+        let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, purpose).await?;
+        self.check(&greeting)?;
+        ensure!(greeting.node == peer, "another node of the cluster listens at its address");
         stream.write_all(hmac::sign(&self.key, &transcript(b"dialer", &ours, &theirs)).as_ref()).await?;
         stream.flush().await?;
-        self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await
+        self.check_proof(stream, &transcript(b"listener", &ours, &theirs)).await?;
+        Ok(version)
     }
 
-    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(NodeId, Purpose)>
+    /// Returns the dialer's greeting and the agreed version.
+    async fn accept<S>(&self, stream: &mut S) -> anyhow::Result<(Greeting, u16)>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let (ours, theirs) = self.exchange_greetings(stream, Purpose::Messages).await?;
-        let claim = self.check(&theirs)?;
+        let Exchange { ours, theirs, greeting, version } = self.exchange_greetings(stream, Purpose::Messages).await?;
+        self.check(&greeting)?;
         self.check_proof(stream, &transcript(b"dialer", &theirs, &ours)).await?;
         stream.write_all(hmac::sign(&self.key, &transcript(b"listener", &theirs, &ours)).as_ref()).await?;
         stream.flush().await?;
-        Ok(claim)
+        Ok((greeting, version))
     }
 
-    async fn exchange_greetings<S>(&self, stream: &mut S, purpose: Purpose) -> anyhow::Result<(Greeting, Greeting)>
+    async fn exchange_greetings<S>(&self, stream: &mut S, purpose: Purpose) -> anyhow::Result<Exchange>
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let fields: [&[u8]; _] = [
-            MAGIC,
-            &VERSION.to_be_bytes(),
-            &self.node.site.0.to_be_bytes(),
-            &[self.node.member],
-            &(purpose as u32).to_be_bytes(),
-            self.placement_digest.as_ref(),
-            &random_bytes::<32>(),
-        ];
-        let ours: Greeting = fields.concat().try_into().expect("the fields fill a greeting");
+        let (oldest, newest) = (*self.versions.start(), *self.versions.end());
+        let body = encoding::encode(&Greeting {
+            oldest_version: oldest,
+            node: self.node,
+            purpose,
+            nonce: random_bytes(),
+            placement_digest: self.placement_digest.as_ref().to_vec(),
+        });
+        let length = u8::try_from(body.len()).expect("a greeting is short");
+        let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
         stream.write_all(&ours).await?;
         stream.flush().await?;
 
-        // Another version's greeting may have another size.
-        let mut theirs = [0; GREETING_BYTES];
-        let (start, rest) = theirs.split_at_mut(OPENING_BYTES);
-        stream.read_exact(start).await?;
-        ensure!(start.starts_with(MAGIC), "it is not a Tidemark node's peer port");
-        let version = (&start[MAGIC.len()..]).get_u16();
-        ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this node {VERSION}");
-        stream.read_exact(rest).await?;
-        Ok((ours, theirs))
+        let mut opening = [0; OPENING_BYTES];
+        stream.read_exact(&mut opening).await?;
+        ensure!(opening.starts_with(MAGIC), "it is not a Tidemark node's peer port");
+        let their_newest = (&opening[MAGIC.len()..]).get_u16();
+        ensure!(
+            their_newest >= oldest,
+            "it speaks the peer protocol only up to version {their_newest}, and this node needs {oldest} or later; upgrade it"
+        );
+        let length = stream.read_u8().await?;
+        let mut body = vec![0; length.into()];
+        stream.read_exact(&mut body).await?;
+        let greeting: Greeting = encoding::decode(&body).context("its greeting is malformed")?;
+        ensure!(
+            greeting.oldest_version <= newest,
+            "it needs version {} of the peer protocol or later, and this node speaks only up to {newest}; upgrade this node",
+            greeting.oldest_version
+        );
+        let theirs = [&opening[..], &[length], &body].concat();
+        Ok(Exchange { ours, theirs, greeting, version: newest.min(their_newest) })
     }
 
-    /// Who the other end says it is, and what it wants.
-    fn check(&self, greeting: &Greeting) -> anyhow::Result<(NodeId, Purpose)> {
-        let mut fields = &greeting[OPENING_BYTES..];
-        let peer = NodeId { site: SiteId(fields.get_u16()), member: fields.get_u8() };
-        let purpose = match fields.get_u32() {
-            0 => Purpose::Messages,
-            1 if peer.site == self.node.site => Purpose::Snapshot,
-            _ => bail!("it asks for something that it may not have"),
-        };
+    /// Checks who the other end says it is, and what it wants.
+    fn check(&self, &Greeting { node: peer, purpose, ref placement_digest, .. }: &Greeting) -> anyhow::Result<()> {
+        let placement = &self.plan.placement;
         ensure!(
-            fields.starts_with(self.placement_digest.as_ref()),
+            purpose == Purpose::Messages || peer.site == self.node.site,
+            "it asks for something that it may not have"
+        );
+        ensure!(
+            placement_digest == self.placement_digest.as_ref(),
             "it was started with a different cluster file: the sites, their order, the groups or the copies differ"
         );
-        let exists = self.node_counts.get(peer.site.index()).is_some_and(|&count| peer.member < count);
+        let exists = placement.sites().flat_map(|site| placement.nodes(site)).any(|node| node == peer);
         ensure!(exists && peer != self.node, "it does not name another node of the cluster");
-        Ok((peer, purpose))
+        Ok(())
     }
 
     async fn check_proof(&self, stream: &mut (impl AsyncRead + Unpin), transcript: &[u8]) -> anyhow::Result<()> {
@@ -178,12 +217,14 @@ fn explain_tls_failure(error: std::io::Error) -> anyhow::Error {
     anyhow::Error::new(error).context(explanation)
 }
 
-fn transcript(role: &[u8], dialer: &Greeting, listener: &Greeting) -> Vec<u8> {
+fn transcript(role: &[u8], dialer: &[u8], listener: &[u8]) -> Vec<u8> {
     [role, dialer, listener].concat()
 }
 
 #[cfg(test)]
 mod tests {
+    use tidemark_base::SiteId;
+
     use super::*;
 
     fn node(name: &str) -> Handshake {
@@ -197,7 +238,7 @@ mod tests {
         let accept = async move { node("A-1").accept(&mut far).await };
         let (dialed, accepted) = tokio::join!(dial, accept);
         assert_eq!(dialed.is_ok(), accepted.is_ok());
-        accepted.map(|(peer, _)| peer).map_err(|error| error.to_string())
+        accepted.map(|(greeting, _)| greeting.node).map_err(|error| error.to_string())
     }
 
     #[tokio::test]
@@ -214,6 +255,31 @@ mod tests {
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
+    }
+
+    #[tokio::test]
+    async fn two_releases_use_the_highest_version_that_both_speak_or_say_which_to_upgrade() {
+        let agreed = async |dialer, listener| {
+            let (mut near, mut far) = tokio::io::duplex(1024);
+            let (dialer, listener) =
+                (Handshake { versions: dialer, ..node("A-2") }, Handshake { versions: listener, ..node("A-1") });
+            let dial = async move { dialer.dial(&mut near, node("A-1").node, Purpose::Messages).await };
+            let accept = async move { listener.accept(&mut far).await.map(|(_, version)| version) };
+            let (dialed, accepted) = tokio::join!(dial, accept);
+            [dialed, accepted].map(|result| result.map_err(|error| error.to_string()))
+        };
+        assert_eq!(agreed(4..=6, 5..=9).await, [Ok(6), Ok(6)]);
+        assert_eq!(agreed(4..=5, 4..=4).await, [Ok(4), Ok(4)]);
+        let [older, newer] = agreed(4..=5, 6..=7).await.map(Result::unwrap_err);
+        assert!(older.ends_with("upgrade this node") && newer.ends_with("upgrade it"), "{older}; {newer}");
+    }
+
+    #[tokio::test]
+    async fn a_node_from_before_version_ranges_is_refused_by_its_version() {
+        let (mut near, mut far) = tokio::io::duplex(1024);
+        near.write_all(&[&b"tidemark\0\x03"[..], &[0xff; 71]].concat()).await.unwrap();
+        let error = node("A-1").accept(&mut far).await.err().unwrap();
+        assert!(error.to_string().contains("only up to version 3"), "{error}");
     }
 
     #[tokio::test]

@@ -13,8 +13,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use tidemark_base::encoding::{Decodable, Encodable};
 use tidemark_base::{Moment, NodeId};
 use tracing::{debug, info, warn};
 
@@ -79,7 +78,7 @@ impl Network {
     }
 
     /// Nothing leaves before the next [`Network::flush`].
-    pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Serialize) {
+    pub fn send(&mut self, now: Moment, to: NodeId, message: &impl Encodable) {
         if self.faults.cuts_to(to) {
             return;
         }
@@ -158,7 +157,7 @@ impl Network {
     }
 
     /// Sleeps until a socket is ready, the poller is woken or the time is up, and appends what has arrived.
-    pub fn wait<M: DeserializeOwned>(&mut self, timeout: Duration, arrivals: &mut Vec<Arrival<M>>) {
+    pub fn wait<M: Decodable>(&mut self, timeout: Duration, arrivals: &mut Vec<Arrival<M>>) {
         let timeout = if self.closed.is_empty() && self.ready.is_empty() { timeout } else { Duration::ZERO };
         self.poller.wait(timeout, &mut self.ready).expect("a poller that has worked once goes on working");
         while let Some(token) = self.ready.pop() {

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use minicbor::bytes::ByteVec;
 use tidemark_base::{Moment, NodeId};
 
 use super::handshake::{Handshake, Purpose};
@@ -33,7 +33,7 @@ impl End {
     }
 
     fn send(&mut self, now: Moment, to: &End, text: &str) {
-        self.network.send(now, to.node, &Bytes::copy_from_slice(text.as_bytes()));
+        self.network.send(now, to.node, &ByteVec::from(text.as_bytes().to_vec()));
         self.flush(now);
     }
 
@@ -44,7 +44,7 @@ impl End {
         dialed
     }
 
-    fn wait_until(&mut self, done: impl Fn(&Network, &[Arrival<Bytes>]) -> bool) -> Vec<Arrival<Bytes>> {
+    fn wait_until(&mut self, done: impl Fn(&Network, &[Arrival<ByteVec>]) -> bool) -> Vec<Arrival<ByteVec>> {
         let mut arrivals = Vec::new();
         while !done(&self.network, &arrivals) {
             self.network.wait(Duration::from_secs(1), &mut arrivals);
@@ -53,11 +53,12 @@ impl End {
     }
 
     fn expect(&mut self, from: &End, texts: &[&'static str]) {
-        let expected = texts.iter().map(|&text| Arrival::Message { from: from.node, message: text.into() });
+        let expected =
+            texts.iter().map(|&text| Arrival::Message { from: from.node, message: text.as_bytes().to_vec().into() });
         assert_eq!(self.wait_until(|_, arrivals| arrivals.len() >= texts.len()), expected.collect::<Vec<_>>());
     }
 
-    fn wait_for_close(&mut self) -> Vec<Arrival<Bytes>> {
+    fn wait_for_close(&mut self) -> Vec<Arrival<ByteVec>> {
         self.wait_until(|network, _| !network.status()[0].connected)
     }
 }
@@ -166,14 +167,14 @@ fn a_death_is_reported_within_the_site_unless_a_cut_hides_it() {
 #[test]
 fn a_peer_is_dialed_once_and_again_only_after_a_rest() {
     let (mut near, mut far) = (End::new("A-1"), End::new("A-2"));
-    near.network.send(at(0), far.node, &"lost with the dial");
+    near.network.send(at(0), far.node, &ByteVec::from(b"lost with the dial".to_vec()));
     assert_eq!(near.flush(at(0)), [far.node]);
     assert_eq!(near.flush(at(1)), []);
     near.network.dial_failed(at(1), far.node);
-    near.network.send(at(2), far.node, &"lost in the rest");
+    near.network.send(at(2), far.node, &ByteVec::from(b"lost in the rest".to_vec()));
     assert_eq!(near.flush(at(2)), []);
 
-    near.network.send(at(999), far.node, &"kept");
+    near.network.send(at(999), far.node, &ByteVec::from(b"kept".to_vec()));
     assert_eq!(near.flush(at(999)), [far.node]);
     join(&mut near, &mut far);
     near.flush(at(1000));
@@ -217,7 +218,7 @@ fn a_peer_is_dialed_while_its_call_stays_silent_and_not_once_it_has_spoken() {
 #[test]
 fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
     let (mut near, mut far) = joined("A-1", "A-2");
-    let huge = Bytes::from(vec![7; near.config.memory.peer_queue_bytes()]);
+    let huge = ByteVec::from(vec![7; near.config.memory.peer_queue_bytes()]);
     near.network.send(at(0), far.node, &huge);
     near.send(at(0), &far, "no room");
     assert_eq!(near.network.status()[0].messages_dropped, 1);
@@ -286,7 +287,8 @@ async fn messages_of_any_size_get_through_tls_and_a_death_is_still_noticed() {
     let (mut near, mut far) = (End::new("A-2"), End::new("A-1"));
     near.network.connected(far.node, called.unwrap());
     far.network.connected(near.node, answered.unwrap());
-    let messages = [0, 1, 16_384, 8 << 20, 5].map(|size| Bytes::from_iter((0..size).map(|at: u32| (at % 251) as u8)));
+    let messages =
+        [0, 1, 16_384, 8 << 20, 5].map(|size| ByteVec::from(Vec::from_iter((0..size).map(|at: u32| (at % 251) as u8))));
     messages.iter().for_each(|message| near.network.send(at(0), far.node, message));
     let mut arrivals = Vec::new();
     while arrivals.len() < messages.len() {

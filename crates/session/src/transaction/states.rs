@@ -2,7 +2,7 @@
 //! parent module has the diagram.
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Moment, Position};
+use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Report, RequestId};
 use tidemark_sql::{Rights, Trial};
@@ -146,7 +146,7 @@ impl CheckingRequestId {
     pub fn resume(self, submission: Submission) -> State {
         let Self { execution, run } = self;
         let refusal = match submission.outcome {
-            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+            Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(report @ Report { end: End::Repeat(_) | End::RequestIdTaken(_), .. }) => {
                     return execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) });
                 }
@@ -209,7 +209,7 @@ impl AtLeader {
             _ => State::refused(Refusal::Unreachable(execution.transaction.location.site)),
         };
         match submission.outcome {
-            Outcome::Finished(finished) => match postcard::from_bytes(&finished.answer) {
+            Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
                 Ok(report) => execution.conclude(FinishedRun { report, receipt: Receipt::of_leader(finished) }),
                 Err(_) => unknown(execution),
             },

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId};
+use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId, encoding};
 use tidemark_core::{Freshness, Outcome};
 use tidemark_simulator::{Fault, Mix, Op, Path, Return, Simulation, Violation};
 
@@ -355,6 +355,6 @@ fn read_in_turn(cluster: &mut Simulation, owners: &[&str]) {
 fn watch_sizes(cluster: &mut Simulation) -> Rc<Cell<usize>> {
     let largest = Rc::new(Cell::new(0));
     let noted = largest.clone();
-    cluster.tap(move |_, _, message| noted.set(noted.get().max(postcard::to_stdvec(message).unwrap().len())));
+    cluster.tap(move |_, _, message| noted.set(noted.get().max(encoding::encode(message).len())));
     largest
 }

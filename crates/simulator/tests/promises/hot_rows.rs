@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{NodeId, Placement, PlacementSpec};
+use tidemark_base::{NodeId, Placement, PlacementSpec, encoding};
 use tidemark_core::{Freshness, Outcome, Party, Queueing};
 use tidemark_simulator::{Fault, Observation, Op, Place, Simulation, Violation};
 
@@ -61,7 +61,7 @@ fn prompt_clients_that_queue_never_conflict_and_no_site_starves() -> Script {
                 let ops = vec![Op::CompareAndSet { place: pool, key: 0, version }];
                 simulation.submit_queueing(client.node, ops, Some(Queueing::Leave(client.party)))?
             } else {
-                let transcript: Vec<Observation> = postcard::from_bytes(&finished.answer).unwrap();
+                let transcript: Vec<Observation> = encoding::decode(&finished.answer).unwrap();
                 assert!(transcript.iter().any(Observation::is_write), "{:?} lost: {transcript:?}", client.node);
                 *commits.entry(client.node.site).or_insert(0) += 1;
                 join(&mut simulation, client.node, client.party, pool)?

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tidemark_base::encoding;
 use tidemark_core::Outcome;
 use tidemark_simulator::{Mix, Op, Path, Simulation};
 
@@ -73,7 +74,7 @@ fn watch_messages_between_sites(cluster: &mut Simulation) -> Rc<Cell<usize>> {
     let shared = largest.clone();
     cluster.tap(move |from, to, message| {
         if from.site != to.site {
-            shared.set(shared.get().max(postcard::to_stdvec(message).unwrap().len()));
+            shared.set(shared.get().max(encoding::encode(message).len()));
         }
     });
     largest

@@ -1,35 +1,52 @@
 //! A function's definition. It is stored as it is, so its fields are a disk format.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_value::Type;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Function {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub arguments: Vec<Argument>,
     /// The columns of the result. A function that returns a plain value has one, with no name.
+    #[n(2)]
     pub results: Vec<(Option<String>, Type)>,
     /// Set if the result is a row of this table.
+    #[n(3)]
     pub returned_table: Option<String>,
+    #[n(4)]
     pub returns_set: bool,
+    #[n(5)]
     pub language: Language,
+    #[n(6)]
     pub strict: bool,
+    #[n(7)]
     pub volatile: bool,
+    #[n(8)]
     pub body: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Argument {
+    #[n(0)]
     pub name: Option<String>,
+    #[n(1)]
     pub of: Type,
+    #[n(2)]
     pub input: bool,
+    #[n(3)]
     pub output: bool,
+    #[n(4)]
     pub default: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Language {
+    #[n(0)]
     Sql,
+    #[n(1)]
     PlPgSql,
 }
 

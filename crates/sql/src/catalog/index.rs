@@ -7,7 +7,7 @@
 //! the row's key without the fragment. A unique index is no different, so its trial can hold duplicates.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Span, TableId};
 use tidemark_value::{SqlError, Value, key};
 
@@ -19,21 +19,28 @@ use crate::syntax::schema_tree::IndexKind;
 /// Sorts after every entry of a fragment, as no column's encoding starts with it.
 const PROGRESS_KEY: [u8; 1] = [u8::MAX];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Index {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub id: TableId,
+    #[n(2)]
     pub kind: IndexKind,
     /// As they were declared.
+    #[n(3)]
     pub columns: Vec<usize>,
     /// The order of the entries: the owner, then the columns of an entry's key.
+    #[n(4)]
     pub key: Vec<usize>,
     /// How many of `key` are the owner or were declared.
+    #[n(5)]
     pub width: usize,
     /// Whether it was made with its table, so that no row has ever lacked an entry.
+    #[n(6)]
     pub always_built: bool,
     /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub is_unbuilt: bool,
 }
 

@@ -17,9 +17,9 @@ pub use dependency::Dependency;
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use index::{Index, IndexEntry};
 pub use layout::summarize;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 pub use table::{Check, Table, TableColumn, VERSION};
-use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId};
+use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
@@ -42,19 +42,25 @@ pub struct Catalog<'run> {
     pub dependencies: BTreeSet<Dependency>,
 }
 
-/// The form on disk. A new form is a new variant at the end; the old ones must stay readable.
-#[derive(Serialize, Deserialize)]
+/// What a row of the catalog holds.
+#[derive(Encode, Decode)]
 enum Entry {
-    TableV1(Box<Table>),
+    #[n(0)]
+    Table {
+        #[n(0)]
+        table: Box<Table>,
+        /// [`Table::absent`], as a row.
+        #[cbor(n(1), with = "minicbor::bytes")]
+        absent: Vec<u8>,
+    },
     /// All the functions of one name.
-    FunctionsV1(Vec<Function>),
-    LastSerialV1(u32),
-    /// With its indexes, and `absent` as a row.
-    TableV2(Box<Table>, Vec<Index>, Vec<u8>),
+    #[n(1)]
+    Functions(#[n(0)] Vec<Function>),
+    #[n(2)]
+    LastSerial(#[n(0)] u32),
     /// The name of an index's table. Indexes and tables share one set of names.
-    IndexV1(String),
-    /// With `older_columns` too, which means something only to the transaction that wrote it.
-    TableV3(Box<Table>, Vec<Index>, Vec<u8>, usize),
+    #[n(3)]
+    Index(#[n(0)] String),
 }
 
 impl<'run> Catalog<'run> {
@@ -71,7 +77,7 @@ impl<'run> Catalog<'run> {
     pub fn indexed_table(&mut self, index: &str) -> Result<Option<Arc<Table>>> {
         match self.read(key(INDEX, index))? {
             None => Ok(None),
-            Some(Entry::IndexV1(table)) => self.table(&table),
+            Some(Entry::Index(table)) => self.table(&table),
             Some(_) => Err(unreadable().into()),
         }
     }
@@ -104,7 +110,7 @@ impl<'run> Catalog<'run> {
     pub fn all_functions(&mut self) -> Result<Vec<Function>> {
         let mut all = Vec::new();
         for value in scan(FUNCTIONS, self.access)? {
-            let Entry::FunctionsV1(functions) = decode(&value)? else { return Err(unreadable().into()) };
+            let Entry::Functions(functions) = decode(&value)? else { return Err(unreadable().into()) };
             all.extend(functions);
         }
         Ok(all)
@@ -114,7 +120,7 @@ impl<'run> Catalog<'run> {
     pub fn functions(&mut self, name: &str) -> Result<Vec<Function>> {
         let mut functions = match self.read(key(FUNCTIONS, name))? {
             None => vec![],
-            Some(Entry::FunctionsV1(functions)) => functions,
+            Some(Entry::Functions(functions)) => functions,
             Some(_) => return Err(unreadable().into()),
         };
         for function in &mut functions {
@@ -125,16 +131,15 @@ impl<'run> Catalog<'run> {
         Ok(functions)
     }
 
-    pub fn put_table(&mut self, mut table: Table) -> Result<(), Stop> {
-        let (indexes, mut absent) = (std::mem::take(&mut table.indexes), Vec::new());
+    pub fn put_table(&mut self, table: Table) -> Result<(), Stop> {
+        let mut absent = Vec::new();
         table.absent.iter().for_each(|value| row::encode(value, &mut absent));
-        let older_columns = table.older_columns;
-        self.write(key(TABLE, &table.name), &Entry::TableV3(Box::new(table), indexes, absent, older_columns))
+        self.write(key(TABLE, &table.name), &Entry::Table { table: Box::new(table), absent })
     }
 
     /// Takes the name. The index itself is part of its table's entry.
     pub fn put_index(&mut self, index: &Index, table: &Table) -> Result<(), Stop> {
-        self.write(key(INDEX, &index.name), &Entry::IndexV1(table.name.clone()))
+        self.write(key(INDEX, &index.name), &Entry::Index(table.name.clone()))
     }
 
     pub fn free_name(&mut self, index: &Index) -> Result<(), Stop> {
@@ -155,21 +160,21 @@ impl<'run> Catalog<'run> {
     pub fn put_functions(&mut self, name: &str, functions: Vec<Function>) -> Result<(), Stop> {
         match functions.is_empty() {
             true => self.access.delete(key(FUNCTIONS, name)),
-            false => self.write(key(FUNCTIONS, name), &Entry::FunctionsV1(functions)),
+            false => self.write(key(FUNCTIONS, name), &Entry::Functions(functions)),
         }
     }
 
     pub fn new_table_id(&mut self, name: &str) -> Result<TableId> {
         let last = match self.read(key(LAST_SERIAL, ""))? {
             None => 0,
-            Some(Entry::LastSerialV1(last)) => last,
+            Some(Entry::LastSerial(last)) => last,
             Some(_) => return Err(unreadable().into()),
         };
         let serial = last
             .checked_add(1)
             .filter(|&serial| serial < TableId::INDEX)
             .ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every table id has been used"))?;
-        self.write(key(LAST_SERIAL, ""), &Entry::LastSerialV1(serial))?;
+        self.write(key(LAST_SERIAL, ""), &Entry::LastSerial(serial))?;
         Ok(TableId { layout: self.access.placement().layout(name), serial })
     }
 
@@ -185,25 +190,20 @@ impl<'run> Catalog<'run> {
     }
 
     fn write(&mut self, key: Bytes, entry: &Entry) -> Result<(), Stop> {
-        let value = postcard::to_stdvec(entry).expect("an entry is plain data");
+        let value = encoding::encode(entry);
         self.access.put(key, value.into()).map(drop)
     }
 }
 
 impl Entry {
     fn into_table(self, is_uncommitted: bool) -> Checked<Arc<Table>> {
-        let (table, indexes, encoded, older_columns) = match self {
-            Self::TableV1(table) => (table, vec![], vec![], 0),
-            Self::TableV2(table, indexes, absent) => (table, indexes, absent, 0),
-            Self::TableV3(table, indexes, absent, older_columns) => (table, indexes, absent, older_columns),
-            _ => return Err(unreadable()),
-        };
+        let Self::Table { table, absent: encoded } = self else { return Err(unreadable()) };
         let (mut reader, mut absent) = (row::Reader::new(&encoded), Vec::new());
         while !reader.is_empty() {
             absent.push(reader.read()?);
         }
-        let older_columns = if is_uncommitted { older_columns } else { table.columns.len() };
-        Ok(Arc::new(Table { indexes, absent, older_columns, ..*table }))
+        let older_columns = if is_uncommitted { table.older_columns } else { table.columns.len() };
+        Ok(Arc::new(Table { absent, older_columns, ..*table }))
     }
 }
 
@@ -247,7 +247,7 @@ pub fn key(kind: u8, name: &str) -> Bytes {
 }
 
 fn decode(value: &[u8]) -> Checked<Entry> {
-    postcard::from_bytes(value).map_err(|_| unreadable())
+    encoding::decode(value).map_err(|_| unreadable())
 }
 
 pub fn unreadable() -> SqlError {

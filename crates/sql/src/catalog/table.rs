@@ -1,6 +1,6 @@
 //! A table's definition. It is stored as it is, so its fields are a disk format.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tidemark_base::TableId;
 use tidemark_value::{Modifier, Type, Value};
 
@@ -9,42 +9,57 @@ use super::Index;
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Table {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub id: TableId,
+    #[n(2)]
     pub columns: Vec<TableColumn>,
     /// The primary key, as indexes into `columns`. The first is the owner.
+    #[n(3)]
     pub key: Vec<usize>,
+    #[n(4)]
     pub key_name: String,
     /// The columns that a row's value holds, in order: all that cannot be read back from its key.
+    #[n(5)]
     pub stored: Vec<usize>,
     /// By name, which is the order in which PostgreSQL checks them.
+    #[n(6)]
     pub checks: Vec<Check>,
-    #[serde(skip)]
+    #[n(7)]
     pub indexes: Vec<Index>,
     /// For each column, its value in the rows that were written before it was added. NULL past the end.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub absent: Vec<Value>,
-    /// How many columns it had before this transaction: none, if it is new.
-    #[serde(skip)]
+    /// How many columns it had before this transaction: none, if it is new. The stored number means something only
+    /// to the transaction that wrote it.
+    #[n(8)]
     pub older_columns: usize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct TableColumn {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub of: Type,
+    #[n(2)]
     pub modifier: Modifier,
+    #[n(3)]
     pub not_null: bool,
+    #[n(4)]
     pub default: Option<String>,
 }
 
 /// A `CHECK` constraint.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Check {
     /// Empty until one is chosen, if none was given.
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub source: String,
 }
 

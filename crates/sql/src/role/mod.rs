@@ -11,39 +11,51 @@ mod verifier;
 
 use bytes::Bytes;
 pub use change::run;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 pub use syntax::{RoleStatement, parse};
-use tidemark_base::{Access, Stop};
+use tidemark_base::{Access, Stop, encoding};
 pub use verifier::Verifier;
 
 use crate::catalog::{LAST_ROLE_SERIAL, ROLE, key, scan, unreadable};
 use crate::error::{Checked, Result, fail, sqlstate};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Role {
+    #[n(0)]
     pub name: String,
     /// Never reused, so a role that is dropped and made again inherits neither connections nor request ids.
+    #[n(1)]
     pub serial: u32,
+    #[n(2)]
     pub can_log_in: bool,
+    #[n(3)]
     pub verifier: Option<Verifier>,
+    #[n(4)]
     pub(crate) is_superuser: bool,
     /// In order, each once.
+    #[n(5)]
     pub(crate) groups: Vec<Rights>,
 }
 
 /// Each includes the ones before it, and is given by membership of one built-in group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Rights {
+    #[n(0)]
     Reader,
+    #[n(1)]
     Writer,
+    #[n(2)]
     Administrator,
 }
 
-/// The form on disk. A new form is a new variant at the end.
-#[derive(Serialize, Deserialize)]
+/// What a row of the catalog holds for roles.
+#[derive(Encode, Decode)]
 enum Entry {
-    RoleV1(Role),
-    LastSerialV1(u32),
+    #[n(0)]
+    Role(#[n(0)] Role),
+    #[n(1)]
+    LastSerial(#[n(0)] u32),
 }
 
 impl Role {
@@ -62,19 +74,19 @@ impl Role {
     }
 
     fn new(name: &str, access: &mut dyn Access) -> Result<Self> {
-        let last = match access.get(&key(LAST_ROLE_SERIAL, ""))?.map(|row| postcard::from_bytes(&row.value)) {
+        let last = match access.get(&key(LAST_ROLE_SERIAL, ""))?.map(|row| encoding::decode(&row.value)) {
             None => 0,
-            Some(Ok(Entry::LastSerialV1(last))) => last,
+            Some(Ok(Entry::LastSerial(last))) => last,
             Some(_) => return Err(unreadable().into()),
         };
         let serial =
             last.checked_add(1).ok_or_else(|| fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, "every role id has been used"))?;
-        write(key(LAST_ROLE_SERIAL, ""), &Entry::LastSerialV1(serial), access)?;
+        write(key(LAST_ROLE_SERIAL, ""), &Entry::LastSerial(serial), access)?;
         Ok(Self { name: name.to_owned(), serial, ..Self::default() })
     }
 
     fn save(self, access: &mut dyn Access) -> Result<(), Stop> {
-        write(key(ROLE, &self.name), &Entry::RoleV1(self), access)
+        write(key(ROLE, &self.name), &Entry::Role(self), access)
     }
 
     fn delete(self, access: &mut dyn Access) -> Result<(), Stop> {
@@ -82,8 +94,8 @@ impl Role {
     }
 
     fn decode(value: &[u8]) -> Checked<Self> {
-        match postcard::from_bytes(value) {
-            Ok(Entry::RoleV1(role)) => Ok(role),
+        match encoding::decode(value) {
+            Ok(Entry::Role(role)) => Ok(role),
             _ => Err(unreadable()),
         }
     }
@@ -102,5 +114,5 @@ impl Rights {
 }
 
 fn write(key: Bytes, entry: &Entry, access: &mut dyn Access) -> Result<(), Stop> {
-    access.put(key, postcard::to_stdvec(entry).expect("an entry is plain data").into()).map(drop)
+    access.put(key, encoding::encode(entry).into()).map(drop)
 }

@@ -5,17 +5,21 @@ use std::num::NonZeroU32;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use minicbor::{Decode, Encode};
 use ring::{digest, hmac, pbkdf2};
-use serde::{Deserialize, Serialize};
 
 /// PostgreSQL's count.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).expect("it is not zero");
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Encode, Decode)]
 pub struct Verifier {
+    #[n(0)]
     pub iterations: NonZeroU32,
+    #[cbor(n(1), with = "minicbor::bytes")]
     pub salt: Vec<u8>,
+    #[cbor(n(2), with = "minicbor::bytes")]
     pub stored_key: [u8; 32],
+    #[cbor(n(3), with = "minicbor::bytes")]
     pub server_key: [u8; 32],
 }
 

@@ -1,5 +1,7 @@
 //! The DDL that we support.
 
+use minicbor::{Decode, Encode};
+
 use super::tree::{Name, TypeName};
 use crate::catalog::Check;
 
@@ -80,13 +82,18 @@ pub struct IndexDefinition {
 }
 
 /// Part of the catalog's form on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum IndexKind {
+    #[n(0)]
     Plain,
+    #[n(1)]
     Unique,
     /// It came from a `UNIQUE` constraint, and goes only with that.
+    #[n(2)]
     Constraint,
     /// It is kept up and built like a unique one, but nothing else sees it: a [`crate::Trial`].
+    #[n(3)]
     Trial,
 }
 

@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! header   the frame's own offset (8), the body's length (8), the body's checksum (4), the header's checksum (4)
-//! body     the outline, in postcard; then each entry: its checksum (4), its term (8), its data
+//! body     the encoded outline; then each entry: its checksum (4), its term (8), its data
 //! ```
 //!
 //! Numbers are little-endian, and frames start at multiples of eight. An entry has a checksum of its own, which covers
 //! its index, so that it can be read without its frame.
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use tidemark_base::encoding;
 use tidemark_core::{EntryId, HardState, LogEntry, LogIndex, LogState, LogWrite, RecoveryState, Term};
 
 pub const ALIGNMENT: usize = 8;
@@ -17,24 +18,33 @@ pub const ENTRY_HEADER_BYTES: usize = 12;
 const HEADER_BYTES: usize = 24;
 
 /// A frame without its entries' data.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Outline {
     /// The checksum of the frame before. The chain shows up a frame that is missing or from another history.
+    #[n(0)]
     pub previous: u32,
     /// Lets the log be read from any segment on.
+    #[n(1)]
     pub before: LogState,
+    #[n(2)]
     pub changes: Vec<Change>,
 }
 
 /// A [`LogWrite`] without its entries' data.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Change {
+    #[n(0)]
     pub reset: Option<EntryId>,
+    #[n(1)]
     pub trim: Option<EntryId>,
+    #[n(2)]
     pub hard_state: Option<HardState>,
+    #[n(3)]
     pub recovery: Option<RecoveryState>,
+    #[n(4)]
     pub last: Option<EntryId>,
     /// Of the data of each entry up to `last`.
+    #[n(5)]
     pub lengths: Vec<u32>,
 }
 
@@ -62,10 +72,9 @@ impl Outline {
     }
 
     pub fn frame_bytes(&self) -> usize {
-        let outline = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
         let lengths = self.changes.iter().flat_map(|change| &change.lengths);
         let entries: usize = lengths.map(|&length| ENTRY_HEADER_BYTES + length as usize).sum();
-        (HEADER_BYTES + outline.expect("counting cannot fail") + entries).next_multiple_of(ALIGNMENT)
+        (HEADER_BYTES + encoding::length(self) + entries).next_multiple_of(ALIGNMENT)
     }
 }
 
@@ -74,8 +83,9 @@ impl Frame {
     pub fn encode(outline: Outline, writes: &[LogWrite], salt: u32, offset: u64, output: &mut [u8]) -> Self {
         let end = offset + output.len() as u64;
         let (header, body) = output.split_at_mut(HEADER_BYTES);
-        let outline_bytes = postcard::to_slice(&outline, body).expect("it was measured").len();
-        let mut rest = &mut body[outline_bytes..];
+        let mut rest = &mut body[..];
+        minicbor::encode(&outline, &mut rest).expect("it was measured");
+        let entries_offset = end - rest.len() as u64;
         for entry in writes.iter().flat_map(|write| &write.entries) {
             rest.put_u32_le(entry_checksum(entry));
             rest.put_u64_le(entry.id.term.0);
@@ -84,7 +94,7 @@ impl Frame {
         rest.fill(0);
         let checksum = crc32fast::hash(body);
         header.copy_from_slice(&encode_header(salt, offset, body.len() as u64, checksum));
-        Self { outline, checksum, entries_offset: offset + (HEADER_BYTES + outline_bytes) as u64, end }
+        Self { outline, checksum, entries_offset, end }
     }
 
     /// The frame at `offset` in `segment`, if a whole one is there.
@@ -94,7 +104,7 @@ impl Frame {
         if crc32fast::hash(body) != checksum {
             return None;
         }
-        let (outline, entries) = postcard::take_from_bytes(body).ok()?;
+        let (outline, entries) = encoding::decode_first(body).ok()?;
         let end = offset + HEADER_BYTES as u64 + length;
         Some(Self { outline, checksum, entries_offset: end - entries.len() as u64, end })
     }

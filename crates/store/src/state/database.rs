@@ -80,7 +80,7 @@ impl Database {
         };
         if mode != Mode::Create {
             let stored = database.rocks.get_cf(database.records(), PROGRESS_KEY).map_err(from_rocks)?;
-            let progress = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+            let progress = stored.and_then(|bytes| tidemark_base::encoding::decode(&bytes).ok());
             database.written.lock().progress = progress.ok_or_else(|| corrupt(path, "has lost its applied index"))?;
         }
         Ok(database)
@@ -129,7 +129,7 @@ impl Database {
                 RecordWrite::DeleteRange { .. } => {}
             }
         }
-        changes.put_cf(records, PROGRESS_KEY, postcard::to_slice(&progress, &mut [0; 20]).expect("two numbers fit"));
+        changes.put_cf(records, PROGRESS_KEY, tidemark_base::encoding::encode(&progress));
         self.rocks.write_without_wal(changes).map_err(from_rocks)?;
 
         batch.versions.iter().for_each(|(key, version)| self.recent.write(key, version));

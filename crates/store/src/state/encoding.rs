@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! a version's key     the row's key, escaped; 00 00; its position, inverted so that the newest comes first
-//! a version's value   postcard: its epoch, its number, whether it is a deletion; then the row
+//! a version's value   a header: its epoch, its number, whether it is a deletion; then the row
 //! a record's key      01; the key
 //! the progress        00
 //! ```
@@ -11,9 +11,9 @@
 //! just as its row's key sorts against the bound, even one that starts with that key. So RocksDB can enforce bounds.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Position};
+use tidemark_base::{Fragment, Position, encoding};
 use tidemark_core::{DiskError, LogIndex, Version};
 
 pub type Key = SmallVec<[u8; 96]>;
@@ -23,20 +23,26 @@ const RECORD_PREFIX: &[u8] = &[1];
 const TERMINATOR: [u8; 2] = [0, 0];
 
 /// How many batches have dropped spans so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Epoch(pub u64);
 
 /// The store's own record, which is written with every batch.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Encode, Decode)]
 pub struct Progress {
+    #[n(0)]
     pub applied: LogIndex,
+    #[n(1)]
     pub epoch: Epoch,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct ValueHeader {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     number: u64,
+    #[n(2)]
     pub is_deletion: bool,
 }
 
@@ -101,12 +107,12 @@ pub fn position_of(version_key: &[u8]) -> Position {
 pub fn encode_value(version: &Version, epoch: Epoch, output: &mut Vec<u8>) {
     let header = ValueHeader { epoch, number: version.number, is_deletion: version.value.is_none() };
     output.clear();
-    postcard::to_io(&header, &mut *output).expect("a vector takes all");
+    encoding::append(&header, output);
     output.extend_from_slice(version.value.as_deref().unwrap_or_default());
 }
 
 pub fn decode_header(value: &[u8]) -> Result<(ValueHeader, &[u8]), DiskError> {
-    postcard::take_from_bytes(value).map_err(|error| DiskError::Corrupt(format!("a stored row is unreadable: {error}")))
+    encoding::decode_first(value).map_err(|error| DiskError::Corrupt(format!("a stored row is unreadable: {error}")))
 }
 
 pub fn decode_version(version_key: &[u8], value: &[u8]) -> Result<Version, DiskError> {
@@ -139,6 +145,6 @@ mod tests {
         assert_eq!(&stored[..], b"fragmenta\0\xffb\0\0\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xfd\xff\xff\xff\xfc");
         let mut value = Vec::new();
         encode_value(&Version { position, number: 300, value: Some("row".into()) }, Epoch(5), &mut value);
-        assert_eq!(value, b"\x05\xac\x02\0row");
+        assert_eq!(value, b"\x83\x05\x19\x01\x2c\xf4row");
     }
 }

@@ -176,11 +176,10 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// Postcard's varints are the same as RocksDB's.
+    /// Seven bits in each byte, the lowest first. The top bit is set in all but the last.
     fn number(&mut self) -> Option<u64> {
-        let (number, rest) = postcard::take_from_bytes(self.0).ok()?;
-        self.0 = rest;
-        Some(number)
+        let length = self.0.iter().take(10).position(|byte| byte & 0x80 == 0)? + 1;
+        Some(self.0.split_off(..length)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 0x7f)))
     }
 
     fn string(&mut self) -> Option<&'a [u8]> {

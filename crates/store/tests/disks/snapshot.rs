@@ -1,6 +1,6 @@
 //! A snapshot replaces a store whole, or not at all.
 
-use tidemark_base::Direction;
+use tidemark_base::{Direction, encoding};
 use tidemark_core::{DiskError, LogIndex, Store};
 use tidemark_store::Chunk;
 
@@ -42,10 +42,10 @@ fn a_chunk_that_is_lost_repeated_or_damaged_spoils_only_the_snapshot() {
     assert_eq!(receive(&chunks), Ok(LogIndex(1)));
     for place in 0..chunks.len() {
         let (before, after) = (&chunks[..place], &chunks[place + 1..]);
-        let mut bytes = postcard::to_stdvec(&chunks[place]).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
-        let damaged = vec![postcard::from_bytes(&bytes).unwrap()];
+        // Damage that keeps a chunk from being decoded is caught sooner, so this takes the first that does not.
+        let bytes = encoding::encode(&chunks[place]);
+        let damage_at = |at: usize| encoding::decode(&[&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat()).ok();
+        let damaged = vec![(bytes.len() / 2..bytes.len()).find_map(damage_at).unwrap()];
         for instead in [vec![], vec![chunks[place].clone(); 2], damaged] {
             assert!(matches!(receive(&[before, &instead, after].concat()), Err(DiskError::Failed(_))));
         }

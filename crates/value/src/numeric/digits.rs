@@ -127,17 +127,3 @@ impl fmt::Display for Numeric {
         }
     }
 }
-
-impl From<Numeric> for String {
-    fn from(number: Numeric) -> Self {
-        number.to_string()
-    }
-}
-
-impl TryFrom<String> for Numeric {
-    type Error = SqlError;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}

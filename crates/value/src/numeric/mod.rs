@@ -11,11 +11,9 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+pub(crate) use arithmetic::Rounding;
 use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive};
-use serde::{Deserialize, Serialize};
-
-pub(crate) use arithmetic::Rounding;
 pub(crate) use transcendental::{check_logarithm, check_power, check_root};
 
 use crate::value::ordered_bits;
@@ -24,8 +22,7 @@ use crate::{Result, SqlError, sqlstate, work};
 pub(crate) const DIGITS_MAX: u32 = 2000;
 
 /// Parse one with `str::parse`. Equality, order and hash ignore the scale.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Debug)]
 pub struct Numeric(Form);
 
 #[derive(Clone, Debug)]

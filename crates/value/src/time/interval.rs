@@ -4,16 +4,19 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::{DAY, out_of_range, write_clock};
 use crate::Result;
 
 /// Compares as if every month had 30 days, as in PostgreSQL.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub struct Interval {
+    #[n(0)]
     pub months: i32,
+    #[n(1)]
     pub days: i32,
+    #[n(2)]
     pub micros: i64,
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use chrono::{Datelike, Months, NaiveDate};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::{DAY, Interval, out_of_range};
 use crate::Result;
@@ -14,7 +14,8 @@ const COMMON_ERA_DAY_AT_2000: i64 = 730_120;
 const DAYS: std::ops::Range<i64> = -2_451_545..94_000_000;
 
 /// Microseconds since 2000-01-01 UTC, as in PostgreSQL. The extremes stand for the infinities.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct Timestamp(pub i64);
 
 impl Timestamp {

@@ -83,7 +83,7 @@ impl Phases {
     fn stop(self, site: SiteId, phase: u64) -> Tick {
         let rank = u64::from(site.0);
         let place = if phase.is_multiple_of(2) { rank } else { self.site_count - 1 - rank };
-        Tick(phase * self.length + 1 + place)
+        Tick(phase.saturating_mul(self.length).saturating_add(1 + place))
     }
 }
 

@@ -1,0 +1,111 @@
+//! Lets fields have containers that `minicbor` does not know, with `#[cbor(n(..), with = "adapter")]`.
+//!
+//! Each is encoded as its plain counterpart would be, so a field may change from one to the other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::decode::Error as DecodeError;
+use minicbor::encode::{Error as EncodeError, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
+use smallvec::{Array, SmallVec};
+
+/// `C` is `minicbor`'s context, which nothing here uses.
+pub trait Adapted<C>: Sized {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>>;
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError>;
+}
+
+pub fn encode<C, W: Write>(
+    value: &impl Adapted<C>,
+    encoder: &mut Encoder<W>,
+    context: &mut C,
+) -> Result<(), EncodeError<W::Error>> {
+    value.write(encoder, context)
+}
+
+pub fn decode<C, T: Adapted<C>>(decoder: &mut Decoder, context: &mut C) -> Result<T, DecodeError> {
+    T::read(decoder, context)
+}
+
+impl<C> Adapted<C> for Bytes {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), EncodeError<W::Error>> {
+        encoder.bytes(self)?.ok()
+    }
+
+    fn read(decoder: &mut Decoder, _: &mut C) -> Result<Self, DecodeError> {
+        decoder.bytes().map(Self::copy_from_slice)
+    }
+}
+
+impl<C, T: Adapted<C>> Adapted<C> for Option<T> {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        match self {
+            Some(value) => value.write(encoder, context),
+            None => encoder.null()?.ok(),
+        }
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        match decoder.datatype()? {
+            minicbor::data::Type::Null => decoder.null().map(|()| None),
+            _ => T::read(decoder, context).map(Some),
+        }
+    }
+}
+
+impl<C, T: Adapted<C>> Adapted<C> for Vec<T> {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        encoder.array(self.len() as u64)?;
+        self.iter().try_for_each(|item| item.write(encoder, context))
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        let length = decoder.array()?.ok_or_else(|| DecodeError::message("a list has no length"))?;
+        (0..length).map(|_| T::read(decoder, context)).collect()
+    }
+}
+
+impl<C, T: Encode<C> + for<'b> Decode<'b, C>> Adapted<C> for Arc<T> {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        T::encode(self, encoder, context)
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        T::decode(decoder, context).map(Self::new)
+    }
+}
+
+impl<C, T: Encode<C> + for<'b> Decode<'b, C>> Adapted<C> for Arc<[T]> {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        self[..].encode(encoder, context)
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        Vec::decode(decoder, context).map(Self::from)
+    }
+}
+
+impl<C, A: Array<Item: Encode<C> + for<'b> Decode<'b, C>>> Adapted<C> for SmallVec<A> {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        self[..].encode(encoder, context)
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        decoder.array_iter_with(context)?.collect()
+    }
+}
+
+impl<C, A: Adapted<C>, B: Adapted<C>> Adapted<C> for (A, B) {
+    fn write<W: Write>(&self, encoder: &mut Encoder<W>, context: &mut C) -> Result<(), EncodeError<W::Error>> {
+        self.0.write(encoder.array(2)?, context)?;
+        self.1.write(encoder, context)
+    }
+
+    fn read(decoder: &mut Decoder, context: &mut C) -> Result<Self, DecodeError> {
+        match decoder.array()? {
+            Some(2) => Ok((A::read(decoder, context)?, B::read(decoder, context)?)),
+            _ => Err(DecodeError::message("expected a pair")),
+        }
+    }
+}
