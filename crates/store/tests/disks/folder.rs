@@ -41,6 +41,19 @@ fn the_folder_of_another_node_or_placement_is_refused() {
     assert!(reason.contains(expected), "{reason}");
 }
 
+/// The identity file is the one that commit 6632af8 wrote for a site of one node. Nothing else may even be read.
+#[test]
+fn a_folder_of_an_earlier_release_is_refused_with_advice_and_left_as_it_is() {
+    let files = [
+        ("tidemark-identity".into(), include_bytes!("identity-6632af8").to_vec()),
+        ("raft-log/000000000001.segment".into(), vec![1; 8192]),
+        ("store-1/CURRENT".into(), b"MANIFEST-000012\n".to_vec()),
+    ];
+    let reason = refusal(write_files(&files.into()).path(), &Identity { node: "A-1".into(), ..identity() });
+    assert!(reason.starts_with("has data in format 2, from an earlier release"), "{reason}");
+    assert!(reason.contains("`tidemark backup`") && reason.contains("`tidemark restore`"), "{reason}");
+}
+
 #[test]
 fn an_unrelated_folder_is_refused() {
     let path = write_files(&[("thesis.tex".into(), vec![1]), ("store-1/receipt".into(), vec![2])].into());
