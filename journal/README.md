@@ -25,6 +25,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One slow disk should not slow fourteen ports](slow-disks.md)
 - [Rows in RocksDB](state-store.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
+- [Stable ids, and ranks only in positions](stable-ids.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)
 - [A large transaction must not look like a dead node](large-transactions.md), and the cure: [large updates travel in pieces](pieces.md)

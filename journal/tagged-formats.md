@@ -33,10 +33,12 @@ The release that adds version 5 must also carry the agreed version to the code t
 nothing, so the fuzzer's allowance fell from 4 MiB to 64 KiB. It skips unknown items without recursion. The one type that
 contains itself is a SQL value, and postcard would follow nested arrays to any depth; a nested array is now refused.
 
-**Traps**, found by reading the derive macro:
+**Traps**, of which the first two were found by reading the derive macro:
 
 - `#[cbor(flat)]` saves a byte for each variant, but its decoder does not skip fields that a later release adds to a
   variant that had none. Only `Value`, of which an answer has thousands, is flat.
 - An unknown variant anywhere inside an `Option` field is turned into `None`, after skipping one item from wherever the
   decoder stopped. That is not safe to rely on, and so a new variant always needs a new version (CONTRIBUTING.md).
+- The fuzzer of peers now replaces whole CBOR numbers, and at once found a tick so large that the late lane's phases
+  overflowed. That arithmetic saturates now.
 - Postcard could not tell a string from bytes, and one test sent the one and expected the other.

@@ -16,7 +16,7 @@ pub trait Access {
     /// The site that this runs at.
     fn site(&self) -> SiteId;
 
-    /// The owners whose rows of `table` this site holds, in key order. That includes report copies, even for a
+    /// The owners whose rows of `table` this site holds, in the order of their names. That includes report copies, even for a
     /// transaction that may not read them: it must be refused, and not see fewer rows.
     fn owners(&self, table: TableId) -> Vec<OwnerId>;
 

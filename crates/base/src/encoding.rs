@@ -6,7 +6,7 @@
 //! that allows.
 //!
 //! ```text
-//! Position { tick: Tick(300), site: SiteId(2), counter: 1 }
+//! Position { tick: Tick(300), rank: Rank(2), counter: 1 }
 //! 83 19 01 2c 02 01       an array of three numbers
 //! ```
 //!

@@ -20,7 +20,7 @@ pub use access::{
 };
 pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
-pub use names::{LayoutId, NodeId, OwnerId, SiteId};
+pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
 pub use position::{Lane, Position};

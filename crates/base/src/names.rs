@@ -1,14 +1,28 @@
 //! Small numbers that stand for the names in the cluster file. [`crate::Placement`] maps between the two.
+//!
+//! An *id* is given to a name once, and never changes or passes to another name. Keys, stored state and messages use
+//! ids, so a cluster can gain a site or a table, or change its order, without rewriting any of them. Ids sort, so that
+//! they can be the keys of maps, but their order means nothing: a site's place in the order is its [`Rank`].
+
+use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-/// A site, by its rank in the planner's order. A lower rank is further up.
+/// A site. It has the same number as an owner of rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct SiteId(pub u16);
 
-impl SiteId {
+/// A site's place in the planner's order, counted from 0. A lower rank is further up.
+///
+/// It orders the commits of different sites within one tick, and so is part of every [`crate::Position`]. Nothing else
+/// that is stored or sent has a rank, because a later placement may change ranks from an agreed tick on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Rank(pub u16);
+
+impl Rank {
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
@@ -24,7 +38,7 @@ pub struct NodeId {
     pub member: u8,
 }
 
-/// A site or a group, as an owner of rows. Ids sort as the names do, so keys sort as SQL expects.
+/// A site or a group, as an owner of rows. The keys of different owners do not sort as their names do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct OwnerId(pub u16);
@@ -41,4 +55,38 @@ impl LayoutId {
     pub const REQUESTS: Self = Self(1);
     /// Tables that the cluster file does not name: only their writers hold them.
     pub const PRIVATE: Self = Self(2);
+}
+
+/// The ids that a cluster has given out. A name stays here when it leaves the cluster, so that its id is not reused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Ids {
+    /// The number of each site's and each group's [`OwnerId`], and so of each site's [`SiteId`].
+    #[n(0)]
+    pub owners: BTreeMap<String, u16>,
+    /// The number of the [`LayoutId`] of each table that has copies.
+    #[n(1)]
+    pub tables: BTreeMap<String, u16>,
+}
+
+impl Ids {
+    pub const FIRST_OWNER: u16 = 0;
+    pub const FIRST_TABLE: u16 = LayoutId::PRIVATE.0 + 1;
+
+    /// Gives each name that has no id yet the next one above all that have been given.
+    pub fn assign<'a>(
+        &mut self,
+        owners: impl IntoIterator<Item = &'a String>,
+        tables: impl IntoIterator<Item = &'a String>,
+    ) {
+        assign(&mut self.owners, Self::FIRST_OWNER, owners);
+        assign(&mut self.tables, Self::FIRST_TABLE, tables);
+    }
+}
+
+fn assign<'a>(ids: &mut BTreeMap<String, u16>, first: u16, names: impl IntoIterator<Item = &'a String>) {
+    let mut free = ids.values().max().map_or(first, |highest| highest + 1)..u16::MAX;
+    for name in names {
+        ids.entry(name.clone())
+            .or_insert_with(|| free.next().expect("a cluster file has fewer names than there are ids"));
+    }
 }

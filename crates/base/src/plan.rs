@@ -11,18 +11,18 @@ use crate::{Placement, SiteId};
 #[derive(Debug)]
 pub struct Plan {
     pub placement: Placement,
-    /// By site and site; zero from a site to itself.
+    /// By rank and rank; zero from a site to itself.
     pub round_trips: Vec<Vec<Duration>>,
     /// The sites, in order, that relay a writer's stream to a holder. A pair that is not here goes direct.
     pub relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>,
-    /// By site: how far its clock should trail wall time when all is well.
+    /// By rank: how far its clock should trail wall time when all is well.
     pub lags: Vec<Duration>,
     pub settings: Settings,
 }
 
 impl Plan {
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {
-        self.round_trips[from.index()][to.index()]
+        self.round_trips[self.placement.rank(from).index()][self.placement.rank(to).index()]
     }
 
     pub fn relays(&self, writer: SiteId, holder: SiteId) -> &[SiteId] {
@@ -69,7 +69,7 @@ impl Plan {
     }
 
     pub fn lag(&self, site: SiteId) -> Duration {
-        self.lags[site.index()]
+        self.lags[self.placement.rank(site).index()]
     }
 }
 

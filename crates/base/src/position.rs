@@ -5,15 +5,16 @@ use std::str::FromStr;
 
 use minicbor::{Decode, Encode};
 
-use crate::{SiteId, Tick};
+use crate::{Rank, Tick};
 
 /// Where a transaction stands in the serial order. Writers count from 1 within a tick, so no two share one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Position {
     #[n(0)]
     pub tick: Tick,
+    /// The rank that the committing site had at this tick.
     #[n(1)]
-    pub site: SiteId,
+    pub rank: Rank,
     /// Its top bit is set in the late lane.
     #[n(2)]
     pub counter: u32,
@@ -34,18 +35,18 @@ pub enum Lane {
 const LATE_BIT: u32 = 1 << 31;
 
 impl Position {
-    pub const MIN: Self = Self::start_of(Tick(0), SiteId(0));
+    pub const MIN: Self = Self::start_of(Tick(0), Rank(0));
     pub const MAX: Self = Self::end_of(Tick::MAX);
     pub const BYTES: usize = 14;
 
-    /// Just before everything that `site` commits in `tick`.
-    pub const fn start_of(tick: Tick, site: SiteId) -> Self {
-        Self { tick, site, counter: 0 }
+    /// Just before everything that the site with this rank commits in `tick`.
+    pub const fn start_of(tick: Tick, rank: Rank) -> Self {
+        Self { tick, rank, counter: 0 }
     }
 
-    /// Just before everything that `site` commits in `tick` and `lane`.
-    pub const fn start_of_lane(tick: Tick, site: SiteId, lane: Lane) -> Self {
-        Self { tick, site, counter: if matches!(lane, Lane::Late) { LATE_BIT } else { 0 } }
+    /// Just before everything that the site with this rank commits in `tick` and `lane`.
+    pub const fn start_of_lane(tick: Tick, rank: Rank, lane: Lane) -> Self {
+        Self { tick, rank, counter: if matches!(lane, Lane::Late) { LATE_BIT } else { 0 } }
     }
 
     pub fn lane(self) -> Lane {
@@ -60,7 +61,7 @@ impl Position {
 
     /// After everything that any site commits in `tick`.
     pub const fn end_of(tick: Tick) -> Self {
-        Self { tick, site: SiteId(u16::MAX), counter: u32::MAX }
+        Self { tick, rank: Rank(u16::MAX), counter: u32::MAX }
     }
 
     /// Just before this position, which must be that of a commit.
@@ -72,7 +73,7 @@ impl Position {
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..8].copy_from_slice(&self.tick.0.to_be_bytes());
-        bytes[8..10].copy_from_slice(&self.site.0.to_be_bytes());
+        bytes[8..10].copy_from_slice(&self.rank.0.to_be_bytes());
         bytes[10..].copy_from_slice(&self.counter.to_be_bytes());
         bytes
     }
@@ -81,7 +82,7 @@ impl Position {
         let [tick @ .., s0, s1, c0, c1, c2, c3] = bytes;
         Self {
             tick: Tick(u64::from_be_bytes(tick)),
-            site: SiteId(u16::from_be_bytes([s0, s1])),
+            rank: Rank(u16::from_be_bytes([s0, s1])),
             counter: u32::from_be_bytes([c0, c1, c2, c3]),
         }
     }
@@ -90,7 +91,7 @@ impl Position {
 /// Fixed-width hexadecimal, so that clients can compare positions as bytes.
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}-{:04x}-{:08x}", self.tick.0, self.site.0, self.counter)
+        write!(formatter, "{:016x}-{:04x}-{:08x}", self.tick.0, self.rank.0, self.counter)
     }
 }
 
@@ -105,8 +106,8 @@ impl FromStr for Position {
         let parse = || {
             let mut parts = text.split('-');
             let tick = Tick(u64::from_str_radix(parts.next()?, 16).ok()?);
-            let site = SiteId(u16::from_str_radix(parts.next()?, 16).ok()?);
-            Some(Self { tick, site, counter: u32::from_str_radix(parts.next()?, 16).ok()? })
+            let rank = Rank(u16::from_str_radix(parts.next()?, 16).ok()?);
+            Some(Self { tick, rank, counter: u32::from_str_radix(parts.next()?, 16).ok()? })
         };
         parse().filter(|position| position.to_string() == text).ok_or(NotAPosition)
     }
@@ -118,7 +119,7 @@ mod tests {
 
     #[test]
     fn text_and_bytes_sort_as_positions_do() {
-        let at = |tick, site, counter| Position { tick: Tick(tick), site: SiteId(site), counter };
+        let at = |tick, rank, counter| Position { tick: Tick(tick), rank: Rank(rank), counter };
         let rising = [Position::MIN, at(9, 300, 7), at(16, 0, 256), at(16, 1, 0), Position::end_of(Tick(16))];
         for pair in rising.windows(2) {
             assert!(pair[0] < pair[1]);

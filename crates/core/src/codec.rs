@@ -36,7 +36,7 @@ pub(crate) fn decode<T: Decodable>(bytes: &[u8]) -> Result<T, DiskError> {
 mod tests {
     use std::time::Duration;
 
-    use tidemark_base::{Fragment, Operation, Placement, PlacementSpec, Position, SiteId, Tick};
+    use tidemark_base::{Fragment, Operation, Placement, PlacementSpec, Position, Rank, SiteId, Tick};
 
     use super::*;
     use crate::site::SiteState;
@@ -48,7 +48,7 @@ mod tests {
     const ADVICE: &str = "the format on disk has changed: see the rule on formats in CONTRIBUTING.md";
 
     fn entry() -> Vec<Event> {
-        let position = Position { tick: Tick(300), site: SiteId(0), counter: 1 };
+        let position = Position { tick: Tick(300), rank: Rank(0), counter: 1 };
         let write =
             Write { key: Fragment::SCHEMA.key(b"k"), operation: Operation::Update, number: 5, value: "v".into() };
         let seconds = Duration::from_secs;
@@ -93,12 +93,12 @@ mod tests {
     fn the_bytes_of_the_state_record_are_pinned() {
         let sites = vec![("A".into(), 3), ("B".into(), 3)];
         let placement = Placement::new(PlacementSpec { sites, ..Default::default() });
-        let mut state = SiteState::load(&MemoryStore::default(), SiteId(0)).unwrap();
+        let mut state = SiteState::load(&MemoryStore::default(), &placement, SiteId(0)).unwrap();
         state.apply(&placement, EntryId { term: Term(2), index: LogIndex(4) }, entry(), &mut Batch::default());
-        let pinned = "0288820204888319012c0001f6838319012b19012b19012ba0808383000000a08007a101860803838318c818\
-                      c818c8a080828300000083000000f68300000080a0840100a10184010000f4818401182883000000f485a0a0\
-                      a080008484830019ffff1affffffff80830000008300000082010081828201008319012c0001a083a0a00082\
-                      800080";
+        let pinned = "0289820204898319012c0001f6838319012b19012b19012ba0808383000000a08007a101860803838318c818\
+                      c818c8a080828300000083000000f68300000080a000840100a10184010000f4818401182883000000f485a0\
+                      a0a080008484830019ffff1affffffff80830000008300000082010081828201008319012c0001a083a0a000\
+                      8280008000";
         assert_eq!(hex(&state), pinned, "{ADVICE}");
     }
 

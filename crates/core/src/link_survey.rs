@@ -169,6 +169,7 @@ fn advantage_over(report: &Report, leader: &Report, site: SiteId) -> Option<Adva
     match reach(report).cmp(&reach(leader)) {
         Ordering::Less => None,
         Ordering::Greater => {
+            // Of two sites, the one with the lower id goes first. Any rule would do on which both agree.
             let is_ours_to_mend = |(other, link): (&SiteId, &Link)| match leader.links.get(other) {
                 None => true,
                 Some(leaders) => link.reaches_leader && !leaders.reaches_leader && site < *other,

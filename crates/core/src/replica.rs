@@ -40,7 +40,7 @@ struct Unstored {
 
 impl Replica {
     pub fn load(context: Arc<Context>, store: Arc<dyn Store>, time: NetworkTime) -> Result<Self, DiskError> {
-        let state = SiteState::load(&*store, context.site)?;
+        let state = SiteState::load(&*store, context.placement(), context.site)?;
         let retention = Arc::new(state.history.retention.clone());
         let readers = Arc::<Readers>::default();
         readers.retain(&mut Retention::clone(&retention));

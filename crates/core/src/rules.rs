@@ -185,7 +185,7 @@ impl<'a> Read<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::{Detail, OwnerId, TableId};
+    use tidemark_base::{Detail, OwnerId, Rank, TableId};
 
     use super::*;
     use crate::Term;
@@ -197,11 +197,11 @@ mod tests {
     const ROWS: Fragment = Fragment { table: TableId { layout: LayoutId::PRIVATE, serial: 1 }, owner: OwnerId(1) };
 
     fn at(tick: u64, site: SiteId, lane: Lane) -> Position {
-        Position::start_of_lane(Tick(tick), site, lane).next()
+        Position::start_of_lane(Tick(tick), Rank(site.0), lane).next()
     }
 
     fn fence_on_b_from(tick: u64) -> Fence {
-        let (start, spans) = (Position::start_of(Tick(tick), B), [Span::prefix(&ROWS.key(b"b"))].into());
+        let (start, spans) = (Position::start_of(Tick(tick), Rank(B.0)), [Span::prefix(&ROWS.key(b"b"))].into());
         Fence { id: ID, start, spans, kind: FenceKind::Early }
     }
 

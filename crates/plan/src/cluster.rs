@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{PlacementSpec, Settings};
+use tidemark_base::{Ids, PlacementSpec, Settings};
 
 use crate::NodeAddresses;
 
@@ -25,6 +25,10 @@ pub struct Cluster {
     /// An order that the file fixes, in place of the one that the planner would look for.
     pub order: Option<Vec<String>>,
     pub settings: Settings,
+    /// The ids that the cluster has given out, which `up` and `deploy` record. A new cluster has none yet.
+    pub ids: Ids,
+    /// Counts the placements that the cluster has had before this one.
+    pub placement_number: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -66,6 +70,21 @@ impl Cluster {
         }
     }
 
+    /// Makes this a later file of the cluster that `earlier` describes: every name keeps the id that it had there.
+    pub fn keep_ids_of(&mut self, earlier: &Self) {
+        (self.ids, self.placement_number) = (earlier.ids_for_all(), earlier.placement_number);
+        self.ids = self.ids_for_all();
+    }
+
+    /// The recorded ids, and new ones for the other names. Those go by name, as the order of the file must not matter.
+    pub fn ids_for_all(&self) -> Ids {
+        let owners: BTreeSet<_> = self.sites.iter().map(|site| &site.name).chain(self.groups.keys()).collect();
+        let tables: BTreeSet<_> = self.copies.keys().chain(self.report_copies.keys()).collect();
+        let mut ids = self.ids.clone();
+        ids.assign(owners, tables);
+        ids
+    }
+
     /// The placement with the sites in this order, given as indexes into `sites`.
     pub(crate) fn placement_spec(&self, order: &[usize]) -> PlacementSpec {
         let sites = order.iter().map(|&index| &self.sites[index]);
@@ -74,6 +93,8 @@ impl Cluster {
             groups: self.groups.clone(),
             copies: self.copies.clone(),
             report_copies: self.report_copies.clone(),
+            ids: self.ids_for_all(),
+            number: self.placement_number,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Plan, SiteId};
+use tidemark_base::{Plan, Rank, SiteId};
 
 use crate::graph::{Graph, LOAD_WHOLE};
 use crate::score::trip;
@@ -14,18 +14,18 @@ pub struct Explanation {
     pub goal: Goal,
     /// Whether the file gave the order.
     pub is_order_fixed: bool,
-    /// By site: its parent in the tree.
+    /// By rank: its parent in the tree.
     pub tree: Vec<Option<SiteId>>,
     /// The lazy edges whose streams do not follow the tree, as writer and holder.
     pub shortcuts: Vec<(SiteId, SiteId)>,
-    /// Sorted by writer and holder.
+    /// Sorted by the ranks of writer and holder.
     pub backedges: Vec<Backedge>,
     pub edge_count: usize,
     /// The edges that `[copies]` asks for. The others join members of a group.
     pub copy_edge_count: usize,
-    /// By site: all that a write there can wait on. These are its eager peers and, if it has any, the sites that its
+    /// By rank: all that a write there can wait on. These are its eager peers and, if it has any, the sites that its
     /// clock depends on.
-    pub waits_on: Vec<BTreeSet<SiteId>>,
+    pub waits_on: Vec<Vec<SiteId>>,
     /// The part of the load, in percent, at sites whose writes to copied rows need no other site.
     pub local_percent: u64,
     /// The wait of a write to copied rows, averaged over the load, without contention.
@@ -49,8 +49,10 @@ impl Explanation {
     }
 
     pub fn backedges_from(&self, writer: SiteId) -> &[Backedge] {
-        let start = self.backedges.partition_point(|backedge| backedge.writer < writer);
-        &self.backedges[start..self.backedges.partition_point(|backedge| backedge.writer <= writer)]
+        self.backedges
+            .chunk_by(|one, next| one.writer == next.writer)
+            .find(|run| run[0].writer == writer)
+            .unwrap_or(&[])
     }
 
     /// How long a write waits that needs these eager peers.
@@ -67,29 +69,30 @@ impl Explanation {
         plan: &Plan,
         tree: Vec<Option<SiteId>>,
     ) -> Self {
-        let mut ranks = vec![SiteId(0); order.len()];
-        plan.placement.sites().for_each(|site| ranks[order[site.index()]] = site);
+        let rank = |site| plan.placement.rank(site);
+        let mut ids = vec![SiteId(0); order.len()];
+        plan.placement.sites().for_each(|site| ids[order[rank(site).index()]] = site);
         let (mut backedges, mut shortcuts) = (Vec::new(), Vec::new());
         let (mut eager_load, mut waits) = (0, 0);
         for (writer, &site) in plan.placement.sites().zip(order) {
             let mut copy_wait = None;
             for edge in &graph.holders[site] {
-                let holder = ranks[edge.site];
-                if holder < writer {
+                let holder = ids[edge.site];
+                if plan.placement.is_above(holder, writer) {
                     let wait =
                         trip(edge.delay, plan.lag(writer).as_micros() as i64, plan.lag(holder).as_micros() as i64);
                     copy_wait = copy_wait.max(edge.is_copy.then_some(wait));
                     let wait = Duration::from_micros(wait as u64);
                     backedges.push(Backedge { writer, holder, is_copy: edge.is_copy, wait });
-                } else if tree[holder.index()] != Some(writer) && plan.relays(writer, holder).is_empty() {
+                } else if tree[rank(holder).index()] != Some(writer) && plan.relays(writer, holder).is_empty() {
                     shortcuts.push((writer, holder));
                 }
             }
             eager_load += copy_wait.map_or(0, |_| graph.loads[site]);
             waits += copy_wait.unwrap_or(0) * graph.loads[site];
         }
-        backedges.sort_by_key(|backedge| (backedge.writer, backedge.holder));
-        shortcuts.sort();
+        backedges.sort_by_key(|backedge| (rank(backedge.writer), rank(backedge.holder)));
+        shortcuts.sort_by_key(|&(writer, holder)| (rank(writer), rank(holder)));
         let mut explanation = Self {
             goal: cluster.goal,
             is_order_fixed: cluster.order.is_some(),
@@ -109,7 +112,10 @@ impl Explanation {
 
     fn waiting_on_everyone(&self, plan: &Plan) -> Option<String> {
         let others = plan.placement.site_count() - 1;
-        let site = plan.placement.sites().find(|site| others > 0 && self.waits_on[site.index()].len() == others)?;
+        let site = plan
+            .placement
+            .sites()
+            .find(|site| others > 0 && self.waits_on[plan.placement.rank(*site).index()].len() == others)?;
         let remedy = match (self.goal, self.is_order_fixed) {
             (Goal::Paper, _) => {
                 "`plan = \"short-waits\"` under [settings] avoids that if any order can. If none can, move"
@@ -125,25 +131,25 @@ impl Explanation {
     }
 }
 
-fn waits_on(plan: &Plan, backedges: &[Backedge]) -> Vec<BTreeSet<SiteId>> {
-    let count = plan.placement.site_count();
-    // By site and site: whether the first one's clock depends on the second.
+fn waits_on(plan: &Plan, backedges: &[Backedge]) -> Vec<Vec<SiteId>> {
+    let (count, rank) = (plan.placement.site_count(), |site| plan.placement.rank(site));
+    // By rank and rank: whether the first one's clock depends on the second.
     let mut depends: Vec<Vec<bool>> = Vec::new();
     for site in plan.placement.sites() {
         let mut row = vec![false; count];
         for writer in plan.placement.upstream(site) {
-            row.iter_mut().zip(&depends[writer.index()]).for_each(|(ours, theirs)| *ours |= theirs);
-            plan.relays(writer, site).iter().chain([&writer]).for_each(|other| row[other.index()] = true);
+            row.iter_mut().zip(&depends[rank(writer).index()]).for_each(|(ours, theirs)| *ours |= theirs);
+            plan.relays(writer, site).iter().chain([&writer]).for_each(|other| row[rank(*other).index()] = true);
         }
         depends.push(row);
     }
     let mut waits_on = vec![BTreeSet::new(); count];
     for backedge in backedges {
-        let (set, row) = (&mut waits_on[backedge.writer.index()], &depends[backedge.writer.index()]);
+        let (set, row) = (&mut waits_on[rank(backedge.writer).index()], &depends[rank(backedge.writer).index()]);
         if set.is_empty() {
-            set.extend(plan.placement.sites().filter(|other| row[other.index()]));
+            set.extend((0..count as u16).map(Rank).filter(|other| row[other.index()]));
         }
-        set.insert(backedge.holder);
+        set.insert(rank(backedge.holder));
     }
-    waits_on
+    waits_on.into_iter().map(|set| set.into_iter().map(|rank| plan.placement.site_at(rank)).collect()).collect()
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::Deserialize;
+use tidemark_base::Ids;
 use toml::{Spanned, Value};
 
 use crate::graph::Graph;
@@ -30,6 +31,8 @@ impl Cluster {
 const SITES_MAX: usize = 1000;
 const GROUPS_MAX: usize = 10_000;
 const TABLES_MAX: usize = 1000;
+/// Leaves room above the highest id for all the names that a file may have.
+const ID_MAX: u16 = 50_000;
 const NODES_MAX: usize = 9;
 const NAME_BYTES_MAX: usize = 63;
 const ROUND_TRIP_MS_MAX: f64 = 10_000.0;
@@ -47,6 +50,15 @@ struct File {
     copies: Section<Section<Vec<Name>>>,
     report_copies: Section<Section<Vec<Name>>>,
     settings: Section<Value>,
+    ids: IdSection,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct IdSection {
+    placement: u32,
+    owners: Section<u16>,
+    tables: Section<u16>,
 }
 
 #[derive(Deserialize)]
@@ -76,6 +88,9 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     cluster.groups = read_groups(&file, &sites)?;
     cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
     cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
+    cluster.ids.owners = read_ids(&file.ids.owners, Ids::FIRST_OWNER)?;
+    cluster.ids.tables = read_ids(&file.ids.tables, Ids::FIRST_TABLE)?;
+    cluster.placement_number = file.ids.placement;
     for (key, value) in in_file_order(&file.settings) {
         read_setting(key.get_ref(), value, &mut cluster).or_else(|message| mistake(key.span(), message))?;
     }
@@ -251,6 +266,21 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
         }
     }
     Ok(copies)
+}
+
+/// The names need not be in the cluster any more.
+fn read_ids(section: &Section<u16>, first: u16) -> Result<BTreeMap<String, u16>, Mistake> {
+    let mut taken = BTreeSet::new();
+    for (name, &id) in in_file_order(section) {
+        if !(first..=ID_MAX).contains(&id) || !taken.insert(id) {
+            let advice = "put [ids] back as `tidemark up` or `tidemark deploy` wrote it";
+            return mistake(
+                name.span(),
+                format!("{name} has the id {id}, which is taken or not from {first} to {ID_MAX}; {advice}"),
+            );
+        }
+    }
+    Ok(section.iter().map(|(name, &id)| (name.get_ref().clone(), id)).collect())
 }
 
 fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), String> {

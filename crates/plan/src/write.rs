@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::{self, Formatter};
 
+use tidemark_base::Ids;
 use toml::Value;
 
 use crate::{Cluster, Copies, NodeAddresses, Nodes};
@@ -27,6 +28,7 @@ impl fmt::Display for AsToml<'_> {
         }
         write_copies(out, "copies", &cluster.copies)?;
         write_copies(out, "report_copies", &cluster.report_copies)?;
+        write_ids(out, cluster)?;
         writeln!(out, "\n[settings]\nplan = {}", Value::try_from(cluster.goal).expect("a goal is a string"))?;
         if let Some(order) = &cluster.order {
             writeln!(out, "order = {}", Value::from(order.clone()))?;
@@ -69,15 +71,31 @@ fn write_links(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
 
 fn write_copies(out: &mut Formatter<'_>, section: &str, copies: &Copies) -> fmt::Result {
     for (table, owners) in copies {
-        let is_bare = !table.is_empty() && table.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-        // A JSON string is a TOML key too, and unlike a TOML string it never takes more than one line.
-        let key = if is_bare { table.clone() } else { serde_json::Value::from(table.as_str()).to_string() };
-        writeln!(out, "\n[{section}.{key}]")?;
+        writeln!(out, "\n[{section}.{}]", key(table))?;
         for (owner, holders) in owners {
             writeln!(out, "{owner} = {}", list(holders))?;
         }
     }
     Ok(())
+}
+
+fn write_ids(out: &mut Formatter<'_>, cluster: &Cluster) -> fmt::Result {
+    if cluster.ids == Ids::default() && cluster.placement_number == 0 {
+        return Ok(());
+    }
+    writeln!(out, "\n# The stored data depends on these numbers. Do not change them.")?;
+    writeln!(out, "[ids]\nplacement = {}", cluster.placement_number)?;
+    for (section, ids) in [("owners", &cluster.ids.owners), ("tables", &cluster.ids.tables)] {
+        let ids: Vec<_> = ids.iter().map(|(name, id)| format!("{} = {id}", key(name))).collect();
+        writeln!(out, "{section} = {{ {} }}", ids.join(", "))?;
+    }
+    Ok(())
+}
+
+fn key(name: &str) -> String {
+    let is_bare = !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+    // A JSON string is a TOML key too, and unlike a TOML string it never takes more than one line.
+    if is_bare { name.to_owned() } else { serde_json::Value::from(name).to_string() }
 }
 
 fn list(names: &BTreeSet<String>) -> Value {

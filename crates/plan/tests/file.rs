@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_plan::{Cluster, Goal};
+use tidemark_base::Placement;
+use tidemark_plan::{Cluster, Goal, plan};
 
 const TWO_SITES: &str = "[sites]\nA = 3\nB = 1\n[links]\nA = { B = 20 }\n";
 
@@ -85,4 +86,47 @@ fn mistakes_in_the_other_sections_name_their_line() {
     check_added_error("[settings]\nleave_behind = 1", "boolean");
     check_added_error("[settings]\norder = ['A', 'A']", "every site once");
     check_added_error("[copies.t]\nA = ['B']\n[settings]\norder = ['B', 'A']", "put A before B");
+}
+
+#[test]
+fn a_later_file_with_one_more_port_and_table_keeps_every_id() {
+    let file = |sites: &str, links: &str, copies: &str| {
+        let text = format!(
+            "[sites]\nM = 3\nZ = 3\n{sites}\n[links]\nM = {{ Z = 50 }}\n{links}\n[groups]\nPAIR = ['M', 'Z']\n[copies.slots]\nM = ['Z']\n{copies}"
+        );
+        Cluster::parse(&text).unwrap()
+    };
+    let mut first = file("", "", "");
+    first.ids = first.ids_for_all();
+    let recorded = Cluster::parse(&first.to_toml()).unwrap();
+    assert_eq!(recorded, first);
+
+    // The new names sort first, and the new port goes to the top of the order.
+    let mut later = file("A = 3", "A = { M = 50, Z = 50 }", "[copies.berths]\nA = ['M', 'Z']");
+    let afresh = plan(&later).plan.placement;
+    later.keep_ids_of(&recorded);
+    let [before, after] =
+        [&recorded, &Cluster::parse(&later.to_toml()).unwrap()].map(|cluster| plan(cluster).plan.placement);
+    let ids = |placement: &Placement| {
+        let owners = ["M", "PAIR", "Z"].map(|name| placement.owner_named(name).unwrap());
+        (owners, ["M", "Z"].map(|name| placement.site_named(name).unwrap()), placement.layout("slots"))
+    };
+    assert_eq!(ids(&after), ids(&before));
+    assert_ne!(ids(&afresh), ids(&before));
+    let old_site = before.site_named("M").unwrap();
+    assert_ne!(after.rank(old_site), before.rank(old_site));
+    assert_eq!(Vec::from_iter(after.owners().map(|owner| after.owner_name(owner))), ["A", "M", "PAIR", "Z"]);
+
+    // A port that has left keeps its id from the next one.
+    let mut last = file("B = 3", "B = { M = 50, Z = 50 }", "");
+    last.keep_ids_of(&later);
+    assert_eq!([last.ids.owners["A"], last.ids.owners["B"]], [3, 4]);
+}
+
+#[test]
+fn ids_that_clash_are_refused() {
+    for ids in ["owners = { A = 1, B = 1 }", "owners = { A = 65535 }", "tables = { slots = 2 }"] {
+        let error = Cluster::parse(&format!("[sites]\nA = 1\n[ids]\n{ids}")).unwrap_err();
+        assert!(error.line == 4 && error.message.contains("put [ids] back"), "{error}");
+    }
 }

@@ -13,7 +13,7 @@ use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Fragment, LanePolicy, NodeId, SiteId, TableId, encoding};
+use tidemark_base::{Fragment, LanePolicy, NodeId, Rank, TableId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, counter_up_to};
@@ -97,8 +97,10 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     let mut sent = Vec::new();
     for second in 1..=arguments.warmup {
         sent.extend(terminals.send_for(&mut simulation, 1)?);
-        if let Some(status) =
-            simulation.leader(SiteId(0)).and_then(|leader| simulation.status(leader)).filter(|_| arguments.watch)
+        if let Some(status) = simulation
+            .leader(simulation.placement().site_at(Rank(0)))
+            .and_then(|leader| simulation.status(leader))
+            .filter(|_| arguments.watch)
         {
             println!(
                 "{second} s: lead {} period {} holds {}",
@@ -108,7 +110,10 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     }
     let first = sent.len();
     sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
-    let status = simulation.leader(SiteId(0)).and_then(|leader| simulation.status(leader)).expect("it has a leader");
+    let status = simulation
+        .leader(simulation.placement().site_at(Rank(0)))
+        .and_then(|leader| simulation.status(leader))
+        .expect("it has a leader");
     // The load goes on, so that the last of them wait as the others did.
     terminals.send_for(&mut simulation, 2)?;
     let mut waits: BTreeMap<_, Vec<_>> = BTreeMap::new();

@@ -83,7 +83,7 @@ impl Simulation {
         let node = self.dice.pick(&self.nodes());
         let report = self.check_all_copies(node.site)?;
         ensure!(self.has_changed_rows || report.mismatches.is_empty(), Comparison, "a false alarm: {report:?}");
-        let (fragment, _) = self.dice.pick(&self.workload.holdings[node.site.index()]);
+        let (fragment, _) = self.dice.pick(&self.workload.holdings[self.rank_of(node.site)]);
         let change = self.dice.pick(&[RowChange::Altered, RowChange::Lost, RowChange::Invented]);
         let has_other_writer = self.placement().writers(fragment.owner) != [node.site];
         if self.has_changed_rows {

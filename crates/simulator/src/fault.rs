@@ -128,9 +128,9 @@ impl Simulation {
             Fault::EmptyCache(node) => self.machine(node).disk.rot.empty_cache(),
             Fault::KeepLongLog(node) => self.machine_mut(node).keeps_long_log = true,
             Fault::Scrub(node) => self.scrub(node)?,
-            Fault::DeclareLost(node) => {
-                self.machines[node.site.index()].iter_mut().for_each(|machine| machine.lost_members.push(node.member))
-            }
+            Fault::DeclareLost(node) => self.machines[self.mix.plan.placement.rank(node.site).index()]
+                .iter_mut()
+                .for_each(|machine| machine.lost_members.push(node.member)),
             Fault::SetWallClock(node, wall) => {
                 let wall_zero = wall - self.now;
                 self.wall_error_max = self.wall_error_max.max(wall_zero.since(EPOCH)).max(EPOCH.since(wall_zero));
@@ -149,9 +149,10 @@ impl Simulation {
                 self.perform(node, Task::Input(Input::Stop))?;
             }
             Fault::AcceptLoss(node, term) => self.machine_mut(node).accepted_loss = Some(term),
-            Fault::BackUp(node) => {
-                self.machines[node.site.index()][usize::from(node.member)].disk.back_up(&mut self.dice)
-            }
+            Fault::BackUp(node) => self.machines[self.mix.plan.placement.rank(node.site).index()]
+                [usize::from(node.member)]
+            .disk
+            .back_up(&mut self.dice),
         }
         Ok(())
     }
@@ -162,13 +163,13 @@ impl Simulation {
         for id in &process.open {
             self.history.submissions.get_mut(id).expect("it is open").ended = Some((self.now, Outcome::Unknown));
         }
-        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
+        let machine = &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)];
         self.coverage.reach_if(!machine.disk.unsynced.is_empty(), Path::LogWritesLost);
         self.coverage.reach_if(!machine.disk.unflushed.is_empty(), Path::BatchesLost);
 
         machine.disk.lose_power(&mut self.dice);
         self.note_synced(node);
-        let members = &self.machines[node.site.index()];
+        let members = &self.machines[self.rank_of(node.site)];
         let down = members.iter().filter(|machine| machine.process.is_none()).count();
         self.coverage.reach_if(down > 1 && down == members.len() / 2 + 1, Path::MajorityRestarted);
     }

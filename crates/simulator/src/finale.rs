@@ -61,7 +61,7 @@ impl Simulation {
         let Some(leader) = self.leader(site) else { return Ok(()) };
         let followers: Vec<_> = members.iter().copied().filter(|&member| member != leader).collect();
         let (behind, holders) = followers.split_at(followers.len() / 2);
-        let held = self.workload.holdings[site.index()].iter().map(|&(fragment, _)| fragment);
+        let held = self.workload.holdings[self.rank_of(site)].iter().map(|&(fragment, _)| fragment);
         let is_local = |&fragment: &_| {
             self.placement()
                 .holding(site, fragment)
@@ -100,7 +100,7 @@ impl Simulation {
                 holding.audience.first().filter(|_| holding.mode == Mode::Own && holding.eager_peers.is_empty())?;
             Some((Place::Fixed(fragment), NodeId { site, member: 0 }))
         };
-        let held = &self.workload.holdings[writer.site.index()];
+        let held = &self.workload.holdings[self.rank_of(writer.site)];
         let Some((place, holder)) = held.iter().find_map(|&(fragment, _)| lazy_holder(fragment)) else { return Ok(()) };
         let [from, to] = [writer, holder].map(|node| self.placement().nodes(node.site).collect::<Vec<_>>());
         self.inject(Fault::Cut(from, to))?;
@@ -129,7 +129,7 @@ impl Simulation {
         let everyone = self.dice.chance(0.5);
         let restarted: Vec<_> = self.nodes().into_iter().filter(|node| everyone || node.site == site).collect();
         restarted.iter().try_for_each(|&node| self.inject(Fault::Crash(node)))?;
-        self.machines[site.index()].iter_mut().for_each(|machine| machine.disk.wipe());
+        self.machines[self.mix.plan.placement.rank(site).index()].iter_mut().for_each(|machine| machine.disk.wipe());
         self.members.forget(site);
         restarted.iter().try_for_each(|&node| self.inject(Fault::Start(node, Return::Intact)))?;
         self.coverage.reach(Path::SiteEmptied);

@@ -143,7 +143,7 @@ impl Simulation {
             Kind::NodeCut => self.cut_node(node).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
             Kind::SiteCut => self.cut_site(node.site).into_iter().for_each(|cut| self.cut(cut, Duration::ZERO, length)),
             Kind::Outage => {
-                let from = SiteId(self.dice.below(self.machines.len()) as u16);
+                let from = self.draw_site();
                 let length = self.dice.up_to(self.mix.faults.length_max);
                 if from != node.site {
                     self.cut((self.members_of(&[from]), self.members_of(&[node.site])), Duration::ZERO, length);

@@ -52,7 +52,7 @@ impl Simulation {
 
     /// All that can be mended has been, so only a log of which nothing can be read may still keep the site waiting.
     fn accept_loss(&mut self, site: SiteId, advice: &str) -> Result<(), Violation> {
-        let mut kept = self.machines[site.index()].iter().flat_map(|machine| &machine.disk.set_aside);
+        let mut kept = self.machines[self.rank_of(site)].iter().flat_map(|machine| &machine.disk.set_aside);
         let term = advice.split_once("--accept-loss ").and_then(|(_, term)| term.parse().ok());
         let Some(term) = term.filter(|_| kept.any(|kept| !kept.is_readable)) else {
             return Err(Violation::new(Concern::Progress, format!("every disk has been mended, and yet {advice}")));

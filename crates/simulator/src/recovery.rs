@@ -141,7 +141,7 @@ impl Simulation {
     fn write_everywhere(&mut self) -> Result<(), Violation> {
         let mut probes: Vec<(SiteId, Vec<Op>)> = Vec::new();
         for site in self.placement().sites() {
-            let held = self.workload.holdings[site.index()].iter().filter(|(_, mode)| *mode != Mode::Report);
+            let held = self.workload.holdings[self.rank_of(site)].iter().filter(|(_, mode)| *mode != Mode::Report);
             let reads: Vec<_> = held.clone().map(|&(fragment, _)| Op::scan_all(Place::Fixed(fragment))).collect();
             let writable = held.filter(|(_, mode)| mode.is_writable());
             probes.extend(writable.map(|&(fragment, _)| (site, vec![Op::put(Place::Fixed(fragment), 0)])));
@@ -205,7 +205,7 @@ impl Simulation {
 
     /// Reads all rows and feeds that a node holds, after the last commit. The replay then shows that copies converged.
     fn read_everything(&mut self, node: NodeId) -> Option<String> {
-        let held = self.workload.holdings[node.site.index()].iter();
+        let held = self.workload.holdings[self.rank_of(node.site)].iter();
         let places: Vec<_> = held.flat_map(|&(fragment, _)| [Place::Fixed(fragment), named_beside(fragment)]).collect();
         let freshness = Freshness { max_lag: None, after: Some(self.history.last_commit()) };
         let feed = |place, after_seq| Op::Changes { place, after_seq, limit: 100_000 };

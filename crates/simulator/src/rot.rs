@@ -116,7 +116,7 @@ impl Simulation {
         if !self.allow_fault(node, if harm == Harm::LogEntry { Loss::Log } else { Loss::Store }) {
             return;
         }
-        let disk = &self.machines[node.site.index()][usize::from(node.member)].disk;
+        let disk = &self.machines[self.rank_of(node.site)][usize::from(node.member)].disk;
         let LogState { trimmed, last, .. } = disk.log_state();
         let (mut store, block) = (lock(&disk.rot.store), self.dice.within(0..=BLOCKS - 1));
         match harm {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
-use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId, Tick};
+use tidemark_base::{Fragment, NodeId, Placement, Rank, SiteId, TableId, Tick};
 use tidemark_core::{HardState, Input, LogState, Message, Party, Role, Status};
 
 use crate::check::{self, Members, Violation};
@@ -196,6 +196,16 @@ impl Simulation {
         &self.mix.plan.placement
     }
 
+    /// Where a site is in the lists that go by rank.
+    pub(crate) fn rank_of(&self, site: SiteId) -> usize {
+        self.placement().rank(site).index()
+    }
+
+    pub(crate) fn draw_site(&mut self) -> SiteId {
+        let rank = Rank(self.dice.below(self.machines.len()) as u16);
+        self.placement().site_at(rank)
+    }
+
     pub fn nodes(&self) -> Vec<NodeId> {
         self.placement().sites().flat_map(|site| self.placement().nodes(site)).collect()
     }
@@ -235,11 +245,11 @@ impl Simulation {
     }
 
     pub(crate) fn machine(&self, node: NodeId) -> &Machine {
-        &self.machines[node.site.index()][usize::from(node.member)]
+        &self.machines[self.rank_of(node.site)][usize::from(node.member)]
     }
 
     pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
-        &mut self.machines[node.site.index()][usize::from(node.member)]
+        &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)]
     }
 
     pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
@@ -297,7 +307,7 @@ impl Simulation {
         if self.machine(node).disk.rot.is_anywhere() && self.dice.chance(chance) {
             self.inject(Fault::Scrub(node))?;
         }
-        if !self.is_healed && !self.machines[node.site.index()].iter().any(Machine::is_at_fault) {
+        if !self.is_healed && !self.machines[self.rank_of(node.site)].iter().any(Machine::is_at_fault) {
             self.majority_at_fault.remove(&node.site);
         }
         self.check_hung_disk_is_borne(node)

@@ -68,7 +68,7 @@ impl Simulation {
     pub fn lose_every_disk(&mut self, site: SiteId) -> Result<(), Violation> {
         let nodes: Vec<_> = self.placement().nodes(site).collect();
         nodes.iter().for_each(|&node| self.crash(node));
-        self.machines[site.index()].iter_mut().for_each(|machine| machine.disk.wipe());
+        self.machines[self.mix.plan.placement.rank(site).index()].iter_mut().for_each(|machine| machine.disk.wipe());
         self.members.forget(site);
         nodes.into_iter().try_for_each(|node| self.start(node, Return::Intact))
     }
@@ -87,7 +87,7 @@ impl Simulation {
             return Ok(());
         }
         let foreign = if disk == Return::Foreign { Some(self.disk_of_earlier_cluster(node)?) } else { None };
-        let machine = &mut self.machines[node.site.index()][usize::from(node.member)];
+        let machine = &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)];
         match disk {
             Return::Old => machine.disk.restore(&mut self.dice),
             Return::Torn => machine.disk.tear(&mut self.dice),
@@ -108,7 +108,7 @@ impl Simulation {
 
     /// Says whether this fault may happen, and if so notes whether a majority is then at fault.
     pub(crate) fn allow_fault(&mut self, node: NodeId, loss: Loss) -> bool {
-        let members = &self.machines[node.site.index()];
+        let members = &self.machines[self.rank_of(node.site)];
         let others = || (0..).zip(members).filter(|&(member, _)| member != node.member).map(|(_, machine)| machine);
         // A member that has not got far enough since the site was founded cannot be told from one that was emptied. That
         // matters beside a damaged log if it has never voted, and beside a foreign disk if it has not learnt the site's id.
@@ -144,7 +144,7 @@ impl Simulation {
 
     /// Whether some member has been a voter since before the faults, and has a sound disk with all that any other holds.
     pub(crate) fn has_sound_survivor(&self, site: SiteId) -> bool {
-        let members = &self.machines[site.index()];
+        let members = &self.machines[self.rank_of(site)];
         let latest = members.iter().map(|machine| evidence(machine).mendable).max().unwrap_or_default();
         self.placement().nodes(site).any(|node| {
             let machine = self.machine(node);
@@ -176,7 +176,7 @@ impl Simulation {
                 Some(tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), run)?);
         }
         let disk =
-            &self.earlier_cluster.as_ref().expect("it has run")[node.site.index()][usize::from(node.member)].disk;
+            &self.earlier_cluster.as_ref().expect("it has run")[self.rank_of(node.site)][usize::from(node.member)].disk;
         Ok(disk.image())
     }
 }

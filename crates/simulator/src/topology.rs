@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{FencePolicy, LanePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
+use tidemark_base::{FencePolicy, Ids, LanePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
 use tidemark_plan::{Cluster, Effort, Goal, Nodes, Site, plan_with};
 
 use crate::dice::Dice;
@@ -22,11 +22,11 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);
     }
-    let PlacementSpec { sites, groups, copies, report_copies } = spec;
+    let PlacementSpec { sites, groups, copies, report_copies, ids, .. } = spec;
     let sites = sites.into_iter().map(|(name, nodes)| Site { name, nodes: Nodes::Count(nodes), load: 1.0 }).collect();
     let goal = dice.pick(&[Goal::Paper, Goal::ShortWaits]);
-    let file =
-        Cluster { sites, round_trips, groups, copies, report_copies, goal, settings, ..Cluster::default() }.to_toml();
+    let file = Cluster { sites, round_trips, groups, copies, report_copies, ids, goal, settings, ..Cluster::default() }
+        .to_toml();
     plan_with(&Cluster::parse(&file).expect("the file is well formed"), Effort::Low).plan
 }
 
@@ -34,7 +34,7 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
 pub fn healthy_lag_max(plan: &Plan) -> Duration {
     let streams = plan.placement.sites().flat_map(|writer| plan.placement.sites().map(move |holder| (writer, holder)));
     let lag = |(writer, holder)| {
-        let hops = plan.relays(writer, holder).len() + usize::from(writer.0);
+        let hops = plan.relays(writer, holder).len() + plan.placement.rank(writer).index();
         plan.lag(writer) + travel_time(plan, writer, holder) + Duration::from_millis(100 + 30 * hops as u64)
     };
     streams.map(lag).max().unwrap_or_default()
@@ -83,7 +83,23 @@ fn draw_spec(dice: &mut Dice, theme: Theme) -> PlacementSpec {
         }
     }
     spec.sites = sites.into_iter().map(|site| (site, dice.pick(sizes))).collect();
+    spec.ids = draw_ids(&mut dice.clone(), &spec);
     spec
+}
+
+/// Ids with gaps, in no order, as after years of changes. Whatever takes one for a rank, or for a place among the names,
+/// goes wrong. They come from a copy of the dice, so that they have no bearing on what else a seed draws.
+fn draw_ids(dice: &mut Dice, spec: &PlacementSpec) -> Ids {
+    let mut draw = |names: Vec<&String>, first: u16| {
+        let mut ids = Vec::from_iter(first..first + 2 * names.len() as u16);
+        dice.shuffle(&mut ids);
+        names.into_iter().cloned().zip(ids).collect()
+    };
+    let tables: BTreeSet<_> = spec.copies.keys().chain(spec.report_copies.keys()).collect();
+    Ids {
+        owners: draw(spec.sites.iter().map(|(name, _)| name).chain(spec.groups.keys()).collect(), Ids::FIRST_OWNER),
+        tables: draw(tables.into_iter().collect(), Ids::FIRST_TABLE),
+    }
 }
 
 fn draw_round_trips(dice: &mut Dice, sites: usize) -> Vec<Vec<Duration>> {

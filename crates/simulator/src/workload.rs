@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Mode, NodeId, OwnerId, Placement, Position, SiteId, Summary, TableId};
+use tidemark_base::{Fragment, LayoutId, Mode, NodeId, Placement, Position, Rank, SiteId, Summary, TableId};
 use tidemark_core::{Freshness, Input, LateTables, Party, Ticket};
 
 use crate::check::Violation;
@@ -51,7 +51,7 @@ pub struct Habits {
 }
 
 pub struct Workload {
-    /// By site.
+    /// By rank.
     pub holdings: Vec<Vec<(Fragment, Mode)>>,
     /// Each has one table that always exists, and one that DDL makes and drops. That one's name is the layout's number.
     pub layouts: Vec<LayoutId>,
@@ -115,7 +115,7 @@ impl Workload {
             let fixed = |layout, owner| Fragment { table: TableId { layout, serial: FIXED_SERIAL }, owner };
             placement.holdings(site).map(|(layout, owner, holding)| (fixed(layout, owner), holding.mode)).collect()
         };
-        let mut layouts: Vec<_> = placement.holdings(SiteId(0)).map(|(layout, ..)| layout).collect();
+        let mut layouts: Vec<_> = placement.holdings(placement.site_at(Rank(0))).map(|(layout, ..)| layout).collect();
         layouts.dedup();
         Self { holdings: placement.sites().map(held).collect(), layouts, late_tables: Vec::new(), programs_made: 0 }
     }
@@ -142,8 +142,8 @@ impl Simulation {
         }
         let gap = self.dice.up_to(self.mix.habits.gap_max);
         self.schedule(gap, Event::DrawWork);
-        let site = self.dice.below(self.machines.len());
-        let node = NodeId { site: SiteId(site as u16), member: self.dice.below(self.machines[site].len()) as u8 };
+        let site = self.draw_site();
+        let node = NodeId { site, member: self.dice.below(self.placement().nodes(site).len()) as u8 };
         let freshness = self.draw_freshness();
         let can_write = !self.dice.chance(self.mix.habits.read_only);
         if self.dice.chance(self.mix.habits.multi_statement) {
@@ -184,7 +184,7 @@ impl Simulation {
         let table =
             |layout| (TableId { layout, serial: FIXED_SERIAL }, self.dice.chance(0.85).then(|| self.draw_summary()));
         let late = late.into_iter().map(table).collect();
-        let site = SiteId(self.dice.below(self.machines.len()) as u16);
+        let site = self.draw_site();
         self.choose_lanes(site, late);
     }
 
@@ -206,7 +206,7 @@ impl Simulation {
         let share = self.mix.habits.demanding;
         let max_lag = self.dice.chance(share).then(|| Duration::from_millis(self.dice.pick(&[0, 100, 500, 3000])));
         let after = self.dice.chance(share).then(|| {
-            let site = SiteId(self.dice.below(self.machines.len()) as u16);
+            let site = self.draw_site();
             self.history.acknowledged.get(&site).copied().unwrap_or(Position::MIN)
         });
         Freshness { max_lag, after }
@@ -295,7 +295,7 @@ impl Simulation {
     }
 
     pub(crate) fn draw_place(&mut self, site: SiteId, is_fit: impl Fn(Mode) -> bool) -> Place {
-        let held = &self.workload.holdings[site.index()];
+        let held = &self.workload.holdings[self.rank_of(site)];
         let fit: Vec<_> = held.iter().filter(|(_, mode)| is_fit(*mode)).map(|&(fragment, _)| fragment).collect();
         let mut fragment = self.dice.pick(&fit);
         if fragment.table.layout == LayoutId::PRIVATE {
@@ -303,7 +303,8 @@ impl Simulation {
             fragment = self.dice.pick(&fit);
         }
         if self.dice.chance(self.mix.habits.trespassing) {
-            fragment.owner = OwnerId(self.dice.below(self.placement().owners().count()) as u16);
+            let owners = Vec::from_iter(self.placement().owners());
+            fragment.owner = self.dice.pick(&owners);
         }
         if self.mix.habits.ddl > 0.0 && self.dice.chance(0.4) { named_beside(fragment) } else { Place::Fixed(fragment) }
     }

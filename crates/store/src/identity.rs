@@ -1,6 +1,6 @@
 //! Whose data a folder holds.
 //!
-//! Keys are made of numbers that come from the placement, so under another placement they would name other rows.
+//! Keys and stored state are made of the ids and ranks in the placement, so under another they would mean something else.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -12,7 +12,7 @@ use crate::OpenError;
 use crate::error::corrupt;
 
 /// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const DIFFERENCES_SHOWN_MAX: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,9 +41,18 @@ impl Identity {
         let lines = str::from_utf8(stored).ok().and_then(|text| text.trim_end().rsplit_once('\n'));
         let (json, _) = lines.filter(|(json, last)| *last == checksum_line(json).trim_end()).ok_or_else(damaged)?;
         let Stored::<serde_json::Value> { format, identity } = serde_json::from_str(json).map_err(|_| damaged())?;
-        if format != FORMAT {
+        if format < FORMAT {
             return refuse(format!(
-                "has data in format {format}, but this program knows format {FORMAT}; run the version that made it"
+                "has data in format {format}, from an earlier release, and this program reads only format {FORMAT}. \
+                 Nothing has been changed. To keep the data, start the cluster with the release that made it and run \
+                 its `tidemark backup`; then start a new cluster in empty folders with this release, and run \
+                 `tidemark restore`"
+            ));
+        }
+        if format > FORMAT {
+            return refuse(format!(
+                "has data in format {format}, from a later release, and this program reads only format {FORMAT}; \
+                 run the release that made it"
             ));
         }
         let found: Self = serde_json::from_value(identity).map_err(|_| damaged())?;
@@ -89,6 +98,10 @@ fn facts(spec: &PlacementSpec) -> BTreeMap<String, String> {
     let mut facts = BTreeMap::from([("the order of sites".to_owned(), format!("{order:?}"))]);
     facts.extend(spec.sites.iter().map(|(name, nodes)| (format!("site {name}"), format!("{nodes} nodes"))));
     facts.extend(spec.groups.iter().map(|(name, members)| (format!("groups.{name}"), format!("{members:?}"))));
+    facts.insert("the placement's number".into(), spec.number.to_string());
+    for (section, ids) in [("owners", &spec.ids.owners), ("tables", &spec.ids.tables)] {
+        facts.extend(ids.iter().map(|(name, id)| (format!("the id of {name} in ids.{section}"), id.to_string())));
+    }
     for (section, tables) in [("copies", &spec.copies), ("report_copies", &spec.report_copies)] {
         for (table, owners) in tables {
             facts.insert(format!("{section}.{table}"), "present".into());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{OwnerId, Position, SiteId, Stop, Tick, adapter};
+use tidemark_base::{OwnerId, Position, Rank, SiteId, Stop, Tick, adapter};
 
 /// The driver's name for a request. It must not repeat while the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -63,7 +63,7 @@ impl Freshness {
 
     /// The oldest position that will do for a transaction that began at `began`.
     pub fn floor(self, began: Tick) -> Position {
-        let by_lag = self.max_lag.map(|lag| Position::start_of(began - lag, SiteId(0)));
+        let by_lag = self.max_lag.map(|lag| Position::start_of(began - lag, Rank(0)));
         by_lag.max(self.after).unwrap_or(Position::MIN)
     }
 }

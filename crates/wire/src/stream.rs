@@ -358,7 +358,9 @@ impl Update {
     fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         let is_possible = |write: &Write| write.number <= COUNT_MAX && is_writable(&write.key, writer, placement);
         let is_staged = |it: &FragmentSummary| it.deleted <= COUNT_MAX && may_be_staged(it.fragment, writer, placement);
-        self.position.site == writer && self.writes.iter().all(is_possible) && self.staged().iter().all(is_staged)
+        placement.is_committer(writer, self.position)
+            && self.writes.iter().all(is_possible)
+            && self.staged().iter().all(is_staged)
     }
 }
 
@@ -390,7 +392,7 @@ impl Record {
 impl Packet {
     /// Whether this names only sites that exist, and rows that its writer may write.
     pub fn is_well_formed(&self, placement: &Placement) -> bool {
-        let exists = |site: SiteId| site.index() < placement.site_count();
+        let exists = |site: SiteId| placement.has_site(site);
         exists(self.writer)
             && self.destinations.iter().all(|destination| exists(destination.site) && destination.site != self.writer)
             && self.records.iter().flat_map(|record| &record.items).all(|item| item.is_from(self.writer, placement))

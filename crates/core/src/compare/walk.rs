@@ -267,5 +267,5 @@ fn judge(placement: &Placement, site: SiteId, writer: Option<SiteId>, round: &Ro
 /// compared with two others and none is taken to be the one that is right.
 fn writer_to_compare_with(placement: &Placement, site: SiteId, owner: OwnerId) -> Option<SiteId> {
     let others = || placement.writers(owner).iter().copied().filter(|&writer| writer != site);
-    others().find(|&writer| writer > site).or_else(|| others().next())
+    others().find(|&writer| placement.is_above(site, writer)).or_else(|| others().next())
 }

@@ -10,6 +10,7 @@ use tidemark_wire::piece::Manifest;
 use tidemark_wire::promises::{FenceId, Sites};
 use tidemark_wire::stream::{Item, Notice, Update, Write};
 
+use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
@@ -22,6 +23,7 @@ pub(super) struct Ahead {
     pub changed: Changed,
     /// What has been written since this was last taken, while any long transaction must know.
     pub written: Option<Written>,
+    context: Arc<Context>,
     stages: Stages,
     next_fence: FenceId,
     events: Vec<Event>,
@@ -47,8 +49,9 @@ pub(super) struct Written {
 }
 
 impl Ahead {
-    pub fn new(state: &SiteState) -> Self {
+    pub fn new(context: Arc<Context>, state: &SiteState) -> Self {
         Self {
+            context,
             frontier: state.frontier.clone(),
             overlay: Overlay::default(),
             changed: Changed::new(&state.frontier),
@@ -81,7 +84,7 @@ impl Ahead {
         self.changed.note(&event, &self.frontier);
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
-        self.frontier.apply(&event, &mut grants);
+        self.frontier.apply(self.context.placement(), &event, &mut grants);
         self.bytes += event.bytes();
         for update in event.updates() {
             for write in &update.writes {

@@ -350,7 +350,7 @@ impl Asked {
     }
 
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
-        let start = Position::start_of(until, ahead.frontier.site());
+        let start = Position::start_of(until, ahead.frontier.present().rank);
         (self.held.start, self.earliest) = (self.held.start.max(start), self.earliest.max(start));
         #[cfg(debug_assertions)]
         let until = crate::mistake::overstate(until);

@@ -124,7 +124,7 @@ impl Following {
         let Context { plan, site, tuning, .. } = &*self.context;
         // A site further down is a little more patient, so that it does not give up on one that is about to recover
         // by leaving the real culprit behind.
-        let patience = tuning.stall / 2 * u32::from(site.0) / plan.placement.site_count() as u32;
+        let patience = tuning.stall / 2 * u32::from(plan.placement.rank(*site).0) / plan.placement.site_count() as u32;
         for (&writer, followed) in &mut self.sites {
             let mark = mark_of(writer);
             if std::mem::replace(&mut followed.mark, mark) < mark || mark >= time {

@@ -19,7 +19,7 @@ impl Interest {
     /// Returns the sites that should be told at once, if this is news.
     pub fn note_read<'a>(&mut self, context: &'a Context, now: Moment, fragment: Fragment) -> &'a [SiteId] {
         let writers = context.placement().writers(fragment.owner);
-        let below = &writers[writers.partition_point(|&writer| writer <= context.site)..];
+        let below = &writers[writers.partition_point(|&writer| !context.is_above(writer))..];
         let is_news = !fragment.is_schema() && !below.is_empty() && self.read_at.insert(fragment, now).is_none();
         if is_news { below } else { &[] }
     }
@@ -30,7 +30,7 @@ impl Interest {
 
     pub fn in_writer(&self, context: &Context, writer: SiteId) -> Vec<Fragment> {
         let is_its = |fragment: &Fragment| {
-            writer > context.site && context.placement().writers(fragment.owner).contains(&writer)
+            context.is_above(writer) && context.placement().writers(fragment.owner).contains(&writer)
         };
         self.read_at.keys().copied().filter(is_its).collect()
     }

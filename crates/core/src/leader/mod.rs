@@ -95,7 +95,7 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(context: Arc<Context>, now: Moment, time: Tick, state: &SiteState, lineage: Lineage) -> Self {
         let term = state.applied.term;
-        let mut ahead = Ahead::new(state);
+        let mut ahead = Ahead::new(context.clone(), state);
         if state.frontier.lineage.is_none() {
             ahead.record(Event::Found(lineage));
         }
@@ -384,7 +384,7 @@ impl Leader {
         if late != *current.late {
             tracing::info!(?late, "choosing new lanes");
         }
-        let made = Position::start_of(around.time.at(around.now).max(current.made.tick.next()), self.context.site);
+        let made = Position::start_of(around.time.at(around.now).max(current.made.tick.next()), self.context.rank());
         self.adopt(around.now, &LaneChoice { made, late: late.into(), candidates: candidates.into() });
     }
 
@@ -441,7 +441,7 @@ impl Leader {
         let target = skipped.and_then(|tick| early.resume_from(time, tick)).unwrap_or(target);
         // Whoever has waited for more than a period is rare, and can afford to read again.
         let long_ago = self.ahead.frontier.present().tick - tides.next.since(tides.last);
-        self.ahead.changed.forget_through(Position::start_of(long_ago, self.context.site));
+        self.ahead.changed.forget_through(Position::start_of(long_ago, self.context.rank()));
         tides.turn(now, time, target);
         self.scheduler.turn_tide(now, tides.next, &self.contacts, &mut self.ahead);
         self.ahead.hurry();

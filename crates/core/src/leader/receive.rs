@@ -118,7 +118,7 @@ impl Leader {
             Notice::Ask { wanted, kind: FenceKind::Late, .. } => {
                 *wanted = self.ahead.frontier.clock(Lane::Early).next().max(*wanted);
             }
-            _ if writer < self.context.site => {}
+            _ if self.context.is_below(writer) => {}
             Notice::Ask { wanted, .. } if self.clocks.tides.is_pressed(now) => {
                 *wanted = self.clocks.tides.next.max(*wanted)
             }

@@ -127,7 +127,9 @@ impl Pass {
         let mut pass = Self {
             progress: ReseedProgress { term, base: state.outbox.last, chunk: 0 },
             base_entry: state.applied.index,
-            uninstalled: uninstalled.filter(|position| position.site == context.site).collect(),
+            uninstalled: uninstalled
+                .filter(|position| context.placement().is_committer(context.site, *position))
+                .collect(),
             scan: Scan::new(holder, since),
             followed: state.outbox.last,
             overflow_bytes: 0,

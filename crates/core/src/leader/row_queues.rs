@@ -154,7 +154,7 @@ impl RowQueues {
     /// Whether moving the clock to `step` would cost a party with a lease its chance. Standing fences are postponed when
     /// the clock leaves a tide.
     pub fn holds_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick, is_at_tide: bool) -> bool {
-        let at = Position::start_of(step, self.context.site);
+        let at = Position::start_of(step, self.context.rank());
         let would_lose = |lease: &Lease| {
             is_at_tide && lease.claim.is_sharing()
                 || lease

@@ -298,7 +298,7 @@ impl Scheduler {
 
     /// See [`super::tide_demand::TideDemand::holds`].
     pub fn holds_tide(&mut self, is_awaited: impl Fn(SiteId) -> bool) -> bool {
-        self.early.tide_demand.holds(&self.transactions, self.context.site, is_awaited)
+        self.early.tide_demand.holds(&self.transactions, &self.context, is_awaited)
     }
 
     /// See [`super::tide_demand::TideDemand::take_starvation_warning`].

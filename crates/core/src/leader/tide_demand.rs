@@ -8,6 +8,7 @@ use tidemark_base::SiteId;
 use super::transactions::Transactions;
 use super::waiting::TransactionId;
 use crate::Tuning;
+use crate::context::Context;
 
 /// This many transactions meeting fences in one period is more than chance.
 const CONTENDED_COUNT: usize = 8;
@@ -29,12 +30,18 @@ impl TideDemand {
     }
 
     /// Whether the tide, which the clock has reached, should not turn yet. It waits for the transactions that could run
-    /// now, and for those that wait on a late fence, or on any fence of a site below `site`, if `is_awaited` holds for its
+    /// now, and for those that wait on a late fence, or on any fence of a site below this one, if `is_awaited` holds for its
     /// writer.
-    pub fn holds(&mut self, transactions: &Transactions, site: SiteId, is_awaited: impl Fn(SiteId) -> bool) -> bool {
+    pub fn holds(
+        &mut self,
+        transactions: &Transactions,
+        context: &Context,
+        is_awaited: impl Fn(SiteId) -> bool,
+    ) -> bool {
         // Latecomers are not waited for, or a busy site would never move on.
         let latecomers = *self.latecomers.get_or_insert(transactions.next_id());
-        let mut fencing = transactions.waiting.fencing_from_below(site).chain(transactions.waiting.fencing_late());
+        let from_below = transactions.waiting.fencing().filter(|&site| context.is_above(site));
+        let mut fencing = from_below.chain(transactions.waiting.fencing_late());
         transactions.has_runnable(latecomers) || fencing.any(is_awaited)
     }
 

@@ -109,16 +109,16 @@ impl Waiting {
         self.wake_range((first, TransactionId(0))..=(last, TransactionId::MAX), usize::MAX);
     }
 
-    /// The sites below `site` whose fences any transaction is waiting on.
-    pub fn fencing_from_below(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
-        let next_after = |site: &SiteId| {
-            let first = Blocker::Lift(SiteId(site.0 + 1), FenceId { term: crate::Term(0), serial: 0 });
+    /// The sites whose fences any transaction is waiting on.
+    pub fn fencing(&self) -> impl Iterator<Item = SiteId> {
+        let first_from = |site: SiteId| {
+            let first = Blocker::Lift(site, FenceId { term: crate::Term(0), serial: 0 });
             match self.blocked.range((first, TransactionId(0))..).next() {
                 Some((Blocker::Lift(writer, _), _)) => Some(*writer),
                 _ => None,
             }
         };
-        std::iter::successors(Some(site), next_after).skip(1)
+        std::iter::successors(first_from(SiteId(0)), move |site| first_from(SiteId(site.0 + 1)))
     }
 
     pub fn has_woken(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::{DiskError, Output};
 impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
         let placement = self.context.placement();
-        let exists = from.site.index() < placement.site_count() && placement.nodes(from.site).any(|node| node == from);
+        let exists = placement.has_site(from.site) && placement.nodes(from.site).any(|node| node == from);
         let is_misdirected = match body {
             Body::Member { .. } | Body::Gateway { .. } => from.site != self.id.site,
             Body::Survey(_) | Body::Compare(_) => false,

@@ -97,7 +97,7 @@ impl Abridged {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tidemark_base::{LayoutId, Operation, OwnerId, SiteId, TableId, Tick};
+    use tidemark_base::{LayoutId, Operation, OwnerId, Placement, PlacementSpec, Rank, SiteId, TableId, Tick};
 
     use super::*;
     use tidemark_wire::promises::Marks;
@@ -149,19 +149,24 @@ mod tests {
 
     impl Site {
         fn new() -> Self {
-            let frontier = Frontier::new(SiteId(0));
+            let frontier = Frontier::new(SiteId(0), Rank(0));
             Self { changed: Changed::new(&frontier), frontier }
         }
 
         fn take(&mut self, event: Event) {
             self.changed.note(&event, &self.frontier);
-            self.frontier.apply(&event, &mut Vec::new());
+            let sites = vec![("A".into(), 1), ("B".into(), 1)];
+            self.frontier.apply(
+                &Placement::new(PlacementSpec { sites, ..Default::default() }),
+                &event,
+                &mut Vec::new(),
+            );
         }
 
         fn receive(&mut self, key: &Bytes, tick: u64) {
             let writer = SiteId(1);
             let write = Write { key: key.clone(), operation: Operation::Insert, number: 1, value: Bytes::new() };
-            let update = Update::whole(Position::start_of(Tick(tick), writer), vec![write]);
+            let update = Update::whole(Position::start_of(Tick(tick), Rank(1)), vec![write]);
             let items = vec![Item::Update(update)];
             self.take(Event::Receive {
                 writer,

@@ -312,7 +312,7 @@ impl<'a> Run<'a> {
             self.spend(SCANNED_ROW_UNITS)?;
             changes.push(change);
         }
-        Ok(UnstoredChanges::new(fragment, changes))
+        Ok(UnstoredChanges::new(self.rows.placement, fragment, changes))
     }
 
     fn write(&mut self, key: Bytes, value: Option<Bytes>) -> Result<u64, Stop> {
@@ -453,8 +453,17 @@ impl Access for Run<'_> {
         let after_position = feed.last.filter(|&(seq, _)| seq == after_seq).map(|(_, position)| position);
         let (through, bytes_max) = (self.at.min(self.frontier.newest_version()), self.rows.tuning.page_bytes);
         let (unstored, large_updates) = (&feed.unstored, self.rows.large_updates);
-        let request =
-            FeedRequest { writers, unstored, large_updates, through, after_seq, after_position, limit, bytes_max };
+        let request = FeedRequest {
+            placement: self.rows.placement,
+            writers,
+            unstored,
+            large_updates,
+            through,
+            after_seq,
+            after_position,
+            limit,
+            bytes_max,
+        };
         // A page of the feed is found by a seek, and is decoded as well as copied.
         let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
         let changes = changes.map_err(|error| self.fail(error))??;

@@ -43,7 +43,7 @@ impl Rows<'_> {
         let found = match self.overlay.and_then(|overlay| overlay.get(key, at)) {
             None => self.store.get(key, at)?,
             // One writer's versions arrive in order. Several writers' do not, and a reseed may repeat old ones.
-            Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.site == at.site => {
+            Some(ahead) if self.placement.writers(fragment.owner).len() == 1 && ahead.position.rank == at.rank => {
                 Some(ahead)
             }
             Some(ahead) => Some(self.store.get(key, at)?.into_iter().fold(ahead, newer)),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Lane, LayoutId, Position, SiteId, Span};
+use tidemark_base::{Fragment, Lane, LayoutId, Placement, Position, SiteId, Span};
 use tidemark_wire::event::Tidy;
 use tidemark_wire::stream::{FeedEnd, Update, Write};
 
@@ -76,20 +76,26 @@ impl<W> Page<W> {
 }
 
 impl Feed {
-    pub fn append<'a>(&mut self, updates: impl Iterator<Item = &'a Update>, writes: &mut Vec<RecordWrite>) {
+    pub fn append<'a>(
+        &mut self,
+        placement: &Placement,
+        updates: impl Iterator<Item = &'a Update>,
+        writes: &mut Vec<RecordWrite>,
+    ) {
         let mut strands: BTreeMap<Strand, Vec<(Position, &Write)>> = BTreeMap::new();
         for update in updates {
+            let writer = placement.committer(update.position);
             for write in &update.writes {
                 let fragment = Fragment::of(&write.key);
                 if has_feed(fragment) {
                     strands
-                        .entry((fragment, update.position.site, update.position.lane()))
+                        .entry((fragment, writer, update.position.lane()))
                         .or_default()
                         .push((update.position, write));
                 }
             }
             for summary in update.staged().iter().filter(|summary| has_feed(summary.fragment)) {
-                let strand = (summary.fragment, update.position.site, update.position.lane());
+                let strand = (summary.fragment, writer, update.position.lane());
                 self.extend(strand, &strands.remove(&strand).unwrap_or_default(), writes);
                 self.reserve(strand, update.position, summary.row_count.into(), writes);
             }
@@ -100,10 +106,10 @@ impl Feed {
     }
 
     /// Writes the pages for the next `changes`, all to one fragment, of the large update at `position`.
-    pub fn fill(&mut self, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
+    pub fn fill(&mut self, writer: SiteId, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
         let fragment = Fragment::of(&changes[0].key);
         let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
-        let (strand, filled) = ((fragment, position.site, position.lane()), left.start + changes.len() as u64);
+        let (strand, filled) = ((fragment, writer, position.lane()), left.start + changes.len() as u64);
         if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
             let changes: Vec<_> = changes.iter().map(|write| (position, write)).collect();
             self.put_pages(strand, left.start, &changes, writes);

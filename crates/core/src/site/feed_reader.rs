@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Change, Changes, Direction, Fragment, Lane, Position, SiteId, Stop, Tick};
+use tidemark_base::{Change, Changes, Direction, Fragment, Lane, Placement, Position, SiteId, Stop, Tick};
 use tidemark_wire::stream::{FeedEnd, Write};
 
 use super::feed::{self, Page, Strand};
@@ -23,6 +23,7 @@ use crate::{DiskError, Store};
 
 /// Asks for the changes after number `after_seq`. The answer is right only if the fragment is complete through `through`.
 pub(crate) struct FeedRequest<'a> {
+    pub placement: &'a Placement,
     pub writers: &'a [SiteId],
     /// It also names the fragment.
     pub unstored: &'a UnstoredChanges,
@@ -74,8 +75,8 @@ struct Cursor<'a> {
 
 impl UnstoredChanges {
     /// `changes` must be in key order, which is also their order within a transaction.
-    pub fn new(fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
-        changes.sort_by_key(|(position, _)| (position.site, position.lane(), *position));
+    pub fn new(placement: &Placement, fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
+        changes.sort_by_key(|(position, _)| (placement.committer(*position), position.lane(), *position));
         Self { fragment, changes }
     }
 
@@ -83,10 +84,16 @@ impl UnstoredChanges {
         self.fragment
     }
 
-    fn of_strand_after(&self, (_, writer, lane): Strand, after: Position) -> &[(Position, Write)] {
+    fn of_strand_after(
+        &self,
+        placement: &Placement,
+        (_, writer, lane): Strand,
+        after: Position,
+    ) -> &[(Position, Write)] {
         let end_of = |last| {
-            self.changes
-                .partition_point(|(position, _)| (position.site, position.lane(), *position) <= (writer, lane, last))
+            self.changes.partition_point(|(position, _)| {
+                (placement.committer(*position), position.lane(), *position) <= (writer, lane, last)
+            })
         };
         &self.changes[end_of(after)..end_of(Position::MAX)]
     }
@@ -114,11 +121,11 @@ pub(crate) fn read_feed(
 
 impl<'a> Reader<'a> {
     fn open(&self) -> Result<Vec<Cursor<'a>>, DiskError> {
-        let FeedRequest { writers, unstored, .. } = *self.request;
+        let FeedRequest { placement, writers, unstored, .. } = *self.request;
         let open = |strand: Strand| {
             let gone = self.store.record(&feed::gone_key(strand))?;
             let gone = gone.map_or(Ok(FeedEnd::default()), |bytes| decode(&bytes))?;
-            let unstored = unstored.of_strand_after(strand, gone.position);
+            let unstored = unstored.of_strand_after(placement, strand, gone.position);
             Ok(Cursor { strand, gone, unstored, page: Cow::Borrowed(&[]), count_before: 0, index: 0 })
         };
         let strands = |&writer: &SiteId| [Lane::Early, Lane::Late].map(|lane| (unstored.fragment, writer, lane));

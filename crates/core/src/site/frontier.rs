@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Holding, Keys, Lane, Operation, Placement, Position, SiteId, TableId, Tick, adapter};
+use tidemark_base::{
+    Fragment, Holding, Keys, Lane, Operation, Placement, Position, Rank, SiteId, TableId, Tick, adapter,
+};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
 use tidemark_wire::stream::{Item, Lineage, Notice, ReseedChunk, Update};
@@ -41,6 +43,8 @@ pub(crate) struct Frontier {
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
     #[cbor(n(7), with = "adapter")]
     deleted: Arc<BTreeMap<Fragment, u64>>,
+    #[n(8)]
+    site: SiteId,
     /// Every version of every row of the schema, oldest first. The store has them too.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -60,9 +64,10 @@ pub(crate) struct Limit {
 }
 
 impl Frontier {
-    pub fn new(site: SiteId) -> Self {
+    pub fn new(site: SiteId, rank: Rank) -> Self {
         Self {
-            early: Position::start_of(Tick(0), site),
+            site,
+            early: Position::start_of(Tick(0), rank),
             late: None,
             own: Promises::default(),
             choice: LaneChoice::default(),
@@ -75,7 +80,7 @@ impl Frontier {
     }
 
     pub fn site(&self) -> SiteId {
-        self.early.site
+        self.site
     }
 
     pub fn has_late_lane(&self) -> bool {
@@ -175,14 +180,14 @@ impl Frontier {
     }
 
     /// Takes in an event. The grants that it makes are added to `grants`.
-    pub fn apply(&mut self, event: &Event, grants: &mut Vec<Item>) {
+    pub fn apply(&mut self, placement: &Placement, event: &Event, grants: &mut Vec<Item>) {
         match event {
             Event::Found(lineage) => self.lineage = self.lineage.or(Some(*lineage)),
             Event::Advance(tick) => self.advance(*tick),
             Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary),
             Event::SplitLanes(tick) => {
                 assert!(self.late.is_none(), "a site has two lanes at most");
-                self.late = Some(Position::start_of_lane(self.early.tick, self.site(), Lane::Late));
+                self.late = Some(Position::start_of_lane(self.early.tick, self.early.rank, Lane::Late));
                 self.advance(*tick);
             }
             Event::JoinLanes => {
@@ -192,12 +197,12 @@ impl Frontier {
             Event::Choose(choice) => self.choice = choice.clone(),
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
             Event::Publish(Item::Notice { notice, .. }) => {
-                take_own_notice(self.early.site, &mut self.own, notice);
+                take_own_notice(self.early.rank, &mut self.own, notice);
                 self.note_fences_changed(self.site());
             }
             Event::Receive { writer, lineage, items, through, marks } => {
                 for item in items {
-                    self.receive(*writer, item, grants);
+                    self.receive(placement, *writer, item, grants);
                 }
                 if items.iter().any(|item| matches!(item, Item::Notice { .. })) {
                     self.note_fences_changed(*writer);
@@ -207,7 +212,7 @@ impl Frontier {
                 inbox.received = inbox.received.max(*through);
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
             }
-            Event::Reseed { writer, chunk, is_marked } => self.reseed(*writer, chunk, *is_marked, grants),
+            Event::Reseed { writer, chunk, is_marked } => self.reseed(placement, *writer, chunk, *is_marked, grants),
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
@@ -227,7 +232,7 @@ impl Frontier {
     /// A site may still commit in its clock's tick, so its mark is the tick before.
     fn advance(&mut self, tick: Tick) {
         assert!(tick > self.early.tick, "a site's clock never goes back");
-        self.early = Position::start_of(tick, self.site());
+        self.early = Position::start_of(tick, self.early.rank);
         let mark = tick.previous();
         self.own.marks = if self.late.is_some() { Marks { early: mark, ..self.own.marks } } else { Marks::all(mark) };
     }
@@ -237,7 +242,7 @@ impl Frontier {
         assert!(clock >= late.tick && summary >= marks.summary, "neither a clock nor a mark ever goes back");
         assert!(clock <= marks.early && summary <= marks.early, "the late lane stays below the early one");
         if clock > late.tick {
-            *late = Position::start_of_lane(clock, late.site, Lane::Late);
+            *late = Position::start_of_lane(clock, late.rank, Lane::Late);
         }
         (marks.late, marks.summary) = (clock.previous(), summary.max(clock.previous()));
     }
@@ -248,7 +253,7 @@ impl Frontier {
         *lane = position;
     }
 
-    fn receive(&mut self, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
+    fn receive(&mut self, placement: &Placement, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
         let inbox = self.inboxes.get_mut(writer);
         match item {
             Item::Update(update) => inbox.last_update[update.position.lane() as usize] = update.position,
@@ -256,7 +261,11 @@ impl Frontier {
                 take_grant(&mut self.own, writer, *fence, start.tick);
             }
             Item::Notice { notice, .. } => {
-                Holder { position: self.early, grants }.take_notice(writer, &mut inbox.promises, notice);
+                Holder { site: self.site, placement, position: self.early, grants }.take_notice(
+                    writer,
+                    &mut inbox.promises,
+                    notice,
+                );
             }
             Item::Piece { .. } | Item::Discard { .. } => {}
         }
@@ -271,7 +280,14 @@ impl Frontier {
         }
     }
 
-    fn reseed(&mut self, writer: SiteId, chunk: &ReseedChunk, is_marked: bool, grants: &mut Vec<Item>) {
+    fn reseed(
+        &mut self,
+        placement: &Placement,
+        writer: SiteId,
+        chunk: &ReseedChunk,
+        is_marked: bool,
+        grants: &mut Vec<Item>,
+    ) {
         let inbox = self.inboxes.get_mut(writer);
         inbox.lineage = Some(chunk.lineage);
         inbox.reseed = Some(chunk.progress);
@@ -284,7 +300,11 @@ impl Frontier {
         let stop = inbox.promises.stops(is_marked).min();
         let gap = inbox.gap.or(stop.map(|from| (from, from)));
         inbox.gap = gap.map(|(from, to)| (from, to.max(end.exact_from)));
-        Holder { position: self.early, grants }.take_all(writer, &mut inbox.promises, &end.promises);
+        Holder { site: self.site, placement, position: self.early, grants }.take_all(
+            writer,
+            &mut inbox.promises,
+            &end.promises,
+        );
         self.note_fences_changed(writer);
     }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::Position;
+use tidemark_base::{Placement, Position};
 
 use super::feed::Feed;
 use super::stages::{PieceRecords, StageChange};
@@ -83,7 +83,7 @@ impl Installs {
     }
 
     /// Writes sections of the earliest updates: one at least, and more as long as they weigh no more than `bytes_max`.
-    pub fn step(&mut self, bytes_max: usize, feed: &mut Feed, batch: &mut Batch) {
+    pub fn step(&mut self, placement: &Placement, bytes_max: usize, feed: &mut Feed, batch: &mut Batch) {
         let mut bytes = 0;
         while let Some((install, update)) = self.queue.front_mut().zip(self.updates.front()) {
             if install.sections_written == update.section_count() {
@@ -103,7 +103,7 @@ impl Installs {
             }
             let writes = update.section_writes(install.sections_written);
             if update.is_in_feed {
-                feed.fill(update.position, &writes, &mut batch.records);
+                feed.fill(placement.committer(update.position), update.position, &writes, &mut batch.records);
             }
             batch.versions.extend(writes.into_iter().map(|write| write.into_version(update.position)));
             install.sections_written += 1;

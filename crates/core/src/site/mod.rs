@@ -53,13 +53,17 @@ pub(crate) struct SiteState {
     /// The dropped tables whose rows have been removed.
     #[n(7)]
     reclaimed: BTreeSet<TableId>,
+    /// The placement that is in force as of `applied`.
+    #[n(8)]
+    placement_number: u32,
 }
 
 impl SiteState {
-    pub fn load(store: &dyn Store, site: SiteId) -> Result<Self, DiskError> {
+    pub fn load(store: &dyn Store, placement: &Placement, site: SiteId) -> Result<Self, DiskError> {
         let mut state = Self::saved_in(store)?.unwrap_or_else(|| Self {
             applied: EntryId::default(),
-            frontier: Frontier::new(site),
+            frontier: Frontier::new(site, placement.rank(site)),
+            placement_number: placement.spec().number,
             outbox: Outbox::default(),
             feed: Feed::default(),
             history: History::default(),
@@ -67,6 +71,12 @@ impl SiteState {
             installs: Installs::default(),
             reclaimed: BTreeSet::new(),
         });
+        let (stored, given) = (state.placement_number, placement.spec().number);
+        if stored != given {
+            return Err(DiskError::Failed(format!(
+                "the store has placement {stored}, but the cluster file has placement {given}"
+            )));
+        }
         state.stages.load_pieces(store)?;
         state.installs.load_updates(store)?;
         let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::DROPPED.span().end };
@@ -95,7 +105,7 @@ impl SiteState {
         events: Vec<Event>,
         batch: &mut Batch,
     ) -> Option<Record> {
-        let since = self.frontier.present();
+        let (site, since) = (self.frontier.site(), self.frontier.present());
         for update in events.iter().flat_map(Event::updates) {
             batch
                 .versions
@@ -104,7 +114,7 @@ impl SiteState {
         // The feed must skip to the end of a reseed before it counts what follows.
         for run in events.split_inclusive(|event| matches!(event, Event::Reseed { .. })) {
             let streamed = run.iter().filter(|event| !matches!(event, Event::Reseed { .. }));
-            self.feed.append(streamed.flat_map(Event::updates), &mut batch.records);
+            self.feed.append(placement, streamed.flat_map(Event::updates), &mut batch.records);
             if let Some(Event::Reseed { writer, chunk, .. }) = run.last() {
                 for &(fragment, lane, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
                     self.feed.skip_to((fragment, *writer, lane), end, &mut batch.records);
@@ -114,12 +124,12 @@ impl SiteState {
 
         let (mut items, mut tidy) = (Vec::new(), None);
         for event in events {
-            self.frontier.apply(&event, &mut items);
+            self.frontier.apply(placement, &event, &mut items);
             let mut changes = Vec::new();
-            self.stages.apply(since.site, &event, &mut changes);
+            self.stages.apply(site, &event, &mut changes);
             changes.into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
             match event {
-                Event::Install { bytes } => self.installs.step(bytes, &mut self.feed, batch),
+                Event::Install { bytes } => self.installs.step(placement, bytes, &mut self.feed, batch),
                 Event::Publish(item) => items.push(item),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),

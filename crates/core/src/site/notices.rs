@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Fragment, Position, SiteId, Tick};
+use tidemark_base::{Fragment, Placement, Position, Rank, SiteId, Tick};
 use tidemark_wire::promises::{Fence, FenceId, FenceKind, LateFragment, Promises};
 use tidemark_wire::stream::{Item, Notice};
 
@@ -10,6 +10,8 @@ use crate::rules::binds_through;
 
 /// The site that takes in a notice.
 pub(super) struct Holder<'a> {
+    pub site: SiteId,
+    pub placement: &'a Placement,
     /// The position of its early lane. It has read nothing above that.
     pub position: Position,
     /// What it answers is added here.
@@ -20,9 +22,10 @@ impl Holder<'_> {
     pub fn take_notice(&mut self, writer: SiteId, promises: &mut Promises, notice: &Notice) {
         match notice {
             Notice::Ask { fence, spans, wanted, kind } => {
+                let rank = self.placement.rank(writer);
                 // The start is above every position that this site has used, or can still use in this tick.
-                let soonest = if writer > self.position.site { self.position.tick } else { self.position.tick.next() };
-                let start = Position::start_of(soonest.max(*wanted), writer);
+                let soonest = if rank > self.position.rank { self.position.tick } else { self.position.tick.next() };
+                let start = Position::start_of(soonest.max(*wanted), rank);
                 assert!(start > self.position, "a fence starts above all that its holder may have read");
                 self.grant(writer, *fence, start);
                 Arc::make_mut(&mut promises.fences).push(Fence {
@@ -33,7 +36,7 @@ impl Holder<'_> {
                 });
             }
             Notice::MoveToLate { fragment, late } => self.take_late(writer, promises, *fragment, late),
-            _ => apply(writer, promises, notice),
+            _ => apply(self.placement.rank(writer), promises, notice),
         }
     }
 
@@ -53,7 +56,7 @@ impl Holder<'_> {
     /// A holder on a backedge had no mark for the fragment until now, so it must say from where the late mark binds it.
     /// The notice is repeated until the writer has that grant, and each repeat gets the same one.
     fn take_late(&mut self, writer: SiteId, promises: &mut Promises, fragment: Fragment, late: &LateFragment) {
-        let must_grant = late.missing.contains(&self.position.site);
+        let must_grant = late.missing.contains(&self.site);
         let from = match promises.late.get(&fragment).filter(|known| known.id == late.id) {
             Some(known) => known.from.max(late.from),
             None if must_grant => late.from.max(self.position.tick.next()),
@@ -62,7 +65,7 @@ impl Holder<'_> {
         if must_grant {
             #[cfg(debug_assertions)]
             let from = if crate::Mistake::LateBeforeGrantedStart.is_planted() { Tick(0) } else { from };
-            self.grant(writer, late.id, Position::start_of(from, writer));
+            self.grant(writer, late.id, Position::start_of(from, self.placement.rank(writer)));
         }
         Arc::make_mut(&mut promises.late).insert(fragment, LateFragment { from, ..late.clone() });
     }
@@ -72,8 +75,8 @@ impl Holder<'_> {
     }
 }
 
-/// Takes in a notice that `site` gives itself, and checks that it takes back nothing that the site has promised.
-pub(super) fn take_own_notice(site: SiteId, own: &mut Promises, notice: &Notice) {
+/// Takes in a notice that the site with this rank gives itself, and checks that it takes back nothing that the site has promised.
+pub(super) fn take_own_notice(rank: Rank, own: &mut Promises, notice: &Notice) {
     match notice {
         Notice::Announce { spans, start, .. } => {
             // A holder may read a late fragment up to its start, whatever the marks, and the fence may outlast its stay.
@@ -93,7 +96,7 @@ pub(super) fn take_own_notice(site: SiteId, own: &mut Promises, notice: &Notice)
         }
         _ => {}
     }
-    apply(site, own, notice);
+    apply(rank, own, notice);
 }
 
 /// A holder on a backedge has granted the start of one of this site's late fragments, if `id` is that of one.
@@ -108,7 +111,7 @@ pub(super) fn take_grant(own: &mut Promises, holder: SiteId, id: FenceId, start:
 }
 
 /// The notices that mean the same to every site.
-fn apply(writer: SiteId, promises: &mut Promises, notice: &Notice) {
+fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
     let place_of = |id| promises.fences.iter().position(|fence| fence.id == id);
     match notice {
         Notice::Announce { fence, spans, start } => {

@@ -92,7 +92,7 @@ impl Outbox {
         writes: &mut Vec<RecordWrite>,
     ) -> Option<Record> {
         let number = StreamNumber(self.last.0 + 1);
-        items.retain_mut(|item| self.address(placement, since.site, item, number));
+        items.retain_mut(|item| self.address(placement, placement.committer(since), item, number));
         if items.is_empty() {
             return None;
         }

@@ -29,7 +29,7 @@ impl Planned {
 
 struct Picture<'a> {
     planned: &'a Planned,
-    /// By site.
+    /// By rank.
     points: Vec<Point>,
     /// Without the legend.
     size: Point,
@@ -61,7 +61,7 @@ impl Display for Picture<'_> {
             )?;
         }
         for site in plan.placement.sites() {
-            if let Some(parent) = explanation.tree[site.index()] {
+            if let Some(parent) = explanation.tree[self.planned.plan.placement.rank(site).index()] {
                 self.edge(out, "tree", parent, site, "lazy, down the tree")?;
             }
         }
@@ -74,7 +74,10 @@ impl Display for Picture<'_> {
 impl Picture<'_> {
     fn edge(&self, out: &mut Formatter<'_>, kind: &str, from: SiteId, to: SiteId, remark: &str) -> Result {
         let plan = &self.planned.plan;
-        let (start, end) = (self.points[from.index()], self.points[to.index()]);
+        let (start, end) = (
+            self.points[self.planned.plan.placement.rank(from).index()],
+            self.points[self.planned.plan.placement.rank(to).index()],
+        );
         let bend = self.bend(from, to, if kind == "tree" { 0.0 } else { 26.0 });
         let (start, end) = (start + (bend - start).unit() * RADIUS, end + (bend - end).unit() * (RADIUS + 8.0));
         let path = format!("M{:.0} {:.0}Q{:.0} {:.0} {:.0} {:.0}", start.x, start.y, bend.x, bend.y, end.x, end.y);
@@ -87,7 +90,10 @@ impl Picture<'_> {
     /// The control point of the curve that passes through the fewest other sites, and else bends by about `usual`.
     /// Bending to the right keeps an edge and its reverse apart.
     fn bend(&self, from: SiteId, to: SiteId, usual: f64) -> Point {
-        let (start, end) = (self.points[from.index()], self.points[to.index()]);
+        let (start, end) = (
+            self.points[self.planned.plan.placement.rank(from).index()],
+            self.points[self.planned.plan.placement.rank(to).index()],
+        );
         let along = (end - start).unit();
         let control = |offset: f64| (start + end) * 0.5 + Point { x: -along.y, y: along.x } * offset;
         let cost = |offset: f64| {
@@ -95,7 +101,10 @@ impl Picture<'_> {
             let curve =
                 samples.map(|t| start * (1.0 - t).powi(2) + control(offset) * (2.0 * t * (1.0 - t)) + end * t * t);
             let trouble = |at: Point| {
-                let others = self.points.iter().enumerate().filter(|it| ![from.index(), to.index()].contains(&it.0));
+                let others = self.points.iter().enumerate().filter(|it| {
+                    ![self.planned.plan.placement.rank(from).index(), self.planned.plan.placement.rank(to).index()]
+                        .contains(&it.0)
+                });
                 let overlap: f64 = others.map(|(_, site)| (RADIUS + 14.0 - (*site - at).length()).max(0.0)).sum();
                 let is_inside = (8.0..self.size.x - 8.0).contains(&at.x) && (8.0..self.size.y - 8.0).contains(&at.y);
                 overlap + if is_inside { 0.0 } else { 100.0 }
@@ -109,11 +118,12 @@ impl Picture<'_> {
 
     fn site(&self, out: &mut Formatter<'_>, site: SiteId) -> Result {
         let placement = &self.planned.plan.placement;
-        let (name, Point { x, y }) = (placement.site_name(site), self.points[site.index()]);
+        let (name, Point { x, y }) =
+            (placement.site_name(site), self.points[self.planned.plan.placement.rank(site).index()]);
         writeln!(out, r#"<g class="site" data-site="{name}" transform="translate({x:.0} {y:.0})">"#)?;
         let squeeze = if name.len() > 6 { r#" textLength="54" lengthAdjust="spacingAndGlyphs""# } else { "" };
         write!(out, r#"<circle class="disc" r="{RADIUS}"/><text class="name" y="4"{squeeze}>{name}</text>"#)?;
-        writeln!(out, r#"<text class="rank" y="-13">{}</text>"#, site.index() + 1)?;
+        writeln!(out, r#"<text class="rank" y="-13">{}</text>"#, self.planned.plan.placement.rank(site).index() + 1)?;
         let count = placement.nodes(site).len() as f64;
         for node in placement.nodes(site) {
             let x = (f64::from(node.member) - (count - 1.0) / 2.0) * (36.0 / count).min(11.0);

@@ -71,6 +71,8 @@ struct Greeting {
     nonce: [u8; 32],
     #[cbor(n(4), with = "minicbor::bytes")]
     placement_digest: Vec<u8>,
+    #[n(5)]
+    placement_number: u32,
 }
 
 /// The greetings of one connection.
@@ -157,6 +159,7 @@ impl Handshake {
             purpose,
             nonce: random_bytes(),
             placement_digest: self.placement_digest.as_ref().to_vec(),
+            placement_number: self.plan.placement.spec().number,
         });
         let length = u8::try_from(body.len()).expect("a greeting is short");
         let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
@@ -185,15 +188,17 @@ impl Handshake {
     }
 
     /// Checks who the other end says it is, and what it wants.
-    fn check(&self, &Greeting { node: peer, purpose, ref placement_digest, .. }: &Greeting) -> anyhow::Result<()> {
-        let placement = &self.plan.placement;
+    fn check(&self, greeting: &Greeting) -> anyhow::Result<()> {
+        let (placement, peer, purpose) = (&self.plan.placement, greeting.node, greeting.purpose);
+        let (theirs, ours) = (greeting.placement_number, placement.spec().number);
+        ensure!(theirs == ours, "it has placement {theirs} of the cluster, and this node has placement {ours}");
         ensure!(
             purpose == Purpose::Messages || peer.site == self.node.site,
             "it asks for something that it may not have"
         );
         ensure!(
-            placement_digest == self.placement_digest.as_ref(),
-            "it was started with a different cluster file: the sites, their order, the groups or the copies differ"
+            greeting.placement_digest == self.placement_digest.as_ref(),
+            "it was started with a different cluster file: the sites, their order, the groups, the copies or the ids differ"
         );
         let exists = placement.sites().flat_map(|site| placement.nodes(site)).any(|node| node == peer);
         ensure!(exists && peer != self.node, "it does not name another node of the cluster");
@@ -223,7 +228,7 @@ fn transcript(role: &[u8], dialer: &[u8], listener: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::SiteId;
+    use tidemark_base::{Placement, PlacementSpec, SiteId};
 
     use super::*;
 
@@ -253,6 +258,12 @@ mod tests {
         assert!(meet(&stranger, "A-1", Purpose::Messages).await.unwrap_err().contains("node_secret"));
         let misplaced = Handshake { placement_digest: digest::digest(&digest::SHA256, b"other"), ..node("A-2") };
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));
+        let mut config = Config::example("A-2");
+        let plan = Arc::get_mut(&mut config.plan).unwrap();
+        plan.placement = Placement::new(PlacementSpec { number: 1, ..plan.placement.spec().clone() });
+        assert!(
+            meet(&Handshake::new(&config), "A-1", Purpose::Messages).await.unwrap_err().contains("has placement 1")
+        );
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
     }

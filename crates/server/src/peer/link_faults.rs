@@ -1,6 +1,6 @@
 //! What a set of [`Faults`] means for one node's links.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,7 +17,7 @@ const DELAY_MS_MAX: u64 = 3_600_000;
 pub struct LinkFaults {
     site: SiteId,
     /// By the site sent to.
-    delays: Vec<Duration>,
+    delays: BTreeMap<SiteId, Duration>,
     jitter: Duration,
     cut_to: BTreeSet<NodeId>,
     cut_from: BTreeSet<NodeId>,
@@ -41,7 +41,7 @@ impl LinkFaults {
         };
         let mut links = Self {
             site: node.site,
-            delays: placement.sites().map(delay).collect(),
+            delays: placement.sites().map(|site| (site, delay(site))).collect(),
             jitter: Duration::from_secs_f64(faults.jitter_ms / 1000.0),
             ..Self::default()
         };
@@ -58,7 +58,7 @@ impl LinkFaults {
     }
 
     pub fn delay(&self, to: NodeId) -> Duration {
-        self.delays.get(to.site.index()).copied().unwrap_or_default()
+        self.delays.get(&to.site).copied().unwrap_or_default()
     }
 
     pub fn jitter(&self, to: NodeId, random: &mut impl Rng) -> Duration {

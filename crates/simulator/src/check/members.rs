@@ -75,7 +75,7 @@ impl Members {
 impl Simulation {
     /// A term that every disk of a site has forgotten may be used again. Nothing was committed in it.
     pub(crate) fn forget_lost_terms(&mut self, site: SiteId) {
-        let disks = self.machines[site.index()].iter().map(|machine| &machine.disk);
+        let disks = self.machines[self.rank_of(site)].iter().map(|machine| &machine.disk);
         let latest = disks.flat_map(Disk::mendable_logs).map(|log| state_of(log).hard_state.term).max();
         let is_known = |term| Some(term) <= latest;
         self.members.sites.entry(site).or_default().leaders.retain(|&term, _| is_known(Term(term)));

@@ -61,7 +61,7 @@ impl Simulation {
         if program.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. })) {
             limit += wait_max;
         }
-        let is_excused = self.machines[node.site.index()].iter().any(|machine| machine.was_slow_until >= *began)
+        let is_excused = self.machines[self.rank_of(node.site)].iter().any(|machine| machine.was_slow_until >= *began)
             || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))
             || self.mix.weather.loss + self.mix.weather.straggling > 0.0;
         let took = self.now - *began;

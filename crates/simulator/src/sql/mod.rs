@@ -105,7 +105,7 @@ impl Simulation {
             let request = self.sql().requests.len();
             let receipt = Statement::Receipt { site: self.placement().site_name(site).into(), request };
             self.insist(
-                site.index(),
+                self.rank_of(site),
                 Request { request_id: Some(request), ..Request::new(site, vec![receipt], true) },
                 None,
             )?;
@@ -123,7 +123,7 @@ impl Simulation {
         let after = sql.receipts.values().copied().fold(sql.schema, Position::max);
         let read =
             Request { after: Some((0, after)), ..Request::new(node.site, TABLES.map(Statement::Sum).into(), false) };
-        self.insist(node.site.index(), read, Some(node)).map(drop)
+        self.insist(self.rank_of(node.site), read, Some(node)).map(drop)
     }
 
     /// Has a client send `request` until it commits, and returns its number.

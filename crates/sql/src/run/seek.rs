@@ -67,6 +67,9 @@ impl Machine<'_> {
         self.spend(pieces.len() * 4)?;
         pieces.sort_unstable_by(|left, right| left.start.cmp(&right.start));
         pieces.dedup_by(|next, kept| absorb(kept, next));
+        // A key has its owner's id, and ids do not sort as names do. This sort keeps each owner's pieces in order.
+        let placement = self.access.placement();
+        pieces.sort_by_key(|piece| placement.owner_name(Fragment::of(&piece.start).owner));
         Ok(())
     }
 

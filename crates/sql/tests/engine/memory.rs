@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Access, Change, Changes, CopyState, Direction, Fragment, LaneTerms, Operation, OwnerId, Page, Placement,
+    Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
+    PlacementSpec, Position, Row, SiteId, Span, Stop, Summary, TableId, Tick,
 };
-use tidemark_base::{PlacementSpec, Position, Row, SiteId, Span, Stop, Summary, TableId, Tick};
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
 pub const HOME: &str = "SGSIN";
@@ -39,7 +39,14 @@ impl Memory {
             sites: ["BEANR", "NLRTM", HOME, "USLAX"].map(|site| (site.to_owned(), 1)).into(),
             groups: [("AE1".to_owned(), names(&[HOME, "NLRTM"]))].into(),
             copies: COPIED_TABLES.map(|table| (table.to_owned(), copies.clone())).into(),
-            report_copies: BTreeMap::new(),
+            // Ids follow neither the names nor the order of sites, as after some years of changes.
+            ids: Ids {
+                owners: [("USLAX", 0), ("NLRTM", 2), ("AE1", 3), (HOME, 5), ("BEANR", 300)]
+                    .map(|(name, id)| (name.to_owned(), id))
+                    .into(),
+                ..Ids::default()
+            },
+            ..PlacementSpec::default()
         });
         Self {
             site: placement.site_named(HOME).unwrap(),
@@ -87,7 +94,7 @@ impl Memory {
     }
 
     fn position(&self) -> Position {
-        Position { tick: Tick(self.commits), site: self.site, counter: 1 }
+        Position { tick: Tick(self.commits), rank: self.placement.rank(self.site), counter: 1 }
     }
 
     fn read(&mut self, fragment: Fragment) -> Result<(), Stop> {

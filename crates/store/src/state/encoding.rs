@@ -134,13 +134,13 @@ pub fn key_of_record(stored: &[u8]) -> &[u8] {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::{SiteId, Tick};
+    use tidemark_base::{Rank, Tick};
 
     use super::*;
 
     #[test]
     fn the_format_on_disk_does_not_change() {
-        let position = Position { tick: Tick(1), site: SiteId(2), counter: 3 };
+        let position = Position { tick: Tick(1), rank: Rank(2), counter: 3 };
         let stored = version_key(row(b"fragmenta\0b"), position);
         assert_eq!(&stored[..], b"fragmenta\0\xffb\0\0\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xfd\xff\xff\xff\xfc");
         let mut value = Vec::new();

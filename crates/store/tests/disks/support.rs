@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, LayoutId, OwnerId, PlacementSpec, Position, SiteId, Span, TableId, Tick};
+use tidemark_base::{Fragment, LayoutId, OwnerId, PlacementSpec, Position, Rank, Span, TableId, Tick};
 use tidemark_core::{Batch, DiskError, EntryId, Log, LogEntry, LogIndex, LogWrite, RecordWrite, Store, Term, Version};
 use tidemark_store::{DataFolder, Identity, OpenError, StagedSnapshot};
 
@@ -28,7 +28,7 @@ pub fn open(path: &Path) -> DataFolder {
 }
 
 pub fn at(tick: u64) -> Position {
-    Position { tick: Tick(tick), site: SiteId(1), counter: 1 }
+    Position { tick: Tick(tick), rank: Rank(1), counter: 1 }
 }
 
 pub fn key(number: u64) -> Bytes {

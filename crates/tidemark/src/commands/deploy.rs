@@ -52,7 +52,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !arguments.inject_faults {
         secrets.fault_token.clear();
     }
-    // The only record of the order of sites that a later `deploy` can find.
+    // The only record of the order of sites, and of the ids, that a later `deploy` can find.
     private_files::replace(&home.join("cluster.toml"), &cluster.to_toml())?;
     let roster = Roster::new(cluster, secrets, None)?;
     for member in &roster.members {
@@ -70,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Keeps the order of an earlier deployment, since the data depends on it.
+/// Keeps the order and the ids of an earlier deployment, since the data depends on them.
 fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
     if !earlier_file.exists() {
         return Ok(Wanted::new(source)?.into_cluster());
@@ -84,6 +84,7 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
         "{} {advice}",
         source.name
     );
+    cluster.keep_ids_of(&earlier);
     cluster.order = cluster.order.or(earlier.order.clone());
     let wanted = Wanted::new(&Source { name: source.name.clone(), text: cluster.to_toml() })?;
     ensure!(wanted.has_placement_of(&earlier), "{} {advice}", source.name);

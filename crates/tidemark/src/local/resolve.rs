@@ -1,4 +1,4 @@
-//! Turns the user's cluster file into the one that the nodes read, which has every address and a fixed order.
+//! Turns the user's cluster file into the one that the nodes read, which has every address, a fixed order and the ids.
 //!
 //! Fixing the order spares each node the search, and keeps the data usable if a later planner would choose another.
 
@@ -27,10 +27,17 @@ impl Wanted {
         planned.explanation.warnings.iter().for_each(|warning| note!("warning: {warning}"));
         let placement = planned.plan.placement.spec().clone();
         cluster.order = Some(placement.sites.iter().map(|(name, _)| name.clone()).collect());
+        cluster.ids = placement.ids.clone();
         Ok(Self { name: source.name.clone(), cluster, placement })
     }
 
-    /// With the order fixed.
+    /// Ids are given once, when a cluster is made, so those that `old` has recorded stand.
+    fn keep_ids_of(&mut self, old: &Cluster) {
+        self.cluster.keep_ids_of(old);
+        (self.placement.ids, self.placement.number) = (self.cluster.ids.clone(), self.cluster.placement_number);
+    }
+
+    /// With the order and the ids fixed.
     pub fn into_cluster(self) -> Cluster {
         self.cluster
     }
@@ -51,6 +58,7 @@ impl Wanted {
     pub fn resolve(mut self, folder: &Folder, keeps_ports: bool) -> anyhow::Result<(Cluster, Reservation)> {
         let old = folder.has_cluster().then(|| Source::read(&folder.cluster_file())?.cluster()).transpose()?;
         if let Some(old) = &old {
+            self.keep_ids_of(old);
             self.check_placement(old, folder)?;
         }
         for site in &mut self.cluster.sites {

@@ -84,7 +84,7 @@ impl Sampler {
             }
             for &writer in placement.writers(fragment.owner).iter().filter(|&&writer| writer != site) {
                 let known = remote.entry((fragment.table, pattern.clone())).or_insert((writer, false, false));
-                (known.1, known.2) = (known.1 || known.0 != writer, known.2 || writer > site);
+                (known.1, known.2) = (known.1 || known.0 != writer, known.2 || placement.is_above(site, writer));
             }
         }
         let describe = |((table, pattern), (_, has_several_writers, is_on_backedge))| RemoteRead {

@@ -162,7 +162,7 @@ impl LateFences {
             let ask = Notice::Ask { fence, spans: spans.clone(), wanted: start, kind: FenceKind::Late };
             ahead.give_notice(peers.clone(), ask);
         }
-        let start = Position::start_of(start, self.context.site);
+        let start = Position::start_of(start, self.context.rank());
         let held = HeldFence { spans, missing: peers.clone(), peers, start };
         self.open
             .insert(fence, Open { held, holders: needs.holders.clone(), users: 1, covers_early: needs.writes_early });
@@ -171,7 +171,7 @@ impl LateFences {
 
     fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead, waiting: &mut Waiting) {
         let open = self.open.get_mut(&fence).expect("only an open fence is postponed");
-        open.held.start = Position::start_of(until, self.context.site);
+        open.held.start = Position::start_of(until, self.context.rank());
         ahead.give_notice(open.holders.clone(), Notice::Postpone { fence, until });
         waiting.wake(Blocker::LateLift(self.context.site));
     }

@@ -11,7 +11,6 @@ use tidemark_wire::promises::Sites;
 
 use super::fences::LateFences;
 use super::needs::LateNeeds;
-use super::phases::Phases;
 use super::terms::Terms;
 use super::turns::Turns;
 use crate::context::Context;
@@ -32,7 +31,7 @@ pub(in crate::leader) struct LateLane {
 impl LateLane {
     pub fn new(context: Arc<Context>) -> Self {
         let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
-        Self { fences, terms, turns: Turns::new(Phases::new(&context)), context }
+        Self { fences, terms, turns: Turns::new(context.clone()), context }
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.

@@ -15,7 +15,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{SiteId, Tick};
+use tidemark_base::{Rank, Tick};
 
 use crate::context::Context;
 
@@ -24,7 +24,7 @@ const GRAIN: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(in crate::leader) struct Phases {
-    site: SiteId,
+    rank: Rank,
     site_count: u64,
     /// In microseconds. A phase is a whole number of steps, and a step a whole number of grains.
     length: u64,
@@ -36,7 +36,7 @@ impl Phases {
         let least = (context.plan.longest_link() + context.tuning.late_slack).as_micros() as u64;
         let steps = least.div_ceil(context.tuning.late_mark_interval.as_micros() as u64);
         let step = least.div_ceil(steps).next_multiple_of(GRAIN);
-        Self { site: context.site, site_count: context.placement().site_count() as u64, length: steps * step, step }
+        Self { rank: context.rank(), site_count: context.placement().site_count() as u64, length: steps * step, step }
     }
 
     pub fn length(self) -> Duration {
@@ -65,23 +65,23 @@ impl Phases {
     /// This site's last stop at or before `tick`.
     pub fn last_stop(self, tick: Tick) -> Tick {
         let phase = tick.0 / self.length;
-        let stop = self.stop(self.site, phase);
-        if stop <= tick { stop } else { self.stop(self.site, phase.saturating_sub(1)) }
+        let stop = self.stop(self.rank, phase);
+        if stop <= tick { stop } else { self.stop(self.rank, phase.saturating_sub(1)) }
     }
 
     /// The stop at which to run a transaction that waits for `partners`: the first at or after `from` that comes before
     /// all of theirs. If they are on both sides, no phase has that, and it takes the next after `from`.
-    pub fn stop_for(self, from: Tick, partners: &[SiteId]) -> Tick {
+    pub fn stop_for(self, from: Tick, partners: &[Rank]) -> Tick {
         let phase = from.0 / self.length;
-        let first = phase + u64::from(self.stop(self.site, phase) < from);
+        let first = phase + u64::from(self.stop(self.rank, phase) < from);
         let is_before_all =
-            |&phase: &u64| partners.iter().all(|&it| self.stop(self.site, phase) < self.stop(it, phase));
-        let next = first + u64::from(self.stop(self.site, first) == from);
-        self.stop(self.site, [first, first + 1].into_iter().find(is_before_all).unwrap_or(next))
+            |&phase: &u64| partners.iter().all(|&it| self.stop(self.rank, phase) < self.stop(it, phase));
+        let next = first + u64::from(self.stop(self.rank, first) == from);
+        self.stop(self.rank, [first, first + 1].into_iter().find(is_before_all).unwrap_or(next))
     }
 
-    fn stop(self, site: SiteId, phase: u64) -> Tick {
-        let rank = u64::from(site.0);
+    fn stop(self, rank: Rank, phase: u64) -> Tick {
+        let rank = u64::from(rank.0);
         let place = if phase.is_multiple_of(2) { rank } else { self.site_count - 1 - rank };
         Tick(phase.saturating_mul(self.length).saturating_add(1 + place))
     }
@@ -91,12 +91,12 @@ impl Phases {
 mod tests {
     use super::*;
 
-    const MIDDLE: Phases = Phases { site: SiteId(1), site_count: 3, length: 100_000, step: 20_000 };
+    const MIDDLE: Phases = Phases { rank: Rank(1), site_count: 3, length: 100_000, step: 20_000 };
 
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
         let stop = |from, partners: &[u16]| {
-            MIDDLE.stop_for(Tick(from), &partners.iter().map(|&site| SiteId(site)).collect::<Vec<_>>()).0
+            MIDDLE.stop_for(Tick(from), &partners.iter().map(|&rank| Rank(rank)).collect::<Vec<_>>()).0
         };
         assert_eq!([stop(250_000, &[0]), stop(250_000, &[2])], [300_002, 400_002]);
         assert_eq!([stop(300_002, &[0]), stop(300_002, &[2])], [300_002, 400_002], "it may join the present stop");

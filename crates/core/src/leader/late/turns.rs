@@ -8,15 +8,18 @@
 //! and for fences that start before it. The transactions behind those fences run, or else postpone them to a later stop.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidemark_base::{SiteId, Tick};
 
 use super::phases::Phases;
+use crate::context::Context;
 
 /// With this many turns asked for within a phase or two, the clock moves only from stop to stop.
 const ALTERNATING_FROM: u32 = 6;
 
 pub(in crate::leader) struct Turns {
+    context: Arc<Context>,
     phases: Phases,
     /// How many transactions are due at each stop. None has zero.
     due: BTreeMap<Tick, u32>,
@@ -26,8 +29,14 @@ pub(in crate::leader) struct Turns {
 }
 
 impl Turns {
-    pub fn new(phases: Phases) -> Self {
-        Self { phases, due: BTreeMap::new(), recent: (0, Tick(0)), alternating_until: Tick(0) }
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            phases: Phases::new(&context),
+            context,
+            due: BTreeMap::new(),
+            recent: (0, Tick(0)),
+            alternating_until: Tick(0),
+        }
     }
 
     /// Gives a transaction that waits for `partners` a `turn` at or after `from`, unless it has one, and returns it.
@@ -36,8 +45,9 @@ impl Turns {
             return stop;
         }
         self.leave(turn);
+        let partners: Vec<_> = partners.iter().map(|&site| self.context.placement().rank(site)).collect();
         // A clock that has fallen behind skips the phases that are long over.
-        let stop = self.phases.stop_for(from.max(self.phases.last_stop(time - self.phases.length() / 2)), partners);
+        let stop = self.phases.stop_for(from.max(self.phases.last_stop(time - self.phases.length() / 2)), &partners);
         *self.due.entry(stop).or_default() += 1;
         let (count, since) = self.recent;
         self.recent = if time.since(since) < 2 * self.phases.length() { (count + 1, since) } else { (1, time) };

@@ -123,7 +123,7 @@ impl Step<'_> {
     fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
         self.count(key, &version);
         let Version { position, number, value } = version;
-        if position.site == self.context.site && position >= self.since {
+        if self.context.placement().is_committer(self.context.site, position) && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
             let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
             self.found.push((position, write));

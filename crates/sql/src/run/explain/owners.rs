@@ -29,7 +29,8 @@ impl Explainer<'_, '_, '_> {
         let list = if all.is_empty() {
             "no owner".to_owned()
         } else {
-            all.into_iter().map(describe).collect::<Vec<_>>().join(", ")
+            let by_name = self.machine.access.placement().owners().filter(|owner| all.contains(owner));
+            by_name.map(describe).collect::<Vec<_>>().join(", ")
         };
         self.detail(format!("{}: {list}", if exact { "Reads" } else { "Reads any of" }))
     }
@@ -61,7 +62,7 @@ impl Explainer<'_, '_, '_> {
             }
         };
         given.into_iter().try_for_each(|expr| self.add_named(expr, &write.table, &mut owners))?;
-        for owner in owners.all {
+        for owner in self.machine.access.placement().owners().filter(|owner| owners.all.contains(owner)) {
             if self.holding(&write.table, owner).is_some_and(Holding::is_writable) {
                 self.note_write(write, owner);
             }
