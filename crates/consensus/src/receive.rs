@@ -5,7 +5,7 @@ use tidemark_base::Moment;
 
 use crate::members::{Condition, Hello};
 use crate::wire::{Message, RaftMessage};
-use crate::{Consensus, EntryId, Envelope, Incarnation, LogIndex, Term, raft_id};
+use crate::{Consensus, EntryId, Envelope, Incarnation, LogId, LogIndex, Term, raft_id};
 
 impl Consensus {
     /// Returns the sender if it has restarted, and asks for an admission entry to be proposed from now on.
@@ -24,6 +24,8 @@ impl Consensus {
         }
         match self.members.accept(member, envelope)? {
             Message::Hello(_) => {}
+            // A new log keeps the first id that it is given, so it takes none that the sender's own hellos contradict.
+            Message::Admitted { log_id: Some(log_id), .. } if self.reports_other_log(member, log_id) => {}
             Message::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
             Message::Raft(message) => self.handle_raft(member, message),
@@ -35,6 +37,10 @@ impl Consensus {
             Message::Trimmed { term, base } => self.handle_trimmed(member, term, base),
         }
         None
+    }
+
+    fn reports_other_log(&self, member: u8, log_id: LogId) -> bool {
+        self.members.condition(member).and_then(|it| it.report.state.log_id).is_some_and(|reported| reported != log_id)
     }
 
     pub(crate) fn send_hello(&mut self, now: Moment, member: u8, newcomer: Option<(Incarnation, Moment)>) {
