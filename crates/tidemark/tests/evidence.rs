@@ -74,7 +74,7 @@ fn bench_keeps_the_invariants_in_every_style_and_reports_from_receipts() {
     cluster.run(&support::up().replace("--schema schema.sql", ""));
     let bench = "bench --endpoints data/endpoints.json --records 30000";
     cluster.run(&format!("{bench} --seconds 0"));
-    for style in ["exact", "wide", "mixed"] {
+    for style in ["exact", "wide", "mixed", "careful", "orm", "locking"] {
         let load = "--mix book=9,replan=1 --rate 200 --terminals 60 --warmup 0 --seconds 1 --seed 1 --workers 2";
         cluster.run(&format!("{bench} --no-load --style {style} {load} --every-receipt --json out"));
         let report: Value = serde_json::from_slice(&std::fs::read(cluster.path("out")).unwrap()).unwrap();

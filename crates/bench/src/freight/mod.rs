@@ -3,6 +3,7 @@
 pub mod invariants;
 pub mod plans;
 pub mod rows;
+pub mod stepwise;
 pub mod transactions;
 
 use serde::{Deserialize, Serialize};

@@ -5,6 +5,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
+use super::stepwise::Step;
 use super::{Freight, POOL_KINDS, VOYAGES};
 
 /// Zipf exponents. The busiest voyage gets about an eighth of its port's traffic.
@@ -40,6 +41,12 @@ pub enum Style {
     Wide,
     /// Most are plain, 3 in 28 are exact, and 1 in 28 also replans
     Mixed,
+    /// The statements of `book`, one at a time between BEGIN and COMMIT
+    Careful,
+    /// That block loads whole rows, and writes back the value that it computed
+    Orm,
+    /// The same, with FOR UPDATE on the sailing that it changes
+    Locking,
 }
 
 /// What the user may change about the traffic.
@@ -55,6 +62,9 @@ pub struct Traffic {
 pub struct Generator {
     /// The kinds that the site runs, with their text.
     pub statements: Vec<(Kind, String)>,
+    pub style: Style,
+    /// The statements that stand in for a booking's, if the style is stepwise.
+    pub steps: Vec<(Step, String)>,
     mix: WeightedIndex<f64>,
     voyages: WeightedIndex<f64>,
     pool_kinds: WeightedIndex<f64>,
@@ -114,6 +124,12 @@ impl Kind {
     }
 }
 
+impl Style {
+    pub fn is_stepwise(self) -> bool {
+        matches!(self, Self::Careful | Self::Orm | Self::Locking)
+    }
+}
+
 impl Traffic {
     fn weight(&self, kind: Kind) -> f64 {
         let bookings = self.weight_in_mix(Kind::Book);
@@ -141,6 +157,8 @@ impl Generator {
         let kinds = || Kind::ALL.into_iter().filter(runs);
         Some(Self {
             statements: kinds().map(|kind| (kind, text(kind, traffic.style, site, &partners, &groups))).collect(),
+            style: traffic.style,
+            steps: Step::all(traffic.style).map(|step| (step, step.text(traffic.style, site, &partners))).collect(),
             mix: WeightedIndex::new(kinds().map(|kind| traffic.weight(kind))).ok()?,
             voyages: zipf(VOYAGES, traffic.skew.unwrap_or(VOYAGE_SKEW)),
             pool_kinds: zipf(POOL_KINDS, traffic.skew.unwrap_or(POOL_SKEW)),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidemark_harness::{Answer, Failure};
+use tidemark_harness::Failure;
 
 use crate::freight::plans::{Booking, MachineTime, Replan};
 use crate::freight::transactions::{Kind, Route};
@@ -44,7 +44,7 @@ impl Books {
         }
     }
 
-    pub fn ended(&mut self, kind: Kind, scheduled: Instant, retries: u64, result: &Result<Answer, Failure>) {
+    pub fn ended(&mut self, kind: Kind, scheduled: Instant, retries: u64, result: &Result<String, Failure>) {
         let (now, measured) = (Instant::now(), self.window.contains(&scheduled));
         let tally = self.tally.kinds.entry(kind).or_default();
         if measured {
@@ -68,8 +68,8 @@ impl Books {
         };
 
         self.completed += 1;
-        self.tally.ledger.booked += i64::from(answer.value() == Some("booked"));
-        self.tally.ledger.cancelled += i64::from(answer.value() == Some("cancelled"));
+        self.tally.ledger.booked += i64::from(answer == "booked");
+        self.tally.ledger.cancelled += i64::from(answer == "cancelled");
         if kind == Kind::Book {
             self.booking_latencies.push(now - scheduled);
         }

@@ -4,6 +4,7 @@
 //! whoever holds a terminal ends by handing it to [`Site::release`] or [`Site::reconnect`].
 
 mod books;
+mod sending;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use tidemark_harness::{Answer, Connection, Failure, Protocol, Target};
 use tokio::task::JoinSet;
 
 use self::books::{Books, Receipt};
+use self::sending::Sender;
 use super::messages::{Part, Schedule, Setup};
 use crate::freight::plans::MachineTime;
 use crate::freight::transactions::{Generator, Kind, Transaction};
@@ -160,12 +162,12 @@ impl Site {
         let (kind, mut retries) = (self.kind(&job), 0);
         self.state.borrow_mut().books.started(kind, job.scheduled);
         let mut sent = MachineTime::now();
-        let mut result = self.attempt(&mut terminal.connection, &job.transaction).await;
+        let mut result = self.sender(&mut terminal.connection).attempt(&job.transaction).await;
         while retries < RETRIES_MAX && result.as_ref().is_err_and(|failure| matches!(failure.code(), "40001" | "40P01"))
         {
             retries += 1;
             sent = MachineTime::now();
-            result = self.attempt(&mut terminal.connection, &job.transaction).await;
+            result = self.sender(&mut terminal.connection).attempt(&job.transaction).await;
         }
         let exchange = sent..MachineTime::now();
         self.state.borrow_mut().books.ended(kind, job.scheduled, retries, &result);
@@ -184,21 +186,8 @@ impl Site {
         }
     }
 
-    async fn attempt(&self, connection: &mut Connection, transaction: &Transaction) -> Result<Answer, Failure> {
-        let (kind, text) = &self.generator.statements[transaction.statement];
-        match self.protocol {
-            Protocol::Prepared => connection.execute(kind.name(), &transaction.parameters)?,
-            Protocol::Extended => {
-                connection.prepare("", text)?;
-                connection.execute("", &transaction.parameters)?;
-            }
-        }
-        self.in_time(connection.sync()).await
-    }
-
-    /// A machine that loses power closes no connection, so its terminals would wait for ever.
-    async fn in_time(&self, exchange: impl Future<Output = Result<Answer, Failure>>) -> Result<Answer, Failure> {
-        tokio::time::timeout(self.answer_timeout, exchange).await.map_err(std::io::Error::from)?
+    fn sender<'a>(&'a self, connection: &'a mut Connection) -> Sender<'a> {
+        Sender { connection, generator: &self.generator, protocol: self.protocol, answer_timeout: self.answer_timeout }
     }
 
     fn is_sampled(&self, kind: Kind) -> bool {
@@ -219,7 +208,7 @@ impl Site {
         &self,
         connection: &mut Connection,
         job: &Job,
-        answer: &Answer,
+        answer: &str,
         exchange: Range<MachineTime>,
     ) -> Result<(), Failure> {
         let shown = self.show(connection, "SHOW tidemark.position; SHOW tidemark.waited_for").await?;
@@ -229,7 +218,7 @@ impl Site {
                 position: position.value().unwrap_or_default().to_owned(),
                 is_local: waited_for.value() == Some(""),
                 exchange,
-                read_all_plans: kind.books() && answer.value() != Some("berth closed"),
+                read_all_plans: kind.books() && answer != "berth closed",
             };
             self.state.borrow_mut().books.receipt(kind, job.transaction.route, job.scheduled, receipt);
         }
@@ -238,7 +227,7 @@ impl Site {
 
     async fn show(&self, connection: &mut Connection, sql: &str) -> Result<Answer, Failure> {
         const UNKNOWN_SETTING: &str = "42704";
-        let shown = self.in_time(connection.query(sql)).await;
+        let shown = self.sender(connection).query(sql).await;
         if shown.as_ref().is_err_and(|failure| failure.code() == UNKNOWN_SETTING) {
             self.is_tidemark.set(false);
         }
@@ -279,12 +268,7 @@ impl Site {
 
     async fn log_in(&self, node: usize) -> Result<Connection, Failure> {
         let mut connection = self.target.connect_to(node).await?;
-        if self.protocol == Protocol::Prepared {
-            for (kind, text) in &self.generator.statements {
-                connection.prepare(kind.name(), text)?;
-            }
-            tokio::time::timeout(CONNECT_FOR, connection.sync()).await.map_err(std::io::Error::from)??;
-        }
+        Sender { answer_timeout: CONNECT_FOR, ..self.sender(&mut connection) }.prepare().await?;
         Ok(connection)
     }
 
