@@ -53,7 +53,19 @@ Insert on private
   Writes AE1: needs NLRTM
   Writes NLRTM: refused, as this site does not own the rows
   Writes SGSIN: needs no other port
-  Maintains: by_n",
+  Maintains: by_n
+Lane: the only one
+  Waits for a fence at NLRTM, or for a tide if the rows are hot, to write private of AE1
+    Hint: Two lanes may make it local: see `lanes` in the cluster file. A report copy needs no fence.",
+    );
+    check(
+        "INSERT INTO private VALUES ('SGSIN', 1)",
+        &[],
+        "
+Insert on private
+  Writes SGSIN: needs no other port
+  Maintains: by_n
+Lane: the only one, and local",
     );
 }
 
@@ -76,7 +88,10 @@ Result
                     ->  Limit
                           ->  Scan on copied
                                 Reads: AE1 (group), BEANR (lazy), SGSIN (own)
-                                Filter: tests each row",
+                                Filter: tests each row
+Lane: the only one
+  Waits for a fence at NLRTM, or for a tide if the rows are hot, to write private of AE1
+    Hint: Two lanes may make it local: see `lanes` in the cluster file. A report copy needs no fence.",
     );
 }
 

@@ -1,12 +1,12 @@
 //! Which lane a statement runs in, what keeps it from committing locally, and what would change that.
 //!
-//! A site with one lane has nothing to say here. With two, a transaction is local if it writes only late rows, changes no
-//! summary that other sites rely on, and needs no more of other sites' late rows than their summaries. The lanes are learned
-//! from the traffic, so this tells how they stand now.
+//! With one lane, a transaction is local if no row that it writes has an eager peer, and it meets no other site's fence.
+//! With two, it is local if it writes only late rows, changes no summary that other sites rely on, and needs no more of
+//! other sites' late rows than their summaries. The lanes are learned from the traffic, so this tells how they stand now.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Detail, Fragment, LaneTerms, OwnerId, Summary};
+use tidemark_base::{Detail, Fragment, LaneTerms, Mode, OwnerId, Summary};
 
 use super::Explainer;
 use crate::catalog::Table;
@@ -20,6 +20,8 @@ pub struct Findings {
     /// The early tables that it writes.
     writes_early: BTreeSet<String>,
     writes_late: bool,
+    /// Whether it writes at a site that has one lane.
+    writes_in_only_lane: bool,
     /// The row of an UPDATE or DELETE whose scan is yet to be shown.
     pub written_row: Option<Slot>,
     /// Each cause of a wait, with the advice for it.
@@ -27,6 +29,8 @@ pub struct Findings {
 }
 
 const READ_ADVICE: &str = "Select fewer columns, or only compare an integer with a value, by the primary key.";
+const ONE_LANE_ADVICE: &str =
+    "Two lanes may make it local: see `lanes` in the cluster file. A report copy needs no fence.";
 const SUMMARY_ADVICE: &str =
     "Have the queries that read this table at other sites use fewer columns, or only compare them.";
 
@@ -37,19 +41,37 @@ impl Explainer<'_, '_, '_> {
         let is_written = self.findings.written_row.take_if(|row| *row == scan.row).is_some();
         // Owners with the same summary share a line.
         let mut late = BTreeMap::<Option<Summary>, BTreeSet<&str>>::new();
+        // With one lane, the owners whose rows another site fences here before it writes them.
+        let mut fenced = BTreeSet::new();
+        let mut touches_late = false;
         for &owner in owners {
             let fragment = Fragment { table: table.id, owner };
             // Reading rows that may not be used in this way is refused, and is no wait.
-            if self.holding(table, owner).is_none_or(|holding| is_written && !holding.is_writable()) {
+            let Some(holding) = self.holding(table, owner).filter(|holding| !is_written || holding.is_writable())
+            else {
                 continue;
-            }
+            };
             for &writer in access.placement().writers(owner) {
-                let Some(LaneTerms::Late(summary)) = access.lane_terms(writer, fragment) else { continue };
-                self.findings.touches_late = true;
+                let terms = access.lane_terms(writer, fragment);
+                let asks_for_fences = writer != access.site() && !holding.marked_writers.contains(&writer);
+                if terms.is_none() && asks_for_fences && holding.mode != Mode::Report {
+                    fenced.insert(access.placement().owner_name(owner));
+                }
+                let Some(LaneTerms::Late(summary)) = terms else { continue };
+                touches_late = true;
                 if writer != access.site() {
                     late.entry(summary).or_default().insert(access.placement().owner_name(owner));
                 }
             }
+        }
+        self.findings.touches_late |= touches_late;
+        if !fenced.is_empty() {
+            let owners = Vec::from_iter(fenced).join(", ");
+            let cause = format!(
+                "May wait, to read {} of {owners}: another site fences the rows while it writes them",
+                table.name
+            );
+            self.findings.add_wait(cause, ONE_LANE_ADVICE);
         }
         for (promised, owners) in late {
             let Some((is_certain, reason)) = excess(scan, promised.as_ref()) else { continue };
@@ -63,7 +85,17 @@ impl Explainer<'_, '_, '_> {
     pub fn note_write(&mut self, write: &Write, owner: OwnerId) {
         let (access, table) = (&*self.machine.access, &*write.table);
         match access.lane_terms(access.site(), Fragment { table: table.id, owner }) {
-            None => {}
+            None => {
+                let peers = self.holding(table, owner).into_iter().flat_map(|holding| &holding.eager_peers);
+                let peers = Vec::from_iter(peers.map(|&peer| access.placement().site_name(peer))).join(", ");
+                self.findings.writes_in_only_lane = true;
+                if !peers.is_empty() {
+                    let rows = format!("{} of {}", table.name, access.placement().owner_name(owner));
+                    let cause =
+                        format!("Waits for a fence at {peers}, or for a tide if the rows are hot, to write {rows}");
+                    self.findings.add_wait(cause, ONE_LANE_ADVICE);
+                }
+            }
             Some(LaneTerms::Early) => drop(self.findings.writes_early.insert(table.name.clone())),
             Some(LaneTerms::Late(summary)) => {
                 (self.findings.touches_late, self.findings.writes_late) = (true, true);
@@ -77,7 +109,11 @@ impl Explainer<'_, '_, '_> {
 
     /// Closes the plan of a statement that writes. One that only reads runs in no lane.
     pub fn show_lane(&mut self) -> Result {
-        let Findings { touches_late, writes_early, writes_late, mut waits, .. } = std::mem::take(&mut self.findings);
+        let Findings { touches_late, writes_early, writes_late, writes_in_only_lane, mut waits, .. } =
+            std::mem::take(&mut self.findings);
+        if writes_in_only_lane {
+            return self.show_waits("the only one", waits);
+        }
         let early = Vec::from_iter(writes_early).join(", ");
         if early.is_empty() && !writes_late {
             return Ok(());
@@ -91,10 +127,17 @@ impl Explainer<'_, '_, '_> {
             let cause = format!("Waits for a fence, to write {early} in the early lane along with late rows");
             waits.push((cause, "Write the early rows in a transaction of their own."));
         }
-        self.detail(if waits.is_empty() { "Lane: late, and local" } else { "Lane: late" }.to_owned())?;
-        for (cause, advice) in waits {
+        self.show_waits("late", waits)
+    }
+
+    fn show_waits(&mut self, lane: &str, waits: Vec<(String, &str)>) -> Result {
+        self.detail(format!("Lane: {lane}{}", if waits.is_empty() { ", and local" } else { "" }))?;
+        let mut waits = waits.into_iter().peekable();
+        while let Some((cause, advice)) = waits.next() {
             self.detail(format!("  {cause}"))?;
-            self.detail(format!("    Hint: {advice}"))?;
+            if waits.peek().is_none_or(|(_, next)| *next != advice) {
+                self.detail(format!("    Hint: {advice}"))?;
+            }
         }
         Ok(())
     }
