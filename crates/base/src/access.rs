@@ -114,6 +114,12 @@ pub trait Executor: Send + Sync {
         named.map_or_else(|| format!("#{}", fragment.table.serial), str::to_owned)
     }
 
+    /// The names of these tables, for an operator. It leaves out indexes and tables that have been dropped, and may read
+    /// only the schema.
+    fn table_names(&self, tables: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
+        tables.iter().map(|&table| (table, self.table_name(Fragment { table, ..Fragment::SCHEMA }, access))).collect()
+    }
+
     /// A row's `value` with no more in it than `summary` keeps, in the same format. Two rows have the same summary if
     /// this gives the same bytes for both. Keeping more is safe, and so is giving back a value that it cannot read.
     fn summarize(&self, value: &Bytes, _summary: &Summary) -> Bytes {

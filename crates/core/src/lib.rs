@@ -40,7 +40,9 @@ pub use node::Node;
 pub use read::{Answer, Attempt, ReadRequest, SchemaVersion, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
-pub use status::{ClockOffset, CopyStatus, FenceStatus, LaneStatus, Status, StorageStatus, StreamStatus, TideStatus};
+pub use status::{
+    ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, Status, StorageStatus, StreamStatus, TideStatus,
+};
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,

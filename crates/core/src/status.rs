@@ -1,12 +1,12 @@
 //! What a node tells its operator. Everything is by name, so it can be shown as it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Holding, Mode, Moment, Span, TableId};
+use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, TableId, Workload};
 use tidemark_wire::promises::FenceKind;
 
-use crate::{ComparisonStatus, Role, View};
+use crate::{Attempt, Budget, ComparisonStatus, ReadRequest, Role, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -62,8 +62,11 @@ pub struct LaneStatus {
     pub has_late_lane: bool,
     /// How far ahead of the time the early clocks at the top of the order run.
     pub lead_ms: u64,
-    /// The tables that it writes in its late lane, by id, each with whether it promises a summary.
-    pub late_tables: Vec<(TableId, bool)>,
+    /// The tables that it writes in its late lane. Their indexes go with them, and all other tables are early.
+    pub late_tables: Vec<LateTable>,
+    /// The commits of the last ten seconds, and the share of them that was local, if there were any.
+    pub recent_commits: u64,
+    pub recent_local_share: Option<f64>,
     /// Commits that waited for no other site, and whose answers did not wait for the present.
     pub local_commits: u64,
     /// Commits in the early lane, while there was a late one.
@@ -74,6 +77,13 @@ pub struct LaneStatus {
     pub waiting_commits: u64,
     /// Commits, among those that waited, for which the late clock stood still.
     pub turns_taken: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LateTable {
+    pub name: String,
+    /// Whether the site promises a summary of its rows, which other sites' writers can then read without waiting.
+    pub has_summary: bool,
 }
 
 /// How a node's own disk is doing.
@@ -144,6 +154,18 @@ pub struct StreamStatus {
     pub reseeding: bool,
 }
 
+impl LaneStatus {
+    /// The share of local commits among the recent commits of several sites, if there were any.
+    pub fn recent_local_share_of<'a>(sites: impl Iterator<Item = &'a Self>) -> Option<f64> {
+        let (mut commits, mut local) = (0.0, 0.0);
+        for site in sites {
+            commits += site.recent_commits as f64;
+            local += site.recent_commits as f64 * site.recent_local_share.unwrap_or(0.0);
+        }
+        (commits > 0.0).then(|| local / commits)
+    }
+}
+
 impl View {
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
         let placement = self.context.placement();
@@ -164,6 +186,35 @@ impl View {
             }
         };
         placement.holdings(self.site()).map(describe).collect()
+    }
+
+    /// Runs `look`, which may read only the schema, to find names for an operator. The schema is in memory, so this reads
+    /// no disk. `None` if the site cannot answer reads just now.
+    pub(crate) fn look_at_schema<T>(&self, now: Moment, look: impl Fn(&mut dyn Access) -> T) -> Option<T> {
+        let request = ReadRequest {
+            began: now,
+            freshness: Default::default(),
+            previous: Position::MIN,
+            workload: Workload::Read,
+        };
+        let budget = Budget { units: u64::MAX, interrupted: &|| false };
+        match self.read(now, request, budget, &mut |access| Ok(look(access))) {
+            Attempt::Answered(answer) => Some(answer.value),
+            Attempt::Wait(_) | Attempt::Refused(_) => None,
+        }
+    }
+
+    /// `late` says for each late table whether it has a summary.
+    pub(crate) fn late_tables(&self, now: Moment, late: &BTreeMap<TableId, bool>) -> Vec<LateTable> {
+        if late.is_empty() {
+            return Vec::new();
+        }
+        let ids = Vec::from_iter(late.keys().copied());
+        let names = self.look_at_schema(now, |access| self.context.executor.table_names(&ids, access));
+        let names = names.unwrap_or_else(|| ids.iter().map(|&id| (id, format!("#{}", id.serial))).collect());
+        let mut tables = Vec::from_iter(names.into_iter().map(|(id, name)| LateTable { name, has_summary: late[&id] }));
+        tables.sort();
+        tables
     }
 
     pub(crate) fn fences(&self, now: Moment) -> Vec<FenceStatus> {

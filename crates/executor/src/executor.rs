@@ -1,7 +1,7 @@
 //! Runs programs for the leader.
 
 use bytes::Bytes;
-use tidemark_base::{Access, Executor, Stop, Summary, Verdict, encoding};
+use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict, encoding};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
 
 use crate::program::encode;
@@ -81,6 +81,10 @@ impl Executor for SqlExecutor {
 
     fn table_name(&self, fragment: tidemark_base::Fragment, access: &mut dyn Access) -> String {
         tidemark_sql::table_name(fragment, access)
+    }
+
+    fn table_names(&self, tables: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
+        tidemark_sql::table_names(tables, access)
     }
 }
 

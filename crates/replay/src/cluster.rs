@@ -100,7 +100,7 @@ impl Cluster {
         let describe = |site: &String| {
             let mut lanes = status["sites"][site]["nodes"].as_array()?.iter().map(|node| &node["lanes"]);
             let tables = lanes.find(|lanes| lanes["has_late_lane"] == true)?["late_tables"].as_array()?;
-            let summaries = tables.iter().filter(|table| table[1] == true).count();
+            let summaries = tables.iter().filter(|table| table["has_summary"] == true).count();
             Some(format!("{site} ({} tables, {summaries} with summaries)", tables.len()))
         };
         let sites = Vec::from_iter(self.topology.sites.iter().filter_map(describe));

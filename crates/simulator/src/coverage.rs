@@ -76,7 +76,7 @@ impl Coverage {
         self.reach_if(status.tides.holds > 0, Path::TideHeld);
         self.reach_if(status.tides.holds_expired > 0, Path::HoldExpired);
         self.reach_if(status.lanes.has_late_lane, Path::LateLane);
-        self.reach_if(status.lanes.late_tables.iter().any(|&(_, has_summary)| has_summary), Path::LateSummary);
+        self.reach_if(status.lanes.late_tables.iter().any(|table| table.has_summary), Path::LateSummary);
         self.reach_if(status.lanes.early_commits > 0, Path::EarlyCommit);
         self.reach_if(status.lanes.fenced_commits > 0, Path::FencedLateCommit);
         self.reach_if(status.lanes.turns_taken > 0, Path::TurnTaken);

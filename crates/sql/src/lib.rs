@@ -38,7 +38,7 @@ pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
 pub use introspect::TableParts;
-pub use naming::{describe_key, table_name};
+pub use naming::{describe_key, table_name, table_names};
 pub use role::{Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};
 pub use trial::{Finding, Trial, TrialStep};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Fragment, LayoutId};
+use tidemark_base::{Access, Fragment, LayoutId, TableId};
 use tidemark_value::key;
 
 use crate::catalog::{Catalog, Table, describe_entry};
@@ -41,6 +41,12 @@ pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
             find_table(fragment, access).map_or(format!("table #{}", fragment.table.serial), |table| table.name.clone())
         }
     }
+}
+
+/// The names of those of `ids` that are tables in the schema, from one pass over the catalog.
+pub fn table_names(ids: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
+    let tables = Catalog::new(access).tables().unwrap_or_default();
+    tables.iter().filter(|table| ids.contains(&table.id)).map(|table| (table.id, table.name.clone())).collect()
 }
 
 fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {

@@ -2,10 +2,8 @@
 
 mod support;
 
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
-
 use support::browser::Browser;
+use support::page::Page;
 use support::{Cluster, NOTES, THREE_SITES, eventually, http};
 
 const ENTER: char = '\u{e007}';
@@ -42,6 +40,13 @@ fn the_page_shows_the_cluster_and_explains_the_faults_that_its_buttons_cause() {
     let _ = eventually(after_a_write, |(_, rows, caption)| {
         rows.concat().contains("tags (B, <b>hot</b>)") && caption.concat().contains("/s ·")
     });
+
+    browser.await_text("#lanes", "One lane");
+    let _ = eventually(
+        || (cluster.try_sql("B", write), browser.texts("#lanes").concat()),
+        |(_, lanes)| lanes.contains("100.0% of writes were local"),
+    );
+    assert!(browser.texts("#mismatches").is_empty());
 
     press("A-1", "Kill");
     browser.await_text("#health", "4 of 5 nodes serve");
@@ -115,26 +120,4 @@ fn plan_saves_the_picture() {
     browser.open(&format!("file://{}", cluster.path("plan.svg").display()));
     assert!(browser.texts("parsererror").is_empty());
     assert_eq!((browser.texts(".site").len(), browser.texts(".edge[data-from]").len()), (3, 3));
-}
-
-struct Page {
-    process: Child,
-    address: String,
-    key: String,
-}
-
-impl Page {
-    fn start(cluster: &Cluster, options: &str) -> Self {
-        let mut process = cluster.command(&format!("page {options}")).stdout(Stdio::piped()).spawn().unwrap();
-        let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        let (address, key) = line.strip_prefix("http://").unwrap().split_once("/#key=").unwrap();
-        Self { process, address: address.into(), key: key.into() }
-    }
-}
-
-impl Drop for Page {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
-    }
 }

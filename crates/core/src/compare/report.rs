@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Fragment, Position, Workload};
+use tidemark_base::Fragment;
 use tidemark_wire::event::KeptCopy;
 
 use super::NodeState;
 use crate::context::Context;
-use crate::{Attempt, Budget, ReadRequest};
 
 /// Asks a site's leader to compare all that the site holds now, as fast as it can.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -92,20 +91,10 @@ impl fmt::Display for Mismatch {
     }
 }
 
-/// Only the executor knows the schema. It is in memory, so this reads no disk.
+/// Only the executor knows the schema.
 pub(super) fn table_name(node: NodeState, fragment: Fragment) -> String {
-    let request = ReadRequest {
-        began: node.now,
-        freshness: Default::default(),
-        previous: Position::MIN,
-        workload: Workload::Read,
-    };
-    let budget = Budget { units: u64::MAX, interrupted: &|| false };
-    let executor = &node.context().executor;
-    match node.view.read(node.now, request, budget, &mut |access| Ok(executor.table_name(fragment, access))) {
-        Attempt::Answered(answer) => answer.value,
-        Attempt::Wait(_) | Attempt::Refused(_) => format!("#{}", fragment.table.serial),
-    }
+    let name = node.view.look_at_schema(node.now, |access| node.context().executor.table_name(fragment, access));
+    name.unwrap_or_else(|| format!("#{}", fragment.table.serial))
 }
 
 fn owner_name(context: &Context, fragment: Fragment) -> String {

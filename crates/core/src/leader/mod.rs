@@ -353,13 +353,16 @@ impl Leader {
             [Lane::Early, Lane::Late].into_iter().flat_map(|lane| self.clocks.following(lane).left_behind());
         status.left_behind =
             left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
-        self.scheduler.describe(status);
+        self.scheduler.describe(now, status);
         self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
         let (frontier, lanes) = (&self.ahead.frontier, &mut status.lanes);
         (lanes.has_late_lane, lanes.lead_ms) =
             (frontier.has_late_lane(), self.clocks.lead.current().as_millis() as u64);
-        lanes.late_tables = frontier.own.late.iter().map(|(it, late)| (it.table, late.summary.is_some())).collect();
-        lanes.late_tables.dedup_by_key(|(table, _)| *table);
+        let mut late = BTreeMap::new();
+        for (fragment, terms) in frontier.own.late.iter() {
+            *late.entry(fragment.table).or_default() |= terms.summary.is_some();
+        }
+        lanes.late_tables = replica.view.late_tables(now, &late);
     }
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.

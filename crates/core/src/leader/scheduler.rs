@@ -76,11 +76,11 @@ impl Scheduler {
         }
     }
 
-    pub fn describe(&self, status: &mut Status) {
+    pub fn describe(&self, now: Moment, status: &mut Status) {
         (status.transactions_waiting, status.transactions_shed) = (self.transactions.len(), self.admission.shed);
         self.early.fences.describe(status);
         status.fences_asked += self.late.fences.len();
-        status.lanes = self.tally.0.clone();
+        status.lanes = self.tally.describe(now);
     }
 
     pub fn has_work(&self) -> bool {
@@ -482,7 +482,7 @@ impl Scheduler {
         if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
             late.note_early_commit(position.tick);
         }
-        let waited_for = self.tally.count(self.context.site, env.clocks.late.is_some(), it);
+        let waited_for = self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), it);
         let finished = Finished { answer, position, lag: it.began.since(position.tick), waited_for };
         if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
     }

@@ -103,6 +103,32 @@ impl Reading {
         out.gauge("tidemark_fences_asked", "Fences that this leader wants or holds.", core.fences_asked as f64)
     }
 
+    fn lanes(&self, out: &mut Metrics) -> Result {
+        let lanes = &self.status.core.lanes;
+        out.gauge("tidemark_late_lane", "Whether the site that this node leads has two lanes.", lanes.has_late_lane)?;
+        out.gauge("tidemark_lane_lead_seconds", "How far ahead the early lane runs.", seconds(lanes.lead_ms))?;
+        let late = lanes.late_tables.iter().map(|table| {
+            ([("table", &table.name[..]), ("summary", if table.has_summary { "true" } else { "false" })], 1.0)
+        });
+        out.gauges("tidemark_late_table", "A table that the site writes in its late lane.", late)?;
+        let commits = [
+            ("local", lanes.local_commits),
+            ("early", lanes.early_commits),
+            ("fenced", lanes.fenced_commits),
+            ("waited", lanes.waiting_commits),
+        ];
+        let commits = commits.map(|(path, count)| ([("path", path)], count as f64));
+        out.counters(
+            "tidemark_leader_commits",
+            "Writes that this leader committed, by what they waited for.",
+            commits,
+        )?;
+        let turns = [([], lanes.turns_taken as f64)];
+        out.counters("tidemark_turn_commits", "Writes for which the late clock stood still.", turns)?;
+        let share = lanes.recent_local_share.map(|share| ([], share));
+        out.gauges("tidemark_local_write_ratio", "The share of the last ten seconds' writes that was local.", share)
+    }
+
     fn streams(&self, out: &mut Metrics) -> Result {
         let core = &self.status.core;
         out.gauge("tidemark_updates_staged", "Large updates that have not committed yet.", core.updates_staged as f64)?;
@@ -201,6 +227,7 @@ impl Collector for Reading {
             Self::transactions,
             Self::consensus,
             Self::copies,
+            Self::lanes,
             Self::streams,
             Self::integrity,
             Self::network,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::{
     FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId, TableId,
 };
-use tidemark_core::{Finished, Freshness, LaneStatus, Mistake, Outcome, Refusal};
+use tidemark_core::{Finished, Freshness, LaneStatus, LateTable, Mistake, Outcome, Refusal};
 use tidemark_simulator::{
     Concern, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, Violation, counter_up_to,
     transcript_of,
@@ -374,7 +374,7 @@ fn the_chooser_turns_lanes_on_within_ten_seconds_and_then_leaves_them_alone() ->
         }
     }
     choices.dedup();
-    assert_eq!(choices, [PORTS.map(|_| vec![(table(&cluster, "slots"), true)])]);
+    assert_eq!(choices, [PORTS.map(|_| vec![LateTable { name: "slots".into(), has_summary: true }])]);
     cluster.finish().map(drop)
 }
 

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tidemark_base::Mode;
-use tidemark_core::{FenceStatus, Role, Status, StreamStatus, TideStatus};
+use tidemark_core::{FenceStatus, LaneStatus, Role, Status, StreamStatus, TideStatus};
 use tidemark_server::{Faults, NodeStatus};
 
 use crate::local::{Condition, Folder, Processes};
@@ -133,6 +133,10 @@ fn show_site(name: &str, site: &Site) {
         show_list("streams", core.streams.iter().map(describe_stream));
         show_list("fences", core.fences.iter().map(describe_fence));
         show_list("tides", describe_tides(&core.tides).into_iter());
+        if core.role == Role::Leader {
+            show_list("lanes", describe_lanes(&core.lanes));
+            show_list("writes", describe_writes(&core.lanes));
+        }
         let queues = [
             format!("{} requests", site.statuses().map(|status| status.core.requests_open).sum::<usize>()),
             format!("{} set aside", core.transactions_waiting),
@@ -155,6 +159,26 @@ fn describe_tides(tides: &TideStatus) -> [String; 3] {
         format!("{} held ({} in vain)", tides.holds, tides.holds_expired),
         format!("{} postponements ({} fences open)", tides.postponements, tides.fences_open),
     ]
+}
+
+fn describe_lanes(lanes: &LaneStatus) -> impl Iterator<Item = String> {
+    let count =
+        if lanes.has_late_lane { format!("two, the early one {} ms ahead", lanes.lead_ms) } else { "one".to_owned() };
+    let late = lanes.late_tables.iter();
+    let late = late
+        .map(|table| format!("{} late{}", table.name, those_that_apply(&[(table.has_summary, ", with a summary")])));
+    [count].into_iter().chain(late)
+}
+
+fn describe_writes(lanes: &LaneStatus) -> impl Iterator<Item = String> {
+    let recent = lanes.recent_local_share.map_or("none in the last 10 s".to_owned(), |share| {
+        format!("{:.1}% local, of {} in the last 10 s", share * 100.0, lanes.recent_commits)
+    });
+    let LaneStatus { local_commits, early_commits, fenced_commits, waiting_commits, .. } = lanes;
+    let all = format!(
+        "under this leader: {local_commits} local, {early_commits} early, {fenced_commits} fenced, {waiting_commits} waited"
+    );
+    [recent, all].into_iter()
 }
 
 fn describe_node(node: &Node) -> String {
@@ -213,6 +237,10 @@ fn show_summary(sites: &BTreeMap<String, Site>, faults: &Faults) {
     let serving = sites.values().flat_map(Site::statuses).filter(|status| status.core.serving).count();
     let nodes: usize = sites.values().map(|site| site.nodes.len()).sum();
     say!("{led} of {} sites have a leader, and {serving} of {nodes} nodes serve.", sites.len());
+    let leaders = sites.values().filter_map(|site| Some(&leader(site.statuses())?.core.lanes));
+    if let Some(share) = LaneStatus::recent_local_share_of(leaders) {
+        say!("{:.1}% of the writes of the last 10 s were local.", share * 100.0);
+    }
     let list = |names: &BTreeSet<String>| names.iter().cloned().collect::<Vec<_>>().join(",");
     faults.cuts.iter().for_each(|cut| say!("Fault: nothing gets from {} to {}.", list(&cut.from), list(&cut.to)));
     faults.slow_ms.iter().for_each(|(site, ms)| say!("Fault: {site} sends with {ms} ms of extra delay."));

@@ -1,11 +1,11 @@
 //! Asks every node, and sums up the answers for the page.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidemark_core::{Role, Status};
+use tidemark_core::{LaneStatus, Role, Status};
 use tidemark_front::Traffic;
 use tidemark_plan::Planned;
 use tidemark_server::{Activity, Faults, HotRow};
@@ -25,6 +25,8 @@ pub struct Overview {
     figures: Figures,
     /// In the plan's order.
     sites: Vec<Site>,
+    /// Of all sites' writes in the last ten seconds.
+    local_write_share: Option<f64>,
     troubles: Vec<Trouble>,
     hot_rows: Vec<HotRow>,
     faults: Faults,
@@ -36,6 +38,8 @@ pub struct Site {
     pub nodes: Vec<Node>,
     /// From its leader, or else from the node that is furthest on.
     pub status: Option<Status>,
+    /// What comparing copies has found, in words, at any of its nodes.
+    mismatches: BTreeSet<String>,
     figures: Figures,
 }
 
@@ -92,6 +96,9 @@ impl Watch {
         let overview = Overview {
             figures: self.figures(self.roster.members.iter()),
             troubles: troubles(&self.planned, &sites),
+            local_write_share: LaneStatus::recent_local_share_of(
+                sites.iter().filter_map(|site| Some(&site.status.as_ref()?.lanes)),
+            ),
             sites,
             hot_rows: hottest(answers.into_values().flatten().flat_map(|(_, activity)| activity.hot_rows)),
             faults: faults.unwrap_or_default(),
@@ -147,6 +154,10 @@ impl Watch {
             name: name.into(),
             nodes: answers().map(node).collect(),
             status: best.map(|status| status.core.clone()),
+            mismatches: statuses()
+                .flat_map(|status| &status.core.comparison.mismatches)
+                .map(ToString::to_string)
+                .collect(),
             figures: self.figures(self.roster.members_of(name)),
         }
     }
@@ -165,6 +176,6 @@ impl Watch {
 fn hottest(rows: impl Iterator<Item = HotRow>) -> Vec<HotRow> {
     let mut rows: Vec<_> = rows.collect();
     rows.sort_by(|one, other| other.writes_per_second.total_cmp(&one.writes_per_second));
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     rows.into_iter().filter(|row| seen.insert(row.row.clone())).take(HOT_ROWS_SHOWN).collect()
 }

@@ -120,6 +120,11 @@ fn check_rebuilds_a_wrong_member_and_keeps_a_holders_rows_for_the_operator() {
     support::eventually(metrics, |metrics| metrics.lines().any(is_raised));
     assert!(fs::read_to_string(cluster.path("data/logs/C-1.log")).unwrap().contains("copies differ: table notes"));
 
+    let (page, browser) = (support::page::Page::start(&cluster, ""), support::browser::Browser::start());
+    browser.open(&format!("http://{}/#key={}", page.address, page.key));
+    browser.await_text("#mismatches", "table notes, owner B: the copy at C differs from B's");
+    browser.await_text("#health", "Copies differ");
+
     let kept_at = cluster.node_status("C-1")["comparison"]["mismatches"][0]["kept_at"].clone();
     let read_kept =
         format!("SET tidemark.at = '{}'; SELECT body FROM notes WHERE owner = 'B'", kept_at.as_str().unwrap());

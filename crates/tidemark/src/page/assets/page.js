@@ -42,6 +42,8 @@ async function refresh() {
   panels.showHealth(overview);
   panels.showFigures(figuresSoFar);
   panels.showTroubles(plan, overview);
+  panels.showMismatches(overview);
+  panels.showLanes(overview);
   panels.showHotRows(overview);
   choose(chosen);
 }

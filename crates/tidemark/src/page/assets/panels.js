@@ -1,6 +1,6 @@
 // Everything beside and below the map. Each function draws one panel afresh from an overview.
 
-import { count, duration, element, find, list, shape, sum } from "./text.js";
+import { count, duration, element, find, list, percent, shape, sum } from "./text.js";
 
 /** The age at which a read comes with a warning. */
 const LATE_MS = 2000;
@@ -18,6 +18,9 @@ export function showHealth({ sites, troubles, figures }) {
   const serving = nodes.filter((node) => node.state === "leader" || node.state === "follower").length;
   const isRefusing = sum(figures.refused_per_second) > figures.committed_per_second / 100;
   const otherwise = isRefusing ? "Some work is refused" : "All ports are well";
+  if (sites.some((site) => site.mismatches.length)) {
+    return setHealth("bad", `Copies differ · ${serving} of ${nodes.length} nodes serve`);
+  }
   const ports = troubles.length ? `Trouble at ${troubles.length} of ${sites.length} ports` : otherwise;
   const level = troubles.length ? "bad" : isRefusing || serving < nodes.length ? "warn" : "";
   setHealth(level, `${ports} · ${serving} of ${nodes.length} nodes serve`);
@@ -72,12 +75,35 @@ export function showTroubles(plan, { troubles, figures, sites }) {
   find("#troubles").replaceChildren(...(blocks.length ? blocks : [element("p.hint", calm)]));
 }
 
+export function showMismatches({ sites }) {
+  const found = [...new Set(sites.flatMap((site) => site.mismatches))];
+  find("#mismatches").hidden = !found.length;
+  find("#mismatches").replaceChildren(
+    element("div.trouble", element("h3", "Copies differ"), found.map((words) => element("p", words))),
+    element("p.hint", "The runbook's section of that name says what to do."),
+  );
+}
+
+export function showLanes({ sites, local_write_share: share }) {
+  const withTwo = sites.filter((site) => site.status?.lanes.has_late_lane);
+  const lanes = withTwo.map((site) => site.status.lanes);
+  const tables = lanes.flatMap((it) => it.late_tables);
+  const describe = (name) => (tables.some((it) => it.name === name && it.has_summary) ? `${name} (with a summary)` : name);
+  const late = [...new Set(tables.map((table) => table.name))].sort().map(describe);
+  const where = withTwo.length === sites.length ? "every port" : list(withTwo.map((site) => site.name));
+  const state = withTwo.length
+    ? `Two lanes at ${where}, the early one ${duration(Math.max(...lanes.map((it) => it.lead_ms)))} ahead. Late tables: ${list(late) || "none"}.`
+    : "One lane. A write waits for the ports that hold its rows across a backedge, if there are any.";
+  const local = share === null ? "Nothing has been written." : [element("strong", percent(share)), " of writes were local."];
+  find("#lanes").replaceChildren(element("p", local), element("p.hint", state));
+}
+
 /** `controls` has `inject`, `isBusy` and the last `outcome`. */
 export function showPort(plan, { sites, faults }, name, controls) {
-  const { nodes } = sites.find((site) => site.name === name);
+  const { nodes, status } = sites.find((site) => site.name === name);
   const [isCut, slowMs] = [faults.cuts.length > 0, faults.slow_ms[name]];
   // Replacing the buttons every second would take the focus from them, and lose clicks.
-  const drawn = JSON.stringify([name, nodes, isCut, slowMs, controls]);
+  const drawn = JSON.stringify([name, nodes, status?.lanes.has_late_lane, isCut, slowMs, controls]);
   if (find("#port").dataset.drawn === drawn) return;
   find("#port").dataset.drawn = drawn;
 
@@ -105,7 +131,7 @@ export function showPort(plan, { sites, faults }, name, controls) {
   );
   find("#port").replaceChildren(
     element("h2", name, " ", element("span.hint", "click a port to see another")),
-    element("p", describePlace(plan, name)),
+    element("p", describePlace(plan, name, status?.lanes.has_late_lane)),
     element("div", nodes.map(node), plan.can_inject_faults && network),
     controls.outcome && element("output", controls.outcome),
   );
@@ -136,22 +162,24 @@ export function showCopies({ sites }, chosen) {
   const row = (site) => {
     const leader = site.nodes.findIndex((node) => node.state === "leader");
     const facts = [leader < 0 ? "none" : `node ${leader + 1}`, count(sum(site.figures.refused_per_second))];
+    facts.push(percent(site.status?.lanes.recent_local_share ?? null));
     const cells = [facts.map((fact) => element("td.plain", fact)), owners.map((owner) => cell(site, owner))];
     const made = element(site.name === chosen ? "tr.chosen" : "tr", element("th", site.name), ...cells);
     made.dataset.site = site.name;
     return made;
   };
-  const heads = ["", "leader", "refused/s", ...owners].map((head) => element("th", head));
+  const heads = ["", "leader", "refused/s", "local", ...owners].map((head) => element("th", head));
   find("#copies").replaceChildren(element("thead", element("tr", heads)), element("tbody", sites.map(row)));
 }
 
-function describePlace(plan, name) {
+function describePlace(plan, name, hasLateLane) {
   const peers = plan.backedges.filter(([writer]) => writer === name).map(([, holder]) => holder);
   const waits = Object.values(plan.waits_ms).flatMap((owners) => Object.values(owners).map((at) => at[name] ?? 0));
   const place = plan.tree[name] ? `under ${plan.tree[name]} in the tree` : "at the top of the tree";
-  const wait = peers.length
-    ? `A write to rows held at ${list(peers)} waits for them, about ${duration(Math.max(...waits))}.`
-    : "No backedge leaves it, so its writes need no other port's consent.";
+  const eager = hasLateLane
+    ? `A write to rows held at ${list(peers)} needs them within reach, but does not wait for them if it is local.`
+    : `A write to rows held at ${list(peers)} waits for them, about ${duration(Math.max(...waits))}.`;
+  const wait = peers.length ? eager : "No backedge leaves it, so its writes need no other port's consent.";
   return `Number ${plan.order.indexOf(name) + 1} in the order, ${place}. ${wait}`;
 }
 

@@ -28,4 +28,6 @@ export function duration(ms) {
   return ms < 600_000 ? `${count(ms / 1000)} s` : `${count(ms / 60_000)} min`;
 }
 
+export const percent = (share) => (share === null ? "–" : `${(100 * share).toFixed(1)}%`);
+
 export const list = (names) => new Intl.ListFormat("en-GB").format(names);
