@@ -1,6 +1,7 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
 mod freshness;
+mod lanes;
 mod outcomes;
 mod portals;
 mod readers;
