@@ -111,11 +111,17 @@ impl Habits {
 
 impl Workload {
     pub fn new(placement: &Placement) -> Self {
+        // By name, so that the ids which a seed has drawn have no bearing on the work that it draws.
+        let by_name = |site| {
+            let mut held: Vec<_> = placement.holdings(site).collect();
+            held.sort_by_key(|&(layout, owner, _)| (placement.layout_name(layout), placement.owner_name(owner)));
+            held.into_iter()
+        };
         let held = |site| {
             let fixed = |layout, owner| Fragment { table: TableId { layout, serial: FIXED_SERIAL }, owner };
-            placement.holdings(site).map(|(layout, owner, holding)| (fixed(layout, owner), holding.mode)).collect()
+            by_name(site).map(|(layout, owner, holding)| (fixed(layout, owner), holding.mode)).collect()
         };
-        let mut layouts: Vec<_> = placement.holdings(placement.site_at(Rank(0))).map(|(layout, ..)| layout).collect();
+        let mut layouts: Vec<_> = by_name(placement.site_at(Rank(0))).map(|(layout, ..)| layout).collect();
         layouts.dedup();
         Self { holdings: placement.sites().map(held).collect(), layouts, late_tables: Vec::new(), programs_made: 0 }
     }

@@ -116,6 +116,31 @@ fn a_repeat_in_the_late_lane_finds_a_request_id_that_was_committed_early_and_wai
 }
 
 #[test]
+fn a_summary_that_is_narrowed_binds_its_writer_until_the_old_mark() -> Script {
+    change_what_only_the_old_summary_shows()?;
+    let broken = Mistake::NarrowSummaryAtOnce.plant(change_what_only_the_old_summary_shows);
+    assert_eq!(broken.expect_err("no read fell between the change and its arrival").concern, Concern::Serializability);
+    Ok(())
+}
+
+/// TOP stops promising to tell whether there is room for three, and then leaves room for two, while LOW goes on asking.
+fn change_what_only_the_old_summary_shows() -> Script {
+    let mut cluster = start()?;
+    let (slots, place) = (table(&cluster, "slots"), place(&cluster, "slots", TOP));
+    let ask = vec![Op::Summarize { place, key: Some(ROOMY), summary: counter_up_to(3) }, add(&cluster, LOW, ROOMY, 0)];
+    cluster.choose_lanes(TOP, [(slots, Some(counter_up_to(3)))].into());
+    cluster.run_for(millis(2000))?;
+    cluster.choose_lanes(TOP, [(slots, Some(counter_up_to(1)))].into());
+    cluster.run_for(millis(15))?;
+    cluster.submit(members(TOP)[0], vec![add(&cluster, TOP, ROOMY, -3)])?;
+    for _ in 0..60 {
+        cluster.submit(members(LOW)[0], ask.clone())?;
+        cluster.run_for(millis(5))?;
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_reseed_in_the_middle_of_a_sell_out_brings_the_fence() -> Script {
     reseed_while_selling_out()?;
     let broken = Mistake::ReseedDropsAnnouncedFences.plant(reseed_while_selling_out);
