@@ -81,3 +81,19 @@ fn a_wrong_fault_has_no_effect() {
     assert_eq!(cluster.endpoints(), before);
     assert_eq!(cluster.status()["faults"]["revision"], 0);
 }
+
+/// The file is as commit 6632af8 wrote it. That release must still be able to read it afterwards, to take a backup.
+#[test]
+fn a_folder_of_an_earlier_release_is_refused_before_anything_is_written() {
+    let cluster = Cluster::new("[sites]\nA = ['127.0.0.1:5601']", "");
+    let recorded = "[sites]\nA = [\n    { client = \"127.0.0.1:5601\", peer = \"127.0.0.1:5602\", admin = \"127.0.0.1:5603\" },\n]\n\n\
+                    [load]\nA = 1\n\n[links]\n\n[groups]\n\n\
+                    [settings]\nplan = \"short-waits\"\norder = [\"A\"]\nfences = \"adaptive\"\nleave_behind = true\n";
+    let deploy = "deploy cluster.toml --out out";
+    for (command, file) in [(&*up(), "data/resolved-cluster.toml"), (deploy, "out/authority/cluster.toml")] {
+        std::fs::create_dir_all(cluster.path(file).parent().unwrap()).unwrap();
+        cluster.write(file, recorded);
+        cluster.check_fails(command, "was made by an earlier release");
+        assert_eq!(std::fs::read_to_string(cluster.path(file)).unwrap(), recorded);
+    }
+}

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidemark_plan::Cluster;
 use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
 
-use crate::local::{Folder, Wanted};
+use crate::local::{Folder, Wanted, refuse_earlier_release};
 use crate::out_folder;
 use crate::output::say;
 use crate::source::Source;
@@ -76,6 +76,7 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
         return Ok(Wanted::new(source)?.into_cluster());
     }
     let (earlier, mut cluster) = (Source::read(earlier_file)?.cluster()?, source.cluster()?);
+    refuse_earlier_release(&earlier, earlier_file.display())?;
     let advice = "changes the sites, their order, the groups or the copies, so the nodes would refuse their data; \
                   for a new cluster, give a new folder";
     let is_known = |site: &tidemark_plan::Site| earlier.site(&site.name).is_some();

@@ -18,4 +18,4 @@ pub use network::change_faults;
 pub use nodes::{Child, Processes, stop_all, write_endpoints};
 pub use ports::check_free;
 pub use process::{Condition, Process, wait_until_gone};
-pub use resolve::Wanted;
+pub use resolve::{Wanted, refuse_earlier_release};

@@ -2,9 +2,10 @@
 //!
 //! Fixing the order spares each node the search, and keeps the data usable if a later planner would choose another.
 
+use std::fmt::Display;
 use std::net::IpAddr;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use tidemark_base::PlacementSpec;
 use tidemark_plan::{Address, Cluster, NodeAddresses, Nodes, plan};
 
@@ -58,6 +59,7 @@ impl Wanted {
     pub fn resolve(mut self, folder: &Folder, keeps_ports: bool) -> anyhow::Result<(Cluster, Reservation)> {
         let old = folder.has_cluster().then(|| Source::read(&folder.cluster_file())?.cluster()).transpose()?;
         if let Some(old) = &old {
+            refuse_earlier_release(old, folder)?;
             self.keep_ids_of(old);
             self.check_placement(old, folder)?;
         }
@@ -94,6 +96,18 @@ impl Wanted {
             folder.command("up"),
         )
     }
+}
+
+/// A recorded cluster file without ids is from before the formats changed. The nodes would refuse its data too, but by
+/// then the file would have been rewritten, and the release that can still read that data could not read the file.
+pub fn refuse_earlier_release(recorded: &Cluster, folder: impl Display) -> anyhow::Result<()> {
+    ensure!(
+        !recorded.ids.owners.is_empty(),
+        "{folder} was made by an earlier release, whose data this one cannot read. Nothing has been changed.\n\
+         To keep the data, start the cluster with the release that made it and run its `tidemark backup`; then start a \
+         new cluster in another folder with this release, and run `tidemark restore`."
+    );
+    Ok(())
 }
 
 /// The client ports come first, so that they are easy to tell.
