@@ -215,6 +215,12 @@ impl Consensus {
         }
         let Ok(resumption) = census::decide(&reports, self.members.size()) else { return };
         if resumption.may_have_lost_entries {
+            // An old report may be of a disk that has since caught up, and this verdict is recorded for good.
+            let is_old =
+                |&(member, _): &(u8, Report)| member != self.config.member && !self.members.is_reachable(now, member);
+            if reports.iter().any(is_old) {
+                return;
+            }
             tracing::warn!(
                 last_entry = resumption.best.index.0,
                 "most of this site's disks have lost their data. It goes on from the best log that is left, and any \

@@ -103,6 +103,31 @@ fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
 }
 
 #[test]
+fn a_node_that_was_cut_off_does_not_conclude_from_old_reports_that_data_was_lost() -> Script {
+    let (mut cluster, nodes) = start_with_size(5)?;
+    let [leader, emptied, cut_off] = [nodes[0], nodes[1], nodes[2]];
+    // One damaged node hears that another is empty, and then hears nothing while that one catches up.
+    cluster.separate(vec![leader], vec![emptied, cut_off])?;
+    restart(&mut cluster, &[emptied], Return::Empty)?;
+    restart(&mut cluster, &[cut_off], Return::Unreadable)?;
+    cluster.run_for(millis(200))?;
+    cluster.separate(vec![cut_off], vec![emptied, nodes[3], nodes[4]])?;
+    cluster.inject(Fault::Mend(vec![leader], vec![emptied]))?;
+    cluster.inject(Fault::Mend(vec![emptied], vec![leader]))?;
+    assert!(can_write(&mut cluster, emptied)?);
+
+    // Two disks of five are now bad, and never more.
+    restart(&mut cluster, &[leader], Return::Unreadable)?;
+    cluster.inject(Fault::Mend(vec![leader], vec![cut_off]))?;
+    cluster.inject(Fault::Mend(vec![cut_off], vec![leader]))?;
+    cluster.run_for(millis(200))?;
+    cluster.heal()?;
+    cluster.settle()?;
+    assert!(nodes.iter().all(|&node| cluster.log_state(node).recovery.abandoned.is_none()));
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_disk_from_an_earlier_cluster_is_set_aside_and_kept() -> Script {
     for (size, restarts_all) in [(3, false), (3, true), (5, false), (5, true)] {
         let (mut cluster, nodes) = start_with_size(size)?;
