@@ -2,7 +2,7 @@
 
 use tidemark_base::Moment;
 
-use crate::Consensus;
+use crate::{Consensus, LogIndex};
 
 impl Consensus {
     /// The leader, if messages are getting through to it and back. For the leader itself, that is to a majority.
@@ -45,6 +45,14 @@ impl Consensus {
             members.is_reachable(now, member) && is_in_raft && !is_behind(member)
         };
         members.others().any(is_behind) && 1 + members.others().filter(acknowledges).count() < members.majority()
+    }
+
+    /// An entry at or past every one that was committed by `moment`, once a majority of voters has reported since.
+    pub fn log_end_since(&self, moment: Moment) -> Option<LogIndex> {
+        let others = self.members.others().filter(|&member| self.members.has_heard_since(member, moment));
+        let reports = others.filter_map(|member| Some(self.members.condition(member)?.report)).chain([self.report()]);
+        let ends: Vec<_> = reports.filter(|report| report.is_voter).map(|report| report.last.index).collect();
+        ends.iter().copied().max().filter(|_| ends.len() >= self.members.majority())
     }
 
     /// Whether this node, and enough others to make a majority, have space on their disks, as far as it has heard.

@@ -32,6 +32,7 @@ impl Node {
             Damage::Store if self.is_alone() => return Err(DiskError::Corrupt(reason)),
             Damage::Store => {
                 self.storage.require_for_whole(self.replica.state.applied.index);
+                self.storage.damaged = Some((self.ran_at, None));
                 self.outbox.push(Output::WithdrawView);
                 // Every reader of a damaged store reports it, and a snapshot may be about to replace it anyway.
                 if self.storage.store != StoreState::InUse {
@@ -338,9 +339,17 @@ impl Node {
     /// A node serves only once its site has committed an entry since it started, and its own store has every entry up
     /// to that one and all that the damaged store had. So it is then itself a sound copy of all that was set aside.
     /// That is not so if any of it came from another cluster, and then all of it is left for the operator.
+    ///
+    /// A store that came as a snapshot may have had rows of entries that this node had yet to apply, so only the other
+    /// members can say how far it may have gone.
     fn delete_set_aside_if_safe(&mut self) {
         let stored = self.replica.stored;
-        let is_sound_copy = self.consensus.covers_lost_log(stored) && self.storage.is_whole(stored);
+        self.storage.damaged.take_if(|(at, end)| {
+            *end = end.or_else(|| self.consensus.log_end_since(*at));
+            end.is_some_and(|end| stored >= end)
+        });
+        let is_sound_copy =
+            self.consensus.covers_lost_log(stored) && self.storage.is_whole(stored) && self.storage.damaged.is_none();
         #[cfg(debug_assertions)]
         let is_sound_copy = is_sound_copy || Mistake::DeleteSetAsideEarly.is_planted() && self.consensus.is_voter();
         if is_sound_copy {

@@ -37,6 +37,8 @@ pub(crate) struct Storage {
     pub store: StoreState,
     /// What the disk keeps of data that was damaged.
     pub set_aside: BTreeSet<Part>,
+    /// When a store was last found damaged, and once it is known, an entry past all whose rows were in that store.
+    pub damaged: Option<(Moment, Option<LogIndex>)>,
     /// Whether an open batch may carry outcomes that have not been given out.
     pub has_unreleased: bool,
     pub damage_found: u64,
@@ -70,6 +72,7 @@ impl Storage {
             stall: Stall::default(),
             store: StoreState::InUse,
             set_aside: BTreeSet::new(),
+            damaged: None,
             has_unreleased: false,
             damage_found: 0,
             whole_from: LogIndex(0),

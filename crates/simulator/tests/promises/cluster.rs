@@ -77,6 +77,8 @@ pub trait Words {
     fn scan(&mut self, node: NodeId, place: Place) -> Read;
     /// Whether a node refuses to answer anything.
     fn is_silent(&mut self, node: NodeId, place: Place) -> bool;
+    /// Until the next tap, no log entry after this one gets to `node`. All other messages do.
+    fn withhold_entries_after(&mut self, node: NodeId, index: u64);
 }
 
 impl Words for Simulation {
@@ -105,6 +107,23 @@ impl Words for Simulation {
 
     fn is_silent(&mut self, node: NodeId, place: Place) -> bool {
         self.read(node, vec![Op::scan_all(place)], Freshness::default()).is_err()
+    }
+
+    fn withhold_entries_after(&mut self, node: NodeId, index: u64) {
+        // A tap cannot drop a message, so it swaps it for a repeat of the last one that was let through.
+        let mut harmless = None;
+        self.tap(move |from, to, message| {
+            if (from.site, to) != (node.site, node) {
+                return;
+            }
+            let shown = format!("{message:?}");
+            let last =
+                shown.rsplit_once("LogEntry").and_then(|(_, entry)| entry.split_once("LogIndex(")?.1.split_once(')'));
+            match last.is_some_and(|(last, _)| last.parse::<u64>().unwrap() > index) {
+                true => *message = harmless.clone().unwrap_or(message.clone()),
+                false => harmless = Some(message.clone()),
+            }
+        });
     }
 }
 

@@ -84,6 +84,33 @@ fn a_node_with_a_damaged_store_keeps_its_vote_and_so_its_site_survives_a_dead_on
 }
 
 #[test]
+fn a_damaged_store_is_kept_until_the_node_has_the_rows_that_a_snapshot_had_brought_ahead_of_its_log() -> Script {
+    let mut mix = short_logs();
+    // The site's state is then saved only every 12 s, so a snapshot has rows from well after the entry that it goes on from.
+    (mix.tuning.window, mix.tuning.packet_bytes) = (millis(60_000), 1);
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, node, slow]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.run_for(millis(12_000))?;
+    cluster.inject(Fault::HangSnapshots(leader, true))?;
+    cluster.inject(Fault::Kill(node))?;
+    cluster.inject(Fault::Start(node, Return::Empty))?;
+    cluster.run_for(millis(300))?;
+    let admitted = cluster.status(leader).unwrap().applied;
+    cluster.inject(Fault::Hang(slow, WriteKind::Store, true))?;
+    cluster.run_for(millis(300))?;
+    // From here on, the node gets no entry of the log after its admission.
+    cluster.withhold_entries_after(node, admitted + 2);
+    cluster.commit(leader, notes, 7)?;
+    cluster.serve_snapshot_now(node)?;
+    assert!(cluster.run_until(millis(3000), |it| it.shows(node, |it| it.serving))?);
+    cluster.damage_store(node)?;
+    cluster.run_for(millis(8000))?;
+    assert!(cluster.shows(node, |it| it.storage.set_aside && !it.storage.rebuilding));
+    cluster.tap(|_, _, _| {});
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_source_that_hangs_is_given_up_for_another() -> Script {
     must_fail_with!(WaitForSnapshotForever, || {
         let mut cluster = start_with(short_logs())?;

@@ -42,13 +42,7 @@ fn a_write_that_starts_500_ms_after_its_node_loses_the_majority_is_refused() -> 
 fn a_follower_that_hears_its_leader_but_falls_far_behind_its_log_takes_no_writes() -> Script {
     let mut cluster = start()?;
     let (notes, [_, follower, _]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
-    // Each message with entries for the follower is swapped for a repeat of the last one without.
-    let mut harmless = None;
-    cluster.tap(move |from, to, message| match (from.site, to) == (TOP, follower) {
-        true if format!("{message:?}").contains("LogEntry") => *message = harmless.clone().unwrap_or(message.clone()),
-        true => harmless = Some(message.clone()),
-        false => {}
-    });
+    cluster.withhold_entries_after(follower, 0);
     cluster.run_for(millis(200))?;
     assert_eq!(cluster.write(follower, vec![Op::put(notes, 0)])?, Outcome::Unknown);
     assert_eq!(cluster.write(follower, vec![Op::put(notes, 1)])?, Outcome::Refused(Refusal::Unreachable(TOP)));
