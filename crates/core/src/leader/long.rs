@@ -3,7 +3,8 @@
 //! One first runs optimistically on another thread, on the newest rows, while the site goes on. Its result counts if
 //! nothing that it read has been written since. If something has, it runs once more with the site to itself, for a
 //! limited time, so that a transaction sent in one piece never fails for a conflict. One that has shown that it cannot
-//! finish in that time does not get the site, since it would hold up every other write only to fail.
+//! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
+//! its client's own timeout leaves time for more optimistic runs.
 //!
 //! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
@@ -54,9 +55,14 @@ struct Long {
     stage: Stage,
     /// How many of its latest runs took longer than it could have the site.
     overlong_runs: u32,
+    /// How long all its runs have taken.
+    time_spent: Duration,
     is_cancelled: Arc<AtomicBool>,
     /// Whether a run of it has been turned away for lack of memory.
     is_crowded_out: bool,
+    /// Since when it has been waiting for room after that, and how long its earlier such waits were.
+    waiting_since: Option<Moment>,
+    time_waited: Duration,
     /// While it runs: when to stop waiting for the result.
     abandon_at: Option<Moment>,
 }
@@ -79,8 +85,10 @@ pub(super) enum Next {
     /// It has turned out to be long. Look at it again as such.
     Again,
     Start(AsideJob),
-    /// There is no thread or memory for it now, or it cannot have the site to itself yet.
+    /// There is no thread for it now, or it cannot have the site to itself yet.
     WaitForRoom,
+    /// Other transactions have the memory, and keep it while they wait.
+    WaitForMemory,
     Refuse(Refusal),
 }
 
@@ -161,7 +169,7 @@ impl LongRuns {
         view: &Arc<View>,
         ahead: &mut Ahead,
         id: TransactionId,
-        transaction: &Transaction,
+        transaction: &mut Transaction,
     ) -> Next {
         self.follow_writes(ahead);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
@@ -177,13 +185,22 @@ impl LongRuns {
             }
         }
         let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0;
-        if now >= transaction.deadline || long.overlong_runs == OVERLONG_RUNS_MAX {
+        // One that is crowded out must wait for others as long as itself, which takes more than a wait for a peer may.
+        let allowance = (tuning.aside_time_max / 2).saturating_sub(long.time_waited);
+        let waited = long.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
+        long.time_waited += waited;
+        transaction.extend_deadline(waited);
+        let may_try_on = transaction.has_timeout && long.time_spent < tuning.aside_time_max;
+        if now >= transaction.deadline || long.overlong_runs >= OVERLONG_RUNS_MAX && !may_try_on {
             return Next::Refuse(Refusal::TimedOut);
         }
         let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
         let is_too_soon = is_alone && now < self.alone_from;
         if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
-            return Next::WaitForRoom;
+            if long.is_crowded_out {
+                (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
+            }
+            return if lacks_memory { Next::WaitForMemory } else { Next::WaitForRoom };
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
@@ -224,11 +241,12 @@ impl LongRuns {
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);
-        let is_crowded_out_again = is_crowded_out && long.is_crowded_out;
-        if !transaction.has_timeout && !is_crowded_out_again {
-            // It must now wait for others as long as itself, which takes more than a wait for a peer may.
-            let waiting = if is_crowded_out { self.context.tuning.aside_time_max / 2 } else { Duration::ZERO };
-            transaction.deadline = transaction.deadline + took + waiting;
+        long.time_spent += took;
+        if is_crowded_out && long.is_crowded_out {
+            // A run that is turned away again was only part of the wait.
+            long.waiting_since = Some(now - took);
+        } else {
+            transaction.extend_deadline(took);
         }
         let was_alone = self.alone.take_if(|alone| *alone == id).is_some();
         if was_alone {

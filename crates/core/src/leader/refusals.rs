@@ -49,6 +49,7 @@ impl Outlook<'_> {
             State::InBackground => return None,
             _ if transaction.has_timeout => None,
             State::Waiting(Blocker::Staging(_)) => return None,
+            State::Waiting(Blocker::Room) if self.now < transaction.may_wait_for_room_until => return None,
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
             State::Waiting(Blocker::Grants(_) | Blocker::Ping) => {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);

@@ -375,6 +375,12 @@ impl Scheduler {
             Next::Judge(ran) => self.judge(env, id, it, *ran),
             Next::Again => return self.attempt(env, id, it),
             Next::WaitForRoom => Decision::Wait(Blocker::Room),
+            // Those that have the memory may be waiting behind its fences, here or through other sites.
+            Next::WaitForMemory => {
+                self.early.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+                self.late.fences.release(&mut it.late_claim, env.ahead, &mut self.transactions.waiting);
+                Decision::Wait(Blocker::Room)
+            }
             Next::Refuse(refusal) => Decision::End(Outcome::Refused(refusal)),
             Next::Start(job) => {
                 self.stager.discard(id, env.ahead);

@@ -35,6 +35,8 @@ pub(super) struct Transaction {
     pub deadline: Moment,
     /// Whether the deadline is the client's own, which bounds computing as well as waiting.
     pub has_timeout: bool,
+    /// Until when a wait for memory does not count against a deadline that is not the client's own.
+    pub may_wait_for_room_until: Moment,
     pub queueing: Option<Queueing>,
     /// The lane that it runs in, while the site has two.
     pub lane: Lane,
@@ -82,6 +84,7 @@ impl Transaction {
             arrived: now,
             deadline: now + patience,
             has_timeout: request.timeout.is_some(),
+            may_wait_for_room_until: now,
             queueing: request.queueing,
             lane: Lane::Late,
             has_left_early: false,

@@ -1,9 +1,9 @@
 //! A transaction that computes on a background thread cannot hold up the site, even if it cannot be interrupted.
 
 use tidemark_core::{Outcome, Refusal};
-use tidemark_simulator::{Op, Terms};
+use tidemark_simulator::{Fault, Op, Place, Simulation, Terms, Violation};
 
-use crate::cluster::{Script, TOP, Words, keys, millis, start};
+use crate::cluster::{LOW, Script, TOP, Words, keys, millis, mix, start, start_with};
 
 #[test]
 fn a_run_that_has_the_site_to_itself_loses_it_when_its_time_is_up() -> Script {
@@ -21,5 +21,66 @@ fn a_run_that_has_the_site_to_itself_loses_it_when_its_time_is_up() -> Script {
     assert_eq!(cluster.outcome(long), Some(&Outcome::Refused(Refusal::TimedOut)));
     cluster.run_for(millis(11_000))?;
     assert_eq!(keys(&cluster.scan(leader, notes)), [1, 2]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_run_that_is_too_long_to_have_the_site_tries_again_while_its_own_timeout_allows() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    let ops = vec![Op::Compute(50_000), Op::Get(notes, 1), Op::Stall(millis(1500)), Op::put(notes, 0)];
+    let patient = cluster.submit_with(leader, ops.clone(), Terms::within(millis(15_000)))?;
+    let ordinary = cluster.submit(leader, ops)?;
+    for _ in 0..20 {
+        cluster.run_for(millis(250))?;
+        cluster.commit(leader, notes, 1)?;
+    }
+    assert_eq!(cluster.await_outcome(ordinary)?, Outcome::Refused(Refusal::TimedOut));
+    assert!(matches!(cluster.await_outcome(patient)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+fn start_with_little_memory() -> Result<Simulation, Violation> {
+    let mut mix = mix();
+    mix.tuning.memory_pool_bytes.write = 128_000;
+    start_with(mix)
+}
+
+/// A long transaction that needs the whole of that memory, and then does `more`.
+fn large(place: Place, more: &[Op]) -> Vec<Op> {
+    let puts = (10..13).map(|key| Op::Put { place, key, padding: 60_000 });
+    puts.chain([Op::Compute(50_000)]).chain(more.iter().cloned()).collect()
+}
+
+#[test]
+fn a_transaction_that_waits_for_memory_holds_no_fence() -> Script {
+    let mut cluster = start_with_little_memory()?;
+    let (slots, notes, leader) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
+    // The first asks for its fence, and its run is then spoilt. A slow one takes the memory that it needs for the next.
+    let fenced = cluster.submit(leader, large(slots, &[Op::Get(notes, 1)]))?;
+    assert!(cluster.run_until(millis(1000), |it| it.status(leader).is_some_and(|it| it.fences_asked > 0))?);
+    let slow = cluster.submit(leader, large(notes, &[Op::Stall(millis(5000))]))?;
+    cluster.commit(leader, notes, 1)?;
+    cluster.run_for(millis(1000))?;
+    assert!(cluster.outcome(fenced).is_none());
+    assert_eq!(cluster.status(leader).unwrap().fences_asked, 0);
+    for id in [slow, fenced] {
+        assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)));
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn the_time_that_is_allowed_for_getting_memory_is_not_spent_on_waiting_for_other_sites() -> Script {
+    let mut cluster = start_with_little_memory()?;
+    let (slots, notes, leader) = (cluster.place("slots", "LOW"), cluster.place("notes", "LOW"), cluster.roles(LOW)[0]);
+    cluster.inject(Fault::SlowSite(TOP, millis(6000)))?;
+    cluster.run_for(millis(8000))?;
+    cluster.submit(leader, large(notes, &[Op::Stall(millis(500))]))?;
+    cluster.run_for(millis(100))?;
+    // It waits 400 ms for the memory, and may then wait the usual 2 s for its fence.
+    let began = cluster.now();
+    assert!(matches!(cluster.write(leader, large(slots, &[]))?, Outcome::Refused(_)));
+    assert!((millis(2200)..millis(3500)).contains(&(cluster.now() - began)), "{:?}", cluster.now() - began);
     cluster.finish().map(drop)
 }
