@@ -101,6 +101,8 @@ impl Clocks {
         let is_level = self.lead.current().is_zero() && frontier.clock(Lane::Early) <= time;
         self.late.take_if(|_| !self.wants_late_lane && is_unused && is_level)?;
         tracing::info!("ending the late lane");
+        // The only clock is now the site's present, which the early marks from upstream would take past the time.
+        self.early.followed_lane = Lane::Late;
         Some(Event::JoinLanes)
     }
 }

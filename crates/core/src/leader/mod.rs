@@ -133,6 +133,11 @@ impl Leader {
         self.wake_at
     }
 
+    /// The time cannot be earlier than this, since no early clock runs further ahead of it than the longest lead.
+    pub fn earliest_time(&self) -> Tick {
+        self.ahead.frontier.clock(Lane::Early) - self.clocks.lead.most()
+    }
+
     /// This node has not been running for the last `away`.
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.contacts.excuse_silence(now, away);

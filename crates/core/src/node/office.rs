@@ -72,6 +72,11 @@ impl Node {
         if self.leader.is_some() && !self.consensus.reaches_majority(now) && now >= self.grace_until {
             self.return_requests(now);
         }
+        // A wrong wall clock can take an early clock far ahead, and be gone before any other clock has followed. Positions
+        // cannot go back, so the time must go forward, or early writes would wait for it.
+        if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(|&time| time > self.time.at(now)) {
+            self.time.lead(now, time);
+        }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         let index = self.consensus.propose(encode(&events));
         self.leader.as_mut().expect("it has just been polled").note_proposed(index, events);

@@ -9,9 +9,9 @@ use std::time::Duration;
 use tidemark_base::{
     FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId, TableId,
 };
-use tidemark_core::{Finished, Freshness, LaneStatus, LateTable, Mistake, Outcome, Refusal};
+use tidemark_core::{Finished, Freshness, LaneStatus, LateTable, LateTables, Mistake, Outcome, Refusal};
 use tidemark_simulator::{
-    Concern, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, Violation, counter_up_to,
+    Concern, EPOCH, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, Violation, counter_up_to,
     transcript_of,
 };
 
@@ -80,6 +80,55 @@ fn a_new_site_whose_late_clock_has_yet_to_move_does_not_ask_to_be_recognized_aga
     cluster.separate(members(TOP), everyone_but(TOP))?;
     cluster.run_for(millis(3000))?;
     cluster.commit(cluster.roles(MIDDLE)[0], cluster.place("notes", "MIDDLE"), 0)?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_early_clock_that_a_wrong_wall_clock_left_an_hour_ahead_stops_no_write() -> Script {
+    let mut cluster = start()?;
+    let set_top = |cluster: &mut Simulation, error| {
+        let wall = EPOCH + cluster.now() + error;
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))
+    };
+    cluster.nodes().into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    cluster.run_for(millis(200))?;
+    set_top(&mut cluster, Duration::from_secs(3600))?;
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))?;
+    // The early clock leaps as soon as TOP leads. The late one is still waiting for LOW when the power fails again.
+    let has_office = |it: &Simulation| it.leader(TOP).is_some() && lanes(it, TOP).has_late_lane;
+    assert!(cluster.run_until(millis(3000), has_office)?);
+    cluster.run_for(millis(30))?;
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+    cluster.run_for(millis(200))?;
+    set_top(&mut cluster, Duration::ZERO)?;
+    cluster.heal()?;
+    cluster.run_for(millis(5000))?;
+    for site in PORTS {
+        cluster.commit(members(site)[0], place(&cluster, "berths", site), ROOMY)?;
+    }
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_site_that_ends_its_late_lane_does_not_follow_early_marks_ahead_of_the_time() -> Script {
+    let mut mix = mix();
+    mix.tuning.election = millis(1500);
+    let mut cluster = start_on(mix)?;
+    // TOP does not hear of this choice, so its early marks stay ahead of the time.
+    cluster.inject(Fault::Cut(everyone_but(TOP), members(TOP)))?;
+    cluster.choose_lanes(MIDDLE, LateTables::default());
+    cluster.run_for(millis(50))?;
+    // MIDDLE's clock falls behind the time, as it must before the lanes can join, and then all the marks come at once.
+    let leader = cluster.roles(MIDDLE)[0];
+    cluster.inject(Fault::Pause(leader))?;
+    cluster.run_for(millis(600))?;
+    cluster.inject(Fault::Resume(leader))?;
+    for _ in 0..100 {
+        cluster.run_for(millis(2))?;
+        let present = cluster.scan(leader, place(&cluster, "notes", MIDDLE)).position.tick;
+        assert!(present <= EPOCH + cluster.now(), "{:?} ahead", present.since(EPOCH + cluster.now()));
+    }
+    assert!(!lanes(&cluster, MIDDLE).has_late_lane);
     cluster.finish().map(drop)
 }
 

@@ -45,6 +45,10 @@ impl Lead {
         self.current
     }
 
+    pub fn most(&self) -> Duration {
+        self.most
+    }
+
     /// Takes in the lead that this site would have needed just now, and returns what it should ask for: what was enough
     /// in three periods out of four. An early clock that has been held at a tide trails for a while whatever the lead is.
     pub fn measure(&mut self, now: Moment, sample: Duration, period: Duration) -> Duration {
