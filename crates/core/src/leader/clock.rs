@@ -28,6 +28,9 @@ pub(super) struct Clock {
     pub floor: Tick,
     /// Which of the upstream sites' marks it follows. A site with one lane reads their late rows by this clock too.
     pub followed_lane: Lane,
+    /// Whether a free clock goes to the end of each step as soon as the step begins. Late clocks can then keep time
+    /// through the step, without a longer lead, for which every write at a tide would wait.
+    pub steps_ahead: bool,
 }
 
 impl Clock {
@@ -40,7 +43,15 @@ impl Clock {
             .map(|site| (site, frontier.promises(site).marks.of_lane(lane)));
         let lag = context.plan.lag(context.site) + context.tuning.mark_interval;
         let upstream = Following::new(context.clone(), now, frontier.clock(Lane::Early), lag, marks);
-        Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX, followed_lane: lane }
+        Self {
+            context,
+            upstream,
+            slip: Duration::ZERO,
+            checked_at: now,
+            floor: Tick::MAX,
+            followed_lane: lane,
+            steps_ahead: false,
+        }
     }
 
     /// The latest tick that the clock should move to now.
@@ -96,6 +107,6 @@ impl Clock {
     /// Where a free clock stands at `time`, and when it next moves.
     fn steps_around(&self, time: Tick, timetable: &Timetable) -> (Tick, Tick) {
         let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
-        (self.past(last), self.past(next))
+        (if self.steps_ahead { next.previous() } else { self.past(last) }, self.past(next))
     }
 }

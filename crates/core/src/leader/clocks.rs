@@ -74,13 +74,17 @@ impl Clocks {
         let (early_time, timetable) = (time + self.lead.current(), &mut self.tides.timetable);
         if let Some(late) = &mut self.late {
             late.watch(now, time, frontier, contacts);
-            if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
+            if timetable.is_lead_capped(early_time) {
+                self.lead.forget_measurements();
+            } else if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
                 let needed =
                     self.lead.measure(now, late.lead_needed(early_time, frontier), timetable.period(early_time));
-                timetable.note_lead(early_time, needed, self.lead.current());
+                timetable.note_lead(early_time, needed);
             }
         }
-        self.lead.follow(now, (wants_late_lane && self.late.is_some()).then(|| timetable.lead(early_time)));
+        self.early.steps_ahead = wants_late_lane && self.late.is_some();
+        let wanted = self.early.steps_ahead.then(|| timetable.lead(early_time));
+        self.lead.follow(now, wanted, timetable.period(early_time));
     }
 
     /// The event that moves the early clock to `tick`. It also starts the late lane, if that is wanted.

@@ -440,7 +440,7 @@ impl Leader {
         let Clocks { early, tides, .. } = &mut self.clocks;
         let is_pressed = tides.is_pressed(now);
         if self.scheduler.holds_tide(|site| is_pressed && !self.contacts.is_too_slow(site)) && tides.may_hold(now) {
-            if is_pressed && self.scheduler.waits_for_late_fence() {
+            if self.scheduler.waits_for_late_fence() {
                 tides.timetable.cap_lead(time);
             }
             return None;

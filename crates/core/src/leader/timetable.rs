@@ -81,15 +81,19 @@ impl Timetable {
         expect(&mut self.news.rounds, (time + self.notice).0 / self.epoch + 1, round);
     }
 
-    /// This site would need a lead of `needed`, where there is one of `current`.
-    pub fn note_lead(&mut self, time: Tick, needed: Duration, current: Duration) {
-        let needed = if time < self.news.lead_capped_until { needed.min(current) } else { needed };
+    /// This site would need a lead of `needed`.
+    pub fn note_lead(&mut self, time: Tick, needed: Duration) {
         expect(&mut self.news.leads, time.0 / self.epoch + 1, needed);
     }
 
-    /// This site's early clock is waiting for a late fence.
+    /// This site's early clock is being held for a late fence. That lasts until the present reaches the fence, so the clock
+    /// seems to need more lead however much it has. For a while, no site measures what it needs.
     pub fn cap_lead(&mut self, time: Tick) {
         self.news.lead_capped_until = self.news.lead_capped_until.max(time + self.brisk_max / 4);
+    }
+
+    pub fn is_lead_capped(&self, time: Tick) -> bool {
+        time < self.news.lead_capped_until
     }
 
     /// The longest lead that any site has needed in the last epoch or in this one.

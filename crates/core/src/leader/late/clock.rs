@@ -134,8 +134,9 @@ impl LateClock {
 
     /// The lead with which the early lane would not have held this clock back at `early_time`.
     pub fn lead_needed(&self, early_time: Tick, frontier: &Frontier) -> Duration {
-        let own = frontier.own.marks.early
-            - if has_summaries(frontier, self.context.site) { self.reach } else { Duration::ZERO };
+        let link = self.reach - self.context.tuning.late_slack;
+        let own =
+            frontier.own.marks.early - if has_summaries(frontier, self.context.site) { link } else { Duration::ZERO };
         let others = self.writers.followed().map(|writer| early_mark_of(frontier, &self.upstream, writer));
         early_time.since(others.fold(own, Tick::min)) + self.context.tuning.late_slack
     }

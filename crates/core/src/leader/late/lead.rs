@@ -66,14 +66,21 @@ impl Lead {
         self.needed
     }
 
-    /// Moves toward what the sites have `measured`, or toward zero if they want only one lane. It changes gradually, so
-    /// that early clocks neither stand, which would look like a stall, nor jump over tides.
-    pub fn follow(&mut self, now: Moment, measured: Option<Duration>) {
+    pub fn forget_measurements(&mut self) {
+        self.peaks.clear();
+        self.needed = Duration::ZERO;
+    }
+
+    /// Moves toward what the sites have `measured`, or toward zero if they want only one lane.
+    ///
+    /// It falls gradually, since an early clock that stood would look stalled. It rises by whole periods at once, which only
+    /// skips tides, and by the rest slowly. Tides that came much too fast would hold the clocks, which would then seem to
+    /// need more lead still.
+    pub fn follow(&mut self, now: Moment, measured: Option<Duration>, period: Duration) {
         let elapsed = now.since(std::mem::replace(&mut self.checked_at, now));
         let wanted = measured.map_or(Duration::ZERO, |measured| measured.clamp(self.least, self.most));
         let fall = if measured.is_some() { elapsed / 8 } else { elapsed / 2 };
-        let rise = if self.current < self.least { elapsed / 2 } else { elapsed / 8 };
-        // Tides come too fast while it rises, so clocks are held at them, and would seem to need more still.
+        let rise = if self.current + period <= wanted { period } else { elapsed / 16 };
         if wanted > self.current + rise {
             self.peaks.clear();
         }
