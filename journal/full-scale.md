@@ -30,7 +30,7 @@ period](growth.md), and in the first run nothing kept the machines' clocks toget
 I had suspected old versions and tombstones under hot rows, and the scan in `cancel`. A profile of the busiest leader gave no sign of
 either. It was flat, with no function of ours or RocksDB's over 3%.
 
-## Warming cost more than the disk did
+## Prefetch cost more than the disk did
 
 A leader ran each transaction once more on another thread, to fetch its rows, whenever a fifth of its reads were slow. At this size
 that was always. But the busiest leader made 1,000 reads of 0.16 ms a second: 16% of one thread. Switched while running, a minute each:

@@ -23,7 +23,7 @@ It waits in a first-come queue at its site's leader, then reads again on a newer
 | | changes a second | `40001`s | commits at CNSHA, CNSZX, KRPUS, SGSIN |
 | --- | --- | --- | --- |
 | no queue (a plain SELECT) | 40 | 2,992 | 1, 0, 0, 261 |
-| the queue alone (`shelter_max` 0) | 67 | 159 | 0, 7, 0, 479 |
+| the queue alone (`lease_max` 0) | 67 | 159 | 0, 7, 0, 479 |
 | the queue, with a shelter of 20 ms | 189 | 0 | 292, 309, 319, 306 |
 
 A lower port reads the row, waits for its fence or tide, and by then the first port has written. So the wait is moved in

@@ -51,7 +51,7 @@ writer. The fixed pace would have taken two minutes. A first version had only tw
 and succeeded. A unique index could then hold duplicates. We had feared that the cure would make DDL a thing in several steps,
 which a crash could leave half done.
 
-It does not, if the proof comes *before* the transaction (`sql/src/trial.rs`). The statement asks for a trial: the same index,
+It does not, if the proof comes *before* the transaction (`sql/src/validation.rs`). The statement asks for a trial: the same index,
 hidden, added by a transaction of its own. Each owner builds its part and writes a verdict into the catalog, the one place that
 all sites both write and read. The session then runs the client's transaction again, and the statement adopts the trial or
 fails with `23505`. The core needed no change, and the transaction is still all or nothing, in a BEGIN block too.

@@ -92,7 +92,7 @@ Each is a `Mistake`, and `tests/mistakes.rs` must find a seed that catches it an
 | A damaged leader stops its site | `AskOnlyLeaderForSnapshot` | 14 |
 | A damaged node leaves nobody to elect | `WaitForSuccessorWhenDamaged` | 8 |
 | A source that hangs is awaited for ever | `WaitForSnapshotForever` | 14 |
-| The kept log fills the disks | `KeepLogRegardlessOfRoom` | 120 |
+| The kept log fills the disks | `KeepLogRegardlessOfSpace` | 120 |
 | A leader with a hung store stays | `OverlookHungStore` | 59 |
 | A graceful restart beside a dead node stops the site | `IgnoreGracefulStop` | 2 |
 | A lost member is trusted | `TrustLostMember` | 19 |

@@ -42,8 +42,8 @@ mod tests {
     use crate::site::SiteState;
     use crate::{Batch, EntryId, LogIndex, MemoryStore, Term};
     use tidemark_consensus::Incarnation;
-    use tidemark_wire::event::{Event, Tidy};
-    use tidemark_wire::stream::{Item, Lineage, StreamNumber, Update, Write};
+    use tidemark_wire::event::{Event, GarbageCollection};
+    use tidemark_wire::stream::{Item, StreamId, StreamNumber, Update, Write};
 
     const ADVICE: &str = "the format on disk has changed: see the rule on formats in CONTRIBUTING.md";
 
@@ -53,19 +53,19 @@ mod tests {
             Write { key: Fragment::SCHEMA.key(b"k"), operation: Operation::Update, number: 5, value: "v".into() };
         let seconds = Duration::from_secs;
         vec![
-            Event::Found(Lineage(7)),
+            Event::Found(StreamId(7)),
             Event::Admit { member: 1, incarnation: Incarnation(9) },
             Event::Advance(Tick(300)),
             Event::Publish(Item::Update(Update::whole(position, vec![write]))),
             Event::Spread(position),
             Event::Receive {
                 writer: SiteId(1),
-                lineage: Lineage(8),
+                stream_id: StreamId(8),
                 items: Vec::new(),
                 through: StreamNumber(3),
                 marks: tidemark_wire::promises::Marks::all(Tick(200)),
             },
-            Event::Tidy(Tidy {
+            Event::CollectGarbage(GarbageCollection {
                 elapsed: seconds(1),
                 confirmed: vec![(SiteId(1), StreamNumber(0))],
                 window: seconds(5),

@@ -7,7 +7,7 @@
 //!
 //! | a read or write gives | the driver |
 //! | --- | --- |
-//! | [`DiskError::Full`] | reports [`Input::NoRoom`], and tries the same write again until it succeeds |
+//! | [`DiskError::Full`] | reports [`Input::DiskFull`], and tries the same write again until it succeeds |
 //! | [`DiskError::Corrupt`], from the store | reports [`Input::Damaged`]. After a batch has failed so, it drops every later [`Apply`] until it has replaced the store |
 //! | any other error, or one from the node itself | drops the node, and does as [`crate::Remedy::of`] says |
 
@@ -20,8 +20,8 @@ use tidemark_wire::message::Body;
 #[cfg(doc)]
 use crate::DiskError;
 use crate::{
-    AsideJob, AsideResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, LateTables, Log, LogIndex, LogWrite,
-    LostLog, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
+    BackgroundJob, BackgroundResult, Batch, CheckRequest, Damage, DigestJob, DigestResult, LateTables, Log, LogIndex,
+    LogWrite, LostLog, Outcome, Part, Request, SnapshotEvent, SnapshotId, Store, Term, Ticket, Tuning, View, WriteKind,
 };
 
 /// A message between two nodes. Drivers only carry it.
@@ -78,14 +78,14 @@ pub enum Input {
     Snapshot(SnapshotId, SnapshotEvent),
     /// The answer to [`Output::ReplaceStore`]: this is now the node's store, durably.
     StoreReplaced(Arc<dyn Store>),
-    AsideFinished(AsideResult),
+    BackgroundFinished(BackgroundResult),
     Digested(DigestResult),
     /// An operator wants the site's copies compared now. [`crate::Status::comparison`] shows how that goes.
     Check(CheckRequest),
     /// The bytes that are free on the disk. To be reported about twice a second.
     FreeSpace(u64),
     /// A write of this kind was refused for lack of room, and is being tried again.
-    NoRoom(WriteKind),
+    DiskFull(WriteKind),
     /// A checksum has failed, on any thread. Damage to a store must not be reported after its [`Input::StoreReplaced`].
     Damaged {
         damage: Damage,
@@ -134,8 +134,8 @@ pub enum Output {
     ReplaceStore(Replacement),
     /// Delete all of this kind that has been set aside. To be carried out in order with [`Output::ReplaceStore`].
     DeleteSetAside(Part),
-    /// Run this on another thread, and then report [`Input::AsideFinished`].
-    RunAside(AsideJob),
+    /// Run this on another thread, and then report [`Input::BackgroundFinished`].
+    RunInBackground(BackgroundJob),
     /// Run this on a thread that no transaction waits for, and then report [`Input::Digested`].
     Digest(DigestJob),
 }

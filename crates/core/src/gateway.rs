@@ -23,9 +23,9 @@ use tidemark_wire::message::{Forwarded, GatewayMessage};
 
 use self::answers::Answers;
 pub(crate) use self::reach::Reach;
-use crate::aside::{Job, ProbeJob, ProbeResult};
+use crate::background::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
-use crate::{AsideJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
+use crate::{BackgroundJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
 const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
@@ -216,7 +216,7 @@ impl Gateway {
         }
         let probe = self.probes.entry(open.ticket).or_insert_with(|| {
             let job = ProbeJob { ticket: open.ticket, program: open.request.program.clone(), view: view.clone() };
-            outputs.push(Output::RunAside(AsideJob { term, job: Job::Probe(job) }));
+            outputs.push(Output::RunInBackground(BackgroundJob { term, job: Job::Probe(job) }));
             None
         });
         match *probe {
@@ -267,7 +267,7 @@ impl Gateway {
             // A leader that is there ends every request itself, though a long one may compute past its deadline.
             let is_with_leader = reach.leader == Some(sent.term);
             let expects_outcome = is_with_leader && !reach.is_disk_full;
-            let grace = if expects_outcome { tuning.wait_max + 2 * tuning.aside_time_max } else { Duration::ZERO };
+            let grace = if expects_outcome { tuning.wait_max + 2 * tuning.background_time_max } else { Duration::ZERO };
             if now >= sent.open.deadline + grace {
                 outputs.push(Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown });
                 return false;
@@ -289,7 +289,7 @@ impl Gateway {
 
 impl Open {
     fn forward(&self, now: Moment, sequence: u64) -> Forwarded {
-        Forwarded { sequence, request: self.request.clone(), began: self.began, patience: self.deadline.since(now) }
+        Forwarded { sequence, request: self.request.clone(), began: self.began, time_left: self.deadline.since(now) }
     }
 }
 

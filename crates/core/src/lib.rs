@@ -4,7 +4,7 @@
 //! randomness come in as arguments. The node reads its disks through [`Store`] and [`Log`], but never writes them.
 //! Read-only transactions do not pass through the node at all: they run on a published [`View`].
 
-mod aside;
+mod background;
 mod codec;
 mod compare;
 mod context;
@@ -29,7 +29,7 @@ mod status;
 mod storage;
 mod tuning;
 
-pub use aside::{AsideJob, AsideResult};
+pub use background::{BackgroundJob, BackgroundResult};
 pub use compare::{CheckReport, CheckRequest, ComparisonStatus, DigestJob, DigestResult, Mismatch, MismatchKind};
 pub use disk::{Batch, Damage, Part, RecordWrite, Remedy, Store, Visit, WriteKind};
 pub use driver::{Apply, Input, Message, Output, Replacement, Setup};
@@ -48,7 +48,7 @@ pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,
     Term,
 };
-pub use tidemark_wire::client::{Finished, Freshness, Outcome, Party, Queueing, Refusal, Request, Ticket};
+pub use tidemark_wire::client::{Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Request, Ticket};
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
 pub use tuning::Tuning;

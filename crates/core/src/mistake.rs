@@ -56,7 +56,7 @@ pub enum Mistake {
     /// A node with a damaged store neither stands for election nor starts to rebuild until another leads.
     WaitForSuccessorWhenDamaged,
     /// The log is kept for a member that is catching up whatever room is left.
-    KeepLogRegardlessOfRoom,
+    KeepLogRegardlessOfSpace,
     /// Only a hung log makes a leader hand over, and not a hung store.
     OverlookHungStore,
     /// Damaged data is deleted as soon as its node votes.

@@ -70,17 +70,17 @@ impl Replica {
 
     pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
         assert_eq!(id.index.0, self.state.applied.index.0 + 1, "entries are applied in order, and none is skipped");
-        let tidies = events.iter().any(|event| matches!(event, Event::Tidy(_)));
+        let collects_garbage = events.iter().any(|event| matches!(event, Event::CollectGarbage(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let record = self.state.apply(self.view.context.placement(), id, events, batch);
-        if tidies {
+        if collects_garbage {
             self.saving = id.index;
         }
         record
     }
 
     /// Saves the state in `batch`, if it has reached `entry` and was last saved before it. Usually that waits for the
-    /// next tidying, but a site that cannot commit is never tidied.
+    /// next garbage collection, but a site that cannot commit never has one.
     pub fn save_if_past(&mut self, entry: LogIndex, batch: &mut Batch) {
         let applied = self.state.applied.index;
         if self.saving < entry && entry <= applied {

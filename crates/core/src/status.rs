@@ -50,13 +50,13 @@ pub struct Status {
     pub left_behind: Vec<String>,
     pub transactions_waiting: usize,
     pub fences_asked: usize,
-    /// Refused since it took office, because it could not have run them in time.
+    /// Refused since it began to lead, because it could not have run them in time.
     pub transactions_shed: u64,
     pub tides: TideStatus,
     pub lanes: LaneStatus,
 }
 
-/// How the site uses its lanes. The counts are of commits since the leader took office.
+/// How the site uses its lanes. The counts are of commits since the leader began to lead.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaneStatus {
     pub has_late_lane: bool,
@@ -108,7 +108,7 @@ pub struct ClockOffset {
     pub ahead_ms: f64,
 }
 
-/// How hot rows are taking turns. The counts are since the leader took office.
+/// How hot rows are taking turns. The counts are since the leader began to lead.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TideStatus {
     pub period_ms: u64,

@@ -39,7 +39,7 @@ pub struct Tuning {
     /// ...how long it may then keep its place...
     pub place_max: Duration,
     /// ...and for how much of that time other sites' writes to those rows wait too.
-    pub shelter_max: Duration,
+    pub lease_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -48,10 +48,10 @@ pub struct Tuning {
     pub window: Duration,
     /// The work, in units of [`tidemark_base::Access::spend`], that a transaction may do on the node's own thread.
     pub serial_units_max: u64,
-    /// Whether to warm the cache for every transaction, even though the store is not waiting for its disk.
-    pub always_warms: bool,
+    /// Whether to prefetch the rows of every transaction, even though the store is not waiting for its disk.
+    pub always_prefetches: bool,
     /// How long a long transaction without a timeout of its own may compute.
-    pub aside_time_max: Duration,
+    pub background_time_max: Duration,
     /// How long a long transaction that keeps meeting conflicts may have the site to itself.
     pub exclusive_time_max: Duration,
     /// Index entries count too.
@@ -133,13 +133,13 @@ impl Default for Tuning {
             interest_max: Duration::from_secs(30),
             queue_max: Duration::from_secs(5),
             place_max: Duration::from_secs(1),
-            shelter_max: Duration::from_millis(20),
+            lease_max: Duration::from_millis(20),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),
             serial_units_max: 30_000,
-            always_warms: false,
-            aside_time_max: Duration::from_secs(30),
+            always_prefetches: false,
+            background_time_max: Duration::from_secs(30),
             exclusive_time_max: Duration::from_secs(1),
             transaction_rows_max: 2_000_000,
             transaction_bytes_max: 64 << 20,

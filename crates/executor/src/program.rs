@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
-use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Trial, TrialStep};
+use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Validation, ValidationStep};
 use tidemark_value::{SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
@@ -79,7 +79,7 @@ pub enum Input {
     Copy(#[n(0)] Box<CopyData>),
     /// A step in the validation of a new unique index, instead of a statement. Only the node itself makes such a call.
     #[n(2)]
-    Validation(#[n(0)] Box<(Trial, TrialStep)>),
+    Validation(#[n(0)] Box<(Validation, ValidationStep)>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -131,7 +131,7 @@ pub enum End {
         #[n(0)]
         call: usize,
         #[n(1)]
-        indexes: Vec<Trial>,
+        indexes: Vec<Validation>,
     },
 }
 
@@ -154,7 +154,7 @@ pub struct Answer {
     #[cbor(skip)]
     pub won: Option<RowVersion>,
     #[cbor(skip)]
-    pub unvalidated: Vec<Trial>,
+    pub unvalidated: Vec<Validation>,
 }
 
 impl Program {

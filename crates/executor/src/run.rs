@@ -74,7 +74,7 @@ impl Run<'_> {
         }
         rights::check(&call.statement, self.rights)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-        let tidemark_sql::Answer { description, rows, tag, notices, won, untried } =
+        let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
             self.execute(call, context, access)?;
         let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
         if locks_rows && call.read_only {
@@ -86,7 +86,7 @@ impl Run<'_> {
         if !call.fits(columns.as_deref()) {
             return Err(errors::result_type_changed().into());
         }
-        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, unvalidated: untried })
+        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, unvalidated })
     }
 
     fn execute(
@@ -110,8 +110,8 @@ impl Run<'_> {
             Input::Validation(validation) => {
                 let (index, step) = &**validation;
                 index.take(*step, access)?;
-                let (description, rows, notices, untried) = Default::default();
-                Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, untried })
+                let (description, rows, notices, unvalidated) = Default::default();
+                Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated })
             }
         }
     }

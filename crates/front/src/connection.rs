@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tidemark_base::{Moment, Workload};
 use tidemark_core::{Budget, Outcome, Refusal, Request, View};
 use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
-use tidemark_sql::Trial;
+use tidemark_sql::Validation;
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::time::sleep;
 
@@ -184,7 +184,7 @@ impl Host for Connection {
         self.front.backend.submit(request);
     }
 
-    fn start_lease(&mut self, index: &Trial) -> Lease {
+    fn start_lease(&mut self, index: &Validation) -> Lease {
         Lease::start(index.clone(), self.front.backend.clone())
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_base::{Moment, Position};
 use tidemark_core::{Outcome, Refusal};
-use tidemark_sql::{Trial, TrialStep};
+use tidemark_sql::{Validation, ValidationStep};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -33,18 +33,18 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn start(index: Trial, backend: Arc<dyn Backend>) -> Self {
+    pub fn start(index: Validation, backend: Arc<dyn Backend>) -> Self {
         let ((held, mut dropped), refusals) = (oneshot::channel(), Arc::<Mutex<Vec<_>>>::default());
         let noted = refusals.clone();
         let keeper = tokio::spawn(async move {
             while timeout(RENEW_INTERVAL, &mut dropped).await.is_err() {
-                match backend.run(&validation_step(&index, TrialStep::Renew)).await {
+                match backend.run(&validation_step(&index, ValidationStep::Renew)).await {
                     Outcome::Refused(refusal) if noted.lock().len() < REFUSALS_MAX => noted.lock().push(refusal),
                     Outcome::Finished(_) => noted.lock().clear(),
                     Outcome::Refused(_) | Outcome::Unknown => {}
                 }
             }
-            backend.run(&validation_step(&index, TrialStep::End)).await;
+            backend.run(&validation_step(&index, ValidationStep::End)).await;
         });
         Self { refusals, held, keeper }
     }
@@ -68,11 +68,11 @@ pub async fn end_abandoned_validations(backend: Arc<dyn Backend>) {
         // At random, so that seldom do two nodes end the same one.
         sleep(RENEW_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         let (before, now) = (std::mem::take(&mut since), backend.now());
-        for (index, written) in backend.list(Trial::all) {
+        for (index, written) in backend.list(Validation::all) {
             let seen = before.iter().find(|(position, _)| *position == written).map_or(now, |&(_, seen)| seen);
             since.push((written, seen));
             if now.since(seen) >= LEASE {
-                backend.run(&validation_step(&index, TrialStep::End)).await;
+                backend.run(&validation_step(&index, ValidationStep::End)).await;
             }
         }
     }

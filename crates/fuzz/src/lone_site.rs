@@ -30,7 +30,7 @@ impl LoneSite {
         let setup = Setup {
             plan: Arc::new(plan),
             node: NodeId { site: SiteId(0), member: 0 },
-            tuning: Tuning { aside_time_max: STEP, ..Tuning::default() },
+            tuning: Tuning { background_time_max: STEP, ..Tuning::default() },
             seed: 0,
             lost_members: Vec::new(),
             accepted_loss: None,
@@ -74,7 +74,7 @@ impl LoneSite {
                     self.handle(Input::Applied(apply.batch.applied));
                 }
                 Output::Answer { outcome, .. } => answer = Some(outcome),
-                Output::RunAside(job) => self.handle(Input::AsideFinished(job.run(&|| self.now))),
+                Output::RunInBackground(job) => self.handle(Input::BackgroundFinished(job.run(&|| self.now))),
                 // It has no peers, and its disks neither fail nor need flushing.
                 _ => {}
             }

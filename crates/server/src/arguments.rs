@@ -63,7 +63,7 @@ pub struct NodeArguments {
 
     /// The threads that run long transactions
     #[arg(long, value_name = "N", default_value = "2")]
-    pub aside_threads: NonZeroUsize,
+    pub background_threads: NonZeroUsize,
 
     /// For tests: delay messages as the cluster file's round trips say, start with the faults in FILE (if it exists),
     /// and accept others from `tidemark fault`

@@ -11,7 +11,7 @@ use tidemark_core::{Input, Node, Outcome, Output, Replacement, SnapshotEvent, Sn
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
 
-use crate::aside::AsidePool;
+use crate::background::BackgroundPool;
 use crate::disk::{Disk, Writers};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::{Arrival, Network, Switchboard};
@@ -21,19 +21,19 @@ use crate::{DiskStatus, clock};
 const SLEEP_MAX: Duration = Duration::from_secs(1);
 
 /// Where the node's outputs go.
-pub struct Surroundings {
+pub struct Services {
     pub mailbox: Arc<Mailbox>,
     pub network: Network,
     pub switchboard: Arc<Switchboard>,
     pub disk: Arc<Disk>,
     pub disk_status: watch::Sender<DiskStatus>,
     pub writers: Writers,
-    pub aside: AsidePool,
+    pub background: BackgroundPool,
 }
 
 pub struct Driver {
     node: Node,
-    around: Surroundings,
+    services: Services,
     replies: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
     fetch: Option<Fetch>,
     /// Whether the node has had an input since it was last polled.
@@ -49,15 +49,15 @@ struct Fetch {
 }
 
 impl Driver {
-    pub fn new(node: Node, around: Surroundings) -> Self {
-        Self { node, around, replies: FxHashMap::default(), fetch: None, has_news: true }
+    pub fn new(node: Node, services: Services) -> Self {
+        Self { node, services, replies: FxHashMap::default(), fetch: None, has_news: true }
     }
 
     pub fn run(mut self) -> ! {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             self.pass_wall_clock();
-            self.around.mailbox.take(&mut events);
+            self.services.mailbox.take(&mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
             for arrival in arrivals.drain(..) {
                 self.handle(match arrival {
@@ -70,24 +70,24 @@ impl Driver {
             let now = clock::now();
             if std::mem::take(&mut self.has_news) || now >= self.node.wake_at() {
                 let polled = self.node.poll(now, &mut outputs);
-                self.around.disk.expect(polled);
+                self.services.disk.expect(polled);
                 outputs.drain(..).for_each(|output| self.carry_out(output));
             }
-            let dial = |peer| self.around.switchboard.dial(peer);
-            self.around.network.flush(clock::now(), dial);
-            self.around.network.keep_in_touch(now, dial);
+            let dial = |peer| self.services.switchboard.dial(peer);
+            self.services.network.flush(clock::now(), dial);
+            self.services.network.keep_in_touch(now, dial);
 
             let now = clock::now();
-            let wake_at = self.node.wake_at().min(self.around.network.wake_at()).min(now + SLEEP_MAX);
-            let timeout = self.around.mailbox.fall_asleep(now, wake_at);
-            self.around.network.wait(timeout, &mut arrivals);
+            let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
+            let timeout = self.services.mailbox.fall_asleep(now, wake_at);
+            self.services.network.wait(timeout, &mut arrivals);
         }
     }
 
     fn pass_wall_clock(&mut self) {
         let wall = clock::wall();
         let handled = self.node.handle(clock::now(), Input::WallClock(wall));
-        self.around.disk.expect(handled);
+        self.services.disk.expect(handled);
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -99,24 +99,24 @@ impl Driver {
             }
             Event::FreeSpace(free_bytes) => {
                 self.handle(Input::FreeSpace(free_bytes));
-                self.around.disk_status.send_replace(DiskStatus { free_bytes, full: self.node.is_disk_full() });
+                self.services.disk_status.send_replace(DiskStatus { free_bytes, full: self.node.is_disk_full() });
             }
             Event::SnapshotStaged(id, point, staged) => match &mut self.fetch {
                 Some(fetch) if fetch.id == id => {
                     fetch.staged = Some(staged);
                     self.handle(Input::Snapshot(id, SnapshotEvent::Staged(point)));
                 }
-                _ => self.around.switchboard.drop_later(staged),
+                _ => self.services.switchboard.drop_later(staged),
             },
-            Event::Connected { peer, wire } => self.around.network.connected(peer, wire),
-            Event::Accepted { peer, wire } => self.around.network.accepted(clock::now(), peer, wire),
-            Event::DialFailed(peer) => self.around.network.dial_failed(clock::now(), peer),
+            Event::Connected { peer, wire } => self.services.network.connected(peer, wire),
+            Event::Accepted { peer, wire } => self.services.network.accepted(clock::now(), peer, wire),
+            Event::DialFailed(peer) => self.services.network.dial_failed(clock::now(), peer),
             Event::SetFaults { faults, in_force } => {
-                self.around.network.set_faults(faults);
+                self.services.network.set_faults(faults);
                 let _ = in_force.send(());
             }
             Event::Status(reply) => {
-                let _ = reply.send((self.node.status(clock::now()), self.around.network.status()));
+                let _ = reply.send((self.node.status(clock::now()), self.services.network.status()));
             }
         }
     }
@@ -124,36 +124,36 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         self.has_news = true;
         let handled = self.node.handle(clock::now(), input);
-        self.around.disk.expect(handled);
+        self.services.disk.expect(handled);
     }
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Send { to, message } => self.around.network.send(clock::now(), to, &message),
-            Output::WriteLog(write) => self.around.writers.write_log(write),
+            Output::Send { to, message } => self.services.network.send(clock::now(), to, &message),
+            Output::WriteLog(write) => self.services.writers.write_log(write),
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
                 let answers = answers.collect();
-                self.around.writers.apply(apply.batch, apply.view, answers);
+                self.services.writers.apply(apply.batch, apply.view, answers);
             }
             // The client may have gone.
             Output::Answer { ticket, outcome } => drop(self.reply_to(ticket).send(outcome)),
-            Output::ReleaseOutcomes => self.around.writers.release_outcomes(),
-            Output::WithdrawView => self.around.writers.withdraw_view(),
-            Output::Flush(number) => self.around.writers.flush(number),
+            Output::ReleaseOutcomes => self.services.writers.release_outcomes(),
+            Output::WithdrawView => self.services.writers.withdraw_view(),
+            Output::Flush(number) => self.services.writers.flush(number),
             Output::FetchSnapshot { id, from } => {
                 self.fetch =
-                    Some(Fetch { id, _wanted: self.around.switchboard.fetch_snapshot(id, from), staged: None });
+                    Some(Fetch { id, _wanted: self.services.switchboard.fetch_snapshot(id, from), staged: None });
             }
-            Output::DiscardSnapshot(id) => self.around.switchboard.drop_later(self.fetch.take_if(|it| it.id == id)),
+            Output::DiscardSnapshot(id) => self.services.switchboard.drop_later(self.fetch.take_if(|it| it.id == id)),
             Output::ReplaceStore(Replacement::Snapshot(id)) => {
                 let staged = self.fetch.take_if(|fetch| fetch.id == id).and_then(|fetch| fetch.staged);
-                self.around.writers.install(staged.expect("only a staged snapshot is installed"));
+                self.services.writers.install(staged.expect("only a staged snapshot is installed"));
             }
-            Output::ReplaceStore(Replacement::Empty) => self.around.writers.replace_damaged_store(),
-            Output::DeleteSetAside(part) => self.around.writers.delete_set_aside(part),
-            Output::Digest(job) => self.around.aside.digest(job),
-            Output::RunAside(job) => self.around.aside.run(job),
+            Output::ReplaceStore(Replacement::Empty) => self.services.writers.replace_damaged_store(),
+            Output::DeleteSetAside(part) => self.services.writers.delete_set_aside(part),
+            Output::Digest(job) => self.services.background.digest(job),
+            Output::RunInBackground(job) => self.services.background.run(job),
         }
     }
 

@@ -5,7 +5,7 @@
 //! | `core` | Owns the [`tidemark_core::Node`] and the sockets to its peers. Waits for nothing but input. |
 //! | `log` | Writes and syncs the Raft log, one sync for all that has piled up. |
 //! | `apply` | Writes committed batches, publishes views, and then gives clients their outcomes. |
-//! | `flush`, `snapshot`, `aside` | Work that may take seconds. |
+//! | `flush`, `snapshot`, `background` | Work that may take seconds. |
 //! | `client` | The front door, on a runtime of its own. |
 //! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
 //!
@@ -14,8 +14,8 @@
 
 mod admin;
 mod arguments;
-mod aside;
 mod backend;
+mod background;
 mod clock;
 mod config;
 mod disk;

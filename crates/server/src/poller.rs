@@ -44,7 +44,7 @@ impl Poller {
     }
 
     /// Whether room to write in `socket` also ends a wait.
-    pub fn watch_for_room(&self, socket: impl AsFd, token: Token, watch: bool) -> io::Result<()> {
+    pub fn watch_for_writable(&self, socket: impl AsFd, token: Token, watch: bool) -> io::Result<()> {
         let flags = if watch { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
         Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(token.0), flags)?)
     }

@@ -11,11 +11,11 @@ use tokio::sync::watch;
 use tracing::{error, info};
 
 use crate::admin::{Admin, Monitor};
-use crate::aside::AsidePool;
 use crate::backend::NodeBackend;
+use crate::background::BackgroundPool;
 use crate::config::Config;
 use crate::disk::{Disk, Writers};
-use crate::driver::{Driver, Surroundings};
+use crate::driver::{Driver, Services};
 use crate::hot_rows::HotRows;
 use crate::lifetime::Lifetime;
 use crate::listeners::Listeners;
@@ -94,16 +94,16 @@ impl Parts {
         disk.clone().watch_space()?;
 
         let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
-        let around = Surroundings {
+        let services = Services {
             mailbox: mailbox.clone(),
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
             disk_status,
             writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone())?,
-            aside: AsidePool::start(arguments.aside_threads.get(), &mailbox)?,
+            background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
-        process::spawn_urgent("core", move || Driver::new(node, around).run())?;
+        process::spawn_urgent("core", move || Driver::new(node, services).run())?;
 
         let front_config = front_config(&config);
         let admin = Admin {

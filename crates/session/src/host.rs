@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::{MemoryPool, Moment, PerWorkload, Plan, SiteId, Workload};
 use tidemark_core::{Budget, Outcome, Refusal, Request, View};
 use tidemark_executor::SqlExecutor;
-use tidemark_sql::Trial;
+use tidemark_sql::Validation;
 use tidemark_value::{SqlState, Timestamp};
 
 use crate::Limits;
@@ -74,7 +74,7 @@ pub trait Host {
     /// Sends a request whose outcome is of no interest.
     fn submit_and_forget(&mut self, request: Request);
 
-    fn start_lease(&mut self, index: &Trial) -> Self::Lease;
+    fn start_lease(&mut self, index: &Validation) -> Self::Lease;
 
     /// Why the lease cannot be renewed, if it cannot.
     fn lease_refusal(&self, lease: &Self::Lease) -> Option<Refusal>;

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Budget, Freshness, Outcome, Party, Queueing, ReadRequest, Refusal, Request, View};
+use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, View};
 use tidemark_executor::{Identity, Program, rights_of};
-use tidemark_sql::{Description, Error, Rights, Trial};
+use tidemark_sql::{Description, Error, Rights, Validation};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
@@ -33,7 +33,7 @@ pub struct Runner<H: Host> {
     /// None is the founder.
     pub identity: Option<Arc<Identity>>,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
-    queue_id: Option<Party>,
+    queue_id: Option<LockerId>,
     /// Of the unique indexes that the open transaction makes.
     validations: Validations<H::Lease>,
 }
@@ -281,7 +281,7 @@ impl<H: Host> Runner<H> {
 
     /// Waits at the leader to be first in the queues for `rows`. Gives the position at which it was, if it came to be.
     async fn queue_for(&mut self, rows: Vec<Bytes>, limit: &mut TimeLimit) -> Result<Option<Position>> {
-        let id = *self.queue_id.get_or_insert_with(|| Party(self.host.random()));
+        let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
         let Submission { outcome, was_cancelled } = self.submit(queue_request(Queueing::Join(id, rows)), *limit).await;
         limit.restart_defaults(self.host.now());
         match outcome {
@@ -292,7 +292,7 @@ impl<H: Host> Runner<H> {
         }
     }
 
-    async fn validate(&mut self, indexes: &[Trial], limit: &mut TimeLimit) -> Result<Position> {
+    async fn validate(&mut self, indexes: &[Validation], limit: &mut TimeLimit) -> Result<Position> {
         let mut validations = std::mem::take(&mut self.validations);
         let validated = validations.await_verdicts(indexes, self, *limit).await;
         self.validations = validations;

@@ -1,14 +1,14 @@
 //! Has every site validate its own rows against a new unique index, before the statement that makes the index commits.
 //!
 //! The session adds a provisional index in a transaction of its own, and keeps it alive with a lease. Each site builds
-//! its part and writes a verdict into the catalog, where the session polls for it. [`tidemark_sql::Trial`] has the rest.
+//! its part and writes a verdict into the catalog, where the session polls for it. [`tidemark_sql::Validation`] has the rest.
 
 use std::time::Duration;
 
 use tidemark_base::{Access, Position, Workload, encoding};
 use tidemark_core::{Freshness, Outcome, ReadRequest, Refusal};
 use tidemark_executor::{Call, End, Input, Program, Report, Statement};
-use tidemark_sql::{Error, Finding, Trial, TrialStep};
+use tidemark_sql::{Error, Finding, Validation, ValidationStep};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::job::{Attempt, Job, Progress, TimeLimit, done};
@@ -20,19 +20,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STARTS_MAX: usize = 3;
 
 /// The validations that one transaction has started.
-pub struct Validations<Lease>(Vec<Validation<Lease>>);
+pub struct Validations<Lease>(Vec<OpenValidation<Lease>>);
 
-struct Validation<Lease> {
-    index: Trial,
+struct OpenValidation<Lease> {
+    index: Validation,
     starts: usize,
     lease: Lease,
 }
 
 /// Reads the verdicts on an index, at or after the position `previous` of its request.
-struct ReadVerdicts(Trial, ReadRequest);
+struct ReadVerdicts(Validation, ReadRequest);
 
 /// The transaction that takes one step in the validation of `index`.
-pub fn validation_step(index: &Trial, step: TrialStep) -> Program {
+pub fn validation_step(index: &Validation, step: ValidationStep) -> Program {
     Program::of(Call::new(Statement::plain(""), Input::Validation(Box::new((index.clone(), step)))))
 }
 
@@ -50,7 +50,7 @@ impl<Lease> Validations<Lease> {
     /// Returns a position at which the verdicts can be read. A duplicate at any site is an error.
     pub async fn await_verdicts<H: Host<Lease = Lease>>(
         &mut self,
-        indexes: &[Trial],
+        indexes: &[Validation],
         runner: &mut Runner<H>,
         limit: TimeLimit,
     ) -> Result<Position> {
@@ -90,19 +90,21 @@ impl<Lease> Validations<Lease> {
 
     async fn start<H: Host<Lease = Lease>>(
         &mut self,
-        index: &Trial,
+        index: &Validation,
         runner: &mut Runner<H>,
         limit: TimeLimit,
     ) -> Result<Position> {
         match self.0.iter_mut().find(|started| started.index.is(index)) {
-            None => self.0.push(Validation { index: index.clone(), starts: 1, lease: runner.host.start_lease(index) }),
+            None => {
+                self.0.push(OpenValidation { index: index.clone(), starts: 1, lease: runner.host.start_lease(index) })
+            }
             Some(started) if started.starts < STARTS_MAX => started.starts += 1,
             Some(_) => {
                 let message = "the unique index was dropped again and again while it was being built";
                 return Err(SqlError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
         }
-        let submission = runner.submit(request_for(&validation_step(index, TrialStep::Begin)), limit).await;
+        let submission = runner.submit(request_for(&validation_step(index, ValidationStep::Begin)), limit).await;
         match submission.outcome {
             _ if submission.was_cancelled => Err(errors::cancelled()),
             Outcome::Finished(finished) => match encoding::decode(&finished.answer) {

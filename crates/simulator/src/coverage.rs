@@ -17,7 +17,7 @@ macro_rules! paths {
 }
 
 paths! {
-    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanAside, LostAtOnce, PlaceGiven,
+    Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanInBackground, LostAtOnce, PlaceGiven,
     UnknownButCommitted, UnknownAndLost,
     RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,
@@ -36,7 +36,7 @@ paths! {
     Pinned, LeftBehind, Bypassed, Reseeded, UpdateStaged, UpdateUninstalled,
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     LateLane, LateSummary, EarlyCommit, FencedLateCommit, TurnTaken, SummaryRead,
-    Shed, Warmed, WallClockJumped,
+    Shed, Prefetched, WallClockJumped,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -14,7 +14,7 @@
 //! | --- | --- |
 //! | what a seed is | `mix`, `topology`, `dice` |
 //! | the world that a node meets | `simulation` (the event loop), `machine` with its `writers` and `transfers`, `disk` and its `rot`, `network`, `clock` |
-//! | clients | `workload` draws `program`s; `clients`, `readers` and `parties` send them |
+//! | clients | `workload` draws `program`s; `clients`, `readers` and `lockers` send them |
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
@@ -31,12 +31,12 @@ mod divergence;
 mod fault;
 mod finale;
 mod history;
+mod lockers;
 mod machine;
 mod mix;
 mod nemesis;
 mod network;
 mod operator;
-mod parties;
 mod program;
 mod readers;
 mod recovery;

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Tick};
-use tidemark_core::{AsideJob, DigestJob, DiskError, Input, LogIndex, Node, Output, Part, Remedy, Retention, View};
+use tidemark_core::{
+    BackgroundJob, DigestJob, DiskError, Input, LogIndex, Node, Output, Part, Remedy, Retention, View,
+};
 
 use crate::check::{Violation, ensure};
 use crate::clock::Clock;
@@ -81,7 +83,7 @@ pub enum Task {
     ReportDamage {
         generation: u64,
     },
-    RunAside(AsideJob),
+    RunInBackground(BackgroundJob),
     Digest(DigestJob),
     Read(Box<Reader>),
     Session(Address, SessionTask),
@@ -142,7 +144,7 @@ impl Simulation {
                 self.input(node, crate::rot::damaged_store())
             }
             Task::ReportDamage { .. } => Ok(()),
-            Task::RunAside(job) => {
+            Task::RunInBackground(job) => {
                 // Each look at the clock takes a while, so some runs meet their deadlines.
                 let began = self.process(node).clock.read(self.now);
                 let (step, took) =
@@ -152,7 +154,7 @@ impl Simulation {
                     took.set(took.get() + STALLED.take());
                     began + took.replace(took.get() + step)
                 });
-                self.assign(node, took.get(), Task::Input(Input::AsideFinished(result)));
+                self.assign(node, took.get(), Task::Input(Input::BackgroundFinished(result)));
                 Ok(())
             }
             Task::Digest(job) => {
@@ -264,10 +266,10 @@ impl Simulation {
                 let delay = self.digest_time();
                 self.assign(node, delay, Task::Digest(job));
             }
-            Output::RunAside(job) => {
-                self.coverage.reach(if job.is_brief() { Path::Warmed } else { Path::RanAside });
+            Output::RunInBackground(job) => {
+                self.coverage.reach(if job.is_brief() { Path::Prefetched } else { Path::RanInBackground });
                 let delay = self.dice.millis(0..=30);
-                self.assign(node, delay, Task::RunAside(job));
+                self.assign(node, delay, Task::RunInBackground(job));
             }
         }
         Ok(())

@@ -218,11 +218,11 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         // A copy that trails by more than the window counts as stalled, however well it is.
         window: dice.pick(&[usual.window, millis(1500), millis(600)]).max(topology::healthy_lag_max(plan)),
         serial_units_max: dice.pick(&[usual.serial_units_max, usual.serial_units_max, 2000, 200]),
-        always_warms: dice.chance(0.15),
+        always_prefetches: dice.chance(0.15),
         exclusive_time_max: dice.pick(&[usual.exclusive_time_max, millis(100)]),
         queue_max: dice.pick(&[millis(3000), millis(500)]),
         place_max: dice.pick(&[usual.place_max, millis(100)]),
-        shelter_max: dice.pick(&[usual.shelter_max, millis(60)]),
+        lease_max: dice.pick(&[usual.lease_max, millis(60)]),
         transaction_rows_max: dice.pick(&[usual.transaction_rows_max, 6]),
         requests_max: dice.pick(&[usual.requests_max, usual.requests_max, 8]),
         waiting_work_max: dice.pick(&[usual.waiting_work_max, Duration::from_micros(20)]),

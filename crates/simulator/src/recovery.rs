@@ -96,14 +96,14 @@ impl Simulation {
             self.eventually(|simulation| Ok(simulation.read_everything(node)))?;
         }
         self.settle()?;
-        self.check_rooms_clear()?;
+        self.check_memory_clears()?;
         self.check_pieces_are_deleted()?;
         self.check_receipts_are_kept()?;
         self.exercise_comparison()
     }
 
     /// Memory that a run never gave back would only make readers wait, which nothing else would notice.
-    fn check_rooms_clear(&mut self) -> Result<(), Violation> {
+    fn check_memory_clears(&mut self) -> Result<(), Violation> {
         self.eventually(|simulation| {
             let nodes = simulation.nodes();
             let is_crowded = |&node: &NodeId| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHasher;
 use tidemark_base::{Fragment, NodeId, Placement, Rank, SiteId, TableId, Tick};
-use tidemark_core::{HardState, Input, LogState, Message, Party, Role, Status};
+use tidemark_core::{HardState, Input, LockerId, LogState, Message, Role, Status};
 
 use crate::check::{self, Members, Violation};
 use crate::coverage::{Coverage, Path};
@@ -72,7 +72,7 @@ pub(crate) enum Event {
     },
     DrawWork,
     DrawLanes,
-    UsePlace(NodeId, Party, Vec<Bytes>),
+    UsePlace(NodeId, LockerId, Vec<Bytes>),
     /// A SQL client begins its next attempt.
     SqlAttempt(usize),
     /// It sends the next messages of its attempt.
@@ -279,7 +279,7 @@ impl Simulation {
             Event::Task { .. } => Ok(()),
             Event::DrawWork | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
             Event::DrawWork => self.draw_work(),
-            Event::UsePlace(node, party, keys) => self.go_on_from_place(node, party, keys),
+            Event::UsePlace(node, locker, keys) => self.go_on_from_place(node, locker, keys),
             Event::SqlAttempt(_) if self.is_healed => Ok(()),
             Event::SqlAttempt(client) => self.advance_client(client),
             Event::SqlExchange(address) => self.continue_attempt(address),

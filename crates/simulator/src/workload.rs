@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Fragment, LayoutId, Mode, NodeId, Placement, Position, Rank, SiteId, Summary, TableId};
-use tidemark_core::{Freshness, Input, LateTables, Party, Ticket};
+use tidemark_core::{Freshness, Input, LateTables, LockerId, Ticket};
 
 use crate::check::Violation;
 use crate::clients::Terms;
@@ -157,8 +157,8 @@ impl Simulation {
             return self.begin_snapshot(node, statements, freshness, can_write);
         }
         if can_write && self.dice.chance(self.mix.habits.queueing) {
-            let party = Party(self.workload.next_id());
-            return self.join(node, party, Vec::new());
+            let locker = LockerId(self.workload.next_id());
+            return self.join(node, locker, Vec::new());
         }
         let ops = self.draw_ops(node.site, can_write);
         if !can_write {

@@ -152,7 +152,7 @@ impl Simulation {
             let is_fatal = !is_hung && kind != WriteKind::Log && self.dice.chance(0.02);
             self.process(node).writers.needs_reopening |= is_fatal;
             self.assign(node, RETRY, Task::Write(write));
-            return if is_hung { Ok(()) } else { self.input(node, Input::NoRoom(kind)) };
+            return if is_hung { Ok(()) } else { self.input(node, Input::DiskFull(kind)) };
         }
         if kind != WriteKind::Log && self.process(node).writers.needs_reopening {
             return self.disk_failed(node, &DiskError::NeedsReopen("its quota was exceeded".into()));

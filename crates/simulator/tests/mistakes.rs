@@ -189,7 +189,7 @@ mod disks {
 
     #[test]
     fn filling_disks_with_log_for_a_hung_member_is_caught() {
-        check_where(|mix| mix.disk_bytes.is_some(), Mistake::KeepLogRegardlessOfRoom, &[Availability]);
+        check_where(|mix| mix.disk_bytes.is_some(), Mistake::KeepLogRegardlessOfSpace, &[Availability]);
     }
 
     #[test]

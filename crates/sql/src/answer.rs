@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::adapter;
 use tidemark_value::{Modifier, SqlError, Type, Value};
 
-use crate::Trial;
+use crate::Validation;
 
 /// What is known of a statement without running it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,7 +44,7 @@ pub struct Answer {
     /// Set if it was a compare-and-set that matched, and can give this answer only while that key has that version.
     pub won: Option<RowVersion>,
     /// If there are any, **the transaction must not commit**. Run it again once they have passed.
-    pub untried: Vec<Trial>,
+    pub unvalidated: Vec<Validation>,
 }
 
 /// A row's key, and a value of its `_version`.

@@ -16,7 +16,7 @@ use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::{Result, fail, sqlstate};
-use crate::trial::give_verdict;
+use crate::validation::give_verdict;
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
 pub const PAGE_ROWS: usize = 256;
@@ -52,7 +52,7 @@ pub enum Stage {
 }
 
 /// The name of each index and owner that this site should go on building. A group's part falls to its first member,
-/// without which no member can write anyway. Trials come first, as a statement is waiting for them.
+/// without which no member can write anyway. Validations come first, as a statement is waiting for them.
 pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>> {
     let (placement, site) = (access.placement(), access.site());
     let owners: Vec<_> = placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
@@ -60,7 +60,7 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>>
     for table in Catalog::new(access).tables()? {
         for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
             if progress(index, owner, access)?.stage == Stage::Building {
-                let at = if index.is_trial() { 0 } else { unbuilt.len() };
+                let at = if index.is_validating() { 0 } else { unbuilt.len() };
                 unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }
         }
@@ -118,7 +118,7 @@ pub fn build(
             break;
         }
     }
-    if index.is_trial() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
+    if index.is_validating() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
         give_verdict(index, owner, progress, access)?;
     }
     access.put(index.progress_key(owner), encoding::encode(progress).into())?;

@@ -9,7 +9,7 @@
 //! - `compile` resolves that against the `catalog`, and chooses which keys to read.
 //! - `plan` is the result, which the [`Engine`] caches.
 //! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table,
-//!   and `trial` proves beforehand that a unique one will hold.
+//!   and `validation` proves beforehand that a unique one will hold.
 //!
 //! Beside these, `role` keeps who may log in, and `introspect` answers psql's questions about the catalog.
 
@@ -28,7 +28,7 @@ mod role;
 mod run;
 mod stack;
 mod syntax;
-mod trial;
+mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::summarize;
@@ -41,4 +41,4 @@ pub use introspect::TableParts;
 pub use naming::{describe_key, table_name, table_names};
 pub use role::{Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};
-pub use trial::{Finding, Trial, TrialStep};
+pub use validation::{Finding, Validation, ValidationStep};

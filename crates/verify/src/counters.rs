@@ -78,7 +78,7 @@ pub struct Counter {
     pub writer: Id,
 }
 
-/// What one site's leader said of its lanes. The counts are since it took office.
+/// What one site's leader said of its lanes. The counts are since it began to lead.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LaneSample {
     pub time: Time,

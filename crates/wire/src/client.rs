@@ -29,21 +29,21 @@ pub struct Request {
     pub peers: Vec<SiteId>,
 }
 
-/// Names an open BEGIN...COMMIT in its site's queues for rows. Drawn at random; a clash would cost only a retry.
+/// Names a *locker*: an open BEGIN...COMMIT that has a place in its site's queues for rows. Drawn at random; a clash would cost only a retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Party(pub u64);
+pub struct LockerId(pub u64);
 
 /// What a request means to the queues behind `SELECT ... FOR UPDATE`. They save retries, and promise nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Queueing {
-    /// Run only once the party is first for these rows and could write them, and then keep its place for a while.
+    /// Run only once the locker is first for these rows and could write them, and then keep its place for a while.
     /// It gives up its place for any others.
     #[n(0)]
-    Join(#[n(0)] Party, #[cbor(n(1), with = "adapter")] Vec<Bytes>),
-    /// Give up the party's place when this request ends.
+    Join(#[n(0)] LockerId, #[cbor(n(1), with = "adapter")] Vec<Bytes>),
+    /// Give up the locker's place when this request ends.
     #[n(1)]
-    Leave(#[n(0)] Party),
+    Leave(#[n(0)] LockerId),
 }
 
 /// What a client demands of a transaction's view. The transaction waits for it, or else is refused.

@@ -10,14 +10,14 @@ use tidemark_consensus::Incarnation;
 use crate::client::Outcome;
 use crate::message::Origin;
 use crate::promises::Marks;
-use crate::stream::{Item, Lineage, ReseedChunk, StreamNumber, Update};
+use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Update};
 use crate::traffic::LaneChoice;
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub enum Event {
     /// The site's first event.
     #[n(0)]
-    Found(#[n(0)] Lineage),
+    Found(#[n(0)] StreamId),
     /// Proposed after this run of a member started. See the restart rule.
     #[n(1)]
     Admit {
@@ -70,7 +70,7 @@ pub enum Event {
         #[n(0)]
         writer: SiteId,
         #[n(1)]
-        lineage: Lineage,
+        stream_id: StreamId,
         #[n(2)]
         items: Vec<Item>,
         #[n(3)]
@@ -89,7 +89,7 @@ pub enum Event {
         is_marked: bool,
     },
     #[n(12)]
-    Tidy(#[n(0)] Tidy),
+    CollectGarbage(#[n(0)] GarbageCollection),
     /// This site's copy of a fragment differs from its writer's.
     #[n(13)]
     KeepCopy(#[n(0)] Fragment, #[n(1)] KeptCopy),
@@ -117,7 +117,7 @@ pub enum Event {
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
 #[derive(Clone, Debug, Encode, Decode)]
-pub struct Tidy {
+pub struct GarbageCollection {
     /// The time since the last one, by the leader's monotonic clock.
     #[n(0)]
     pub elapsed: Duration,

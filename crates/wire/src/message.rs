@@ -9,7 +9,7 @@ use tidemark_consensus::{Envelope, Incarnation, Term};
 
 use crate::client::Request;
 use crate::compare::CompareMessage;
-use crate::stream::{Lineage, Packet, ReseedChunk, ReseedProgress, StreamNumber};
+use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
 
@@ -57,7 +57,7 @@ pub struct Ping {
     #[n(0)]
     pub term: Term,
     #[n(1)]
-    pub lineage: Lineage,
+    pub stream_id: StreamId,
     #[n(2)]
     pub sent: Moment,
     #[n(3)]
@@ -96,15 +96,15 @@ pub struct TimetableNews {
     pub lead_capped_until: Tick,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
     #[n(3)]
-    pub brisk_until: Tick,
+    pub fine_steps_until: Tick,
 }
 
 /// What the sender of a ping durably remembers of its receiver.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Acquaintance {
-    /// The lineage that the receiver's stream came with.
+    /// The stream id that the receiver's stream came with.
     #[n(0)]
-    pub lineage: Option<Lineage>,
+    pub stream_id: Option<StreamId>,
     /// Whether the receiver has ever confirmed part of the sender's stream.
     #[n(1)]
     pub has_confirmed: bool,
@@ -129,7 +129,7 @@ pub struct Reply {
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Progress {
     #[n(0)]
-    pub lineage: Option<Lineage>,
+    pub stream_id: Option<StreamId>,
     /// Everything up to here is committed in the holder's log.
     #[n(1)]
     pub confirmed: StreamNumber,
@@ -196,5 +196,5 @@ pub struct Forwarded {
     pub began: Tick,
     /// How much longer it may wait.
     #[n(3)]
-    pub patience: Duration,
+    pub time_left: Duration,
 }

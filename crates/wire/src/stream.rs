@@ -25,9 +25,9 @@ pub struct StreamNumber(pub u64);
 /// its new stream as the old one. A site that was founded later has a greater one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Lineage(pub u64);
+pub struct StreamId(pub u64);
 
-impl Lineage {
+impl StreamId {
     /// The wall clock in milliseconds, and then 20 random bits.
     pub fn new(wall: Tick, random: u64) -> Self {
         Self((wall.0 / 1000) << 20 | random >> 44)
@@ -164,7 +164,7 @@ pub struct Packet {
     #[n(0)]
     pub writer: SiteId,
     #[n(1)]
-    pub lineage: Lineage,
+    pub stream_id: StreamId,
     /// The term of the leader that sent it, and when, on that leader's clock.
     #[n(2)]
     pub sent: (Term, Moment),
@@ -194,7 +194,7 @@ pub struct Destination {
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct ReseedChunk {
     #[n(0)]
-    pub lineage: Lineage,
+    pub stream_id: StreamId,
     #[n(1)]
     pub progress: ReseedProgress,
     /// No notices.
@@ -433,7 +433,7 @@ mod tests {
             let (position, feeds) =
                 (Position::MIN, vec![(Fragment::SCHEMA, Lane::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
-                lineage: Lineage(0),
+                stream_id: StreamId(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],
                 end: Some(ReseedEnd {
@@ -464,7 +464,7 @@ mod tests {
         let is_taken = |sender, holders: &[SiteId]| {
             let packet = Packet {
                 writer: a,
-                lineage: Lineage(0),
+                stream_id: StreamId(0),
                 sent: Default::default(),
                 destinations: holders.iter().map(|&site| Destination { site, after: None }).collect(),
                 records: Vec::new(),

@@ -40,16 +40,16 @@ impl EarlyLane {
         waiting: &mut Waiting,
     ) -> Option<Decision> {
         // What it writes may have moved while it waited.
-        if writes_late(&env.ahead.frontier, it) {
+        if writes_late(&env.pending.frontier, it) {
             return Some(self.move_to_late(env, it, waiting));
         }
-        let at = env.ahead.frontier.next_position(Lane::Early);
+        let at = env.pending.frontier.next_position(Lane::Early);
         // A long run gets the site to itself only now and then. Between tides that would be wasted, every time.
         let shared = || self.fences.shared_blocker(&it.claim, at).filter(|_| is_long);
         if let Some(blocker) = self.fences.own_blocker(&it.claim, at).or_else(shared) {
             return Some(Decision::Wait(blocker));
         }
-        let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.ahead.frontier.has_late_lane())?;
+        let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.pending.frontier.has_late_lane())?;
         let has_nothing_to_ask = it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit);
         has_nothing_to_ask.then(|| self.wait_for_copy(env, it, limit, waiting))
     }
@@ -68,7 +68,7 @@ impl EarlyLane {
             _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
         it.early_writes.clone_from(&needs.all_fragments);
-        let frontier = &env.ahead.frontier;
+        let frontier = &env.pending.frontier;
         let reads_late = || frontier.has_late_lane() && ran.reads.has_late_rows(&self.context, frontier);
         if writes_late(frontier, it) || ran.limit.is_some() && reads_late() {
             return Err(self.move_to_late(env, it, waiting));
@@ -80,13 +80,13 @@ impl EarlyLane {
         if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
             return Err(self.wait_for_copy(env, it, limit, waiting));
         }
-        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.ahead, waiting);
+        let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.pending, waiting);
         let covered = covered.map_err(Decision::Wait)?;
         ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit, waiting)))
     }
 
     fn move_to_late(&mut self, env: &mut Environment, it: &mut Transaction, waiting: &mut Waiting) -> Decision {
-        self.fences.release(&mut it.claim, env.ahead, waiting);
+        self.fences.release(&mut it.claim, env.pending, waiting);
         (it.lane, it.has_left_early, it.claim, it.last_run) =
             (Lane::Late, true, Default::default(), Default::default());
         Decision::Again
@@ -100,14 +100,18 @@ impl EarlyLane {
         waiting: &mut Waiting,
     ) -> Decision {
         if self.must_give_way(limit) {
-            self.fences.release(&mut it.claim, env.ahead, waiting);
+            self.fences.release(&mut it.claim, env.pending, waiting);
         }
-        self.fences.postpone_past(&it.claim, limit.through, env.ahead);
+        self.fences.postpone_past(&it.claim, limit.through, env.pending);
         if let Some(fence) = limit.fence {
             // However long it waits, the fence's writer must go on hearing that someone is waiting.
             env.contacts.note_read(env.now, limit.fragment);
-            let is_standing =
-                env.ahead.frontier.promises(limit.writer).fence(fence).is_some_and(|it| it.kind == FenceKind::Standing);
+            let is_standing = env
+                .pending
+                .frontier
+                .promises(limit.writer)
+                .fence(fence)
+                .is_some_and(|it| it.kind == FenceKind::Standing);
             self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
         }
         it.note_limit(limit);

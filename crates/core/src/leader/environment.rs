@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tidemark_base::{Moment, Tick};
 use tidemark_wire::promises::Sites;
 
-use super::ahead::Ahead;
 use super::clocks::Clocks;
 use super::contacts::Contacts;
+use super::pending::Pending;
 use super::refusals::Outlook;
 use super::sender::Sender;
 use super::transaction::Transaction;
@@ -22,7 +22,7 @@ pub(super) struct Environment<'a> {
     pub view: &'a Arc<View>,
     pub is_congested: bool,
     pub is_disk_full: bool,
-    pub ahead: &'a mut Ahead,
+    pub pending: &'a mut Pending,
     pub contacts: &'a mut Contacts,
     pub clocks: &'a mut Clocks,
     pub sender: &'a Sender,
@@ -43,7 +43,7 @@ pub(super) enum Decision {
 impl Environment<'_> {
     pub fn outlook(&self) -> Outlook<'_> {
         let Self { now, time, sender, .. } = *self;
-        let (site, tick) = (self.view.site(), self.ahead.frontier.present().tick);
+        let (site, tick) = (self.view.site(), self.pending.frontier.present().tick);
         Outlook { site, now, time, tick, clocks: self.clocks, contacts: self.contacts, sender }
     }
 

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use tidemark_base::{Keys, Moment, Stop};
 
-use super::ahead::Ahead;
 use super::last_run::Resumed;
 use super::long::{LongRuns, Next};
+use super::pending::Pending;
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
 use crate::context::Context;
@@ -31,9 +31,9 @@ impl Execution {
         Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0 }
     }
 
-    pub fn begin_poll(&mut self, ahead: &mut Ahead) {
+    pub fn begin_poll(&mut self, pending: &mut Pending) {
         (self.spent, self.runs) = (0, 0);
-        self.long.follow_writes(ahead);
+        self.long.follow_writes(pending);
     }
 
     /// Looking at a transaction costs a little, even if it is not run.
@@ -51,14 +51,14 @@ impl Execution {
         &mut self,
         now: Moment,
         view: &Arc<View>,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         (id, transaction): (TransactionId, &mut Transaction),
         limit: Option<Limit>,
     ) -> Result<Next, DiskError> {
         if self.long.contains(id) {
-            return Ok(self.long.next(now, view, ahead, id, transaction));
+            return Ok(self.long.next(now, view, pending, id, transaction));
         }
-        let ran = self.run_here(now, view, ahead, transaction, limit)?;
+        let ran = self.run_here(now, view, pending, transaction, limit)?;
         self.spent += ran.spent;
         self.runs += 1;
         if matches!(ran.result, Err(Stop::OutOfTime | Stop::OutOfMemory)) || ran.needs_packing(&self.context.tuning) {
@@ -72,11 +72,11 @@ impl Execution {
         &self,
         now: Moment,
         view: &View,
-        ahead: &Ahead,
+        pending: &Pending,
         transaction: &mut Transaction,
         limit: Option<Limit>,
     ) -> Result<Ran, DiskError> {
-        let Ahead { frontier, overlay, changed, .. } = ahead;
+        let Pending { frontier, overlay, changed, .. } = pending;
         let at = frontier.next_position(transaction.lane);
         let memo = match std::mem::take(&mut transaction.last_run).resume(at, changed) {
             Resumed::Same(ran) => return Ok(Ran { limit, ..*ran }),

@@ -14,10 +14,10 @@ use tidemark_base::{FencePolicy, Fragment, Lane, Moment, Position, SiteId, Span,
 use tidemark_wire::promises::{FenceId, FenceKind, Sites};
 use tidemark_wire::stream::Notice;
 
-use super::ahead::Ahead;
 use super::contacts::Contacts;
 use super::contention::Contention;
 use super::needs::Needs;
+use super::pending::Pending;
 use super::waiting::{Blocker, Waiting};
 use crate::Status;
 use crate::context::Context;
@@ -96,19 +96,19 @@ impl Fences {
         claim: &mut Claim,
         needs: &Needs,
         contacts: &Contacts,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) -> Result<Covered, Blocker> {
-        if let Some(blocker) = self.acquire(now, claim, needs, contacts, ahead, waiting) {
+        if let Some(blocker) = self.acquire(now, claim, needs, contacts, pending, waiting) {
             return Err(blocker);
         }
         let ids = claim.own.iter().chain(claim.shared.iter().map(|fragment| &self.standing[fragment]));
         let held: SmallVec<[_; 4]> = ids.map(|fence| &self.asked[fence].held).collect();
         let covered = write_rule(
-            &ahead.frontier.own,
+            &pending.frontier.own,
             &held,
             needs.writes(&self.context),
-            ahead.frontier.next_position(Lane::Early),
+            pending.frontier.next_position(Lane::Early),
         );
         Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
     }
@@ -120,10 +120,10 @@ impl Fences {
         claim: &mut Claim,
         needs: &Needs,
         contacts: &Contacts,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) -> Option<Blocker> {
-        let at = ahead.frontier.next_position(Lane::Early);
+        let at = pending.frontier.next_position(Lane::Early);
         claim.shared.clear();
         if needs.fragments.is_empty() {
             return None;
@@ -141,7 +141,7 @@ impl Fences {
             if may_share {
                 self.contention.note_wrong_guess(&needs.fragments);
             }
-            self.release(claim, ahead, waiting);
+            self.release(claim, pending, waiting);
         }
         let is_shared =
             |fragment: &Fragment| self.standing.contains_key(fragment) || self.contention.is_contended(*fragment);
@@ -155,20 +155,20 @@ impl Fences {
             }
             // All are asked for before any is waited for.
             let blockers = needs.fragments.iter().filter_map(|&fragment| {
-                let fence = self.standing_fence(fragment, contacts, ahead);
+                let fence = self.standing_fence(fragment, contacts, pending);
                 self.blocker(fence, at)
             });
             return blockers.max();
         }
         let spans = needs.spans(claim.wrong_guesses);
-        let fence = ahead.new_fence_id();
+        let fence = pending.new_fence_id();
         if policy == FencePolicy::Adaptive {
             if let Some(span) = spans.iter().find(|span| self.taken.contains_key(&span.start)) {
                 return Some(Blocker::Row(span.start.clone()));
             }
             self.taken.extend(spans.iter().map(|span| (span.start.clone(), fence)));
         }
-        self.ask(fence, spans.into(), needs.peers.clone(), None, ahead);
+        self.ask(fence, spans.into(), needs.peers.clone(), None, pending);
         claim.own = Some(fence);
         self.blocker(fence, at)
     }
@@ -201,7 +201,7 @@ impl Fences {
         holder: SiteId,
         fence: FenceId,
         start: Position,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) {
         let Some(asked) = self.asked.get_mut(&fence) else { return };
@@ -211,25 +211,25 @@ impl Fences {
             waiting.wake(Blocker::Grants(fence));
             // A peer that is behind the others would keep its readers waiting, or even hold its clock for them, for a
             // write that cannot happen until that clock has moved.
-            if asked.earliest < asked.held.start && asked.held.start > ahead.frontier.next_position(Lane::Early) {
-                asked.postpone(fence, asked.held.start.tick, ahead);
+            if asked.earliest < asked.held.start && asked.held.start > pending.frontier.next_position(Lane::Early) {
+                asked.postpone(fence, asked.held.start.tick, pending);
             }
         }
     }
 
     /// The claim's transaction is waiting for something at `obstacle`. Were its own fence to start before that, a peer
     /// could hold its clock for the fence and so keep the obstacle from ever clearing.
-    pub fn postpone_past(&mut self, claim: &Claim, obstacle: Position, ahead: &mut Ahead) {
+    pub fn postpone_past(&mut self, claim: &Claim, obstacle: Position, pending: &mut Pending) {
         let Some(fence) = claim.own else { return };
         let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
         if asked.earliest.tick < obstacle.tick {
-            asked.postpone(fence, ahead.frontier.clock(Lane::Early), ahead);
+            asked.postpone(fence, pending.frontier.clock(Lane::Early), pending);
         }
     }
 
     /// Lifts the claim's own fence. Whatever was written under it must already be recorded, so that it arrives first.
-    pub fn release(&mut self, claim: &mut Claim, ahead: &mut Ahead, waiting: &mut Waiting) {
-        let Some(asked) = claim.own.take().and_then(|fence| self.lift(fence, ahead)) else { return };
+    pub fn release(&mut self, claim: &mut Claim, pending: &mut Pending, waiting: &mut Waiting) {
+        let Some(asked) = claim.own.take().and_then(|fence| self.lift(fence, pending)) else { return };
         for span in asked.held.spans.iter().filter(|span| self.taken.remove(&span.start).is_some()) {
             waiting.wake_first(Blocker::Row(span.start.clone()));
         }
@@ -241,45 +241,45 @@ impl Fences {
         now: Moment,
         next: Tick,
         contacts: &Contacts,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) {
         self.tide = next;
         self.contention.fade(now);
         let is_useless = |this: &Self, fragment, asked: &Asked| {
             asked.held.peers.iter().any(|&peer| contacts.is_silent(now, peer))
-                || ahead.frontier.own.late.contains_key(&fragment)
+                || pending.frontier.own.late.contains_key(&fragment)
                 || asked.held.missing.is_empty()
                     && this.contention.is_quiet(fragment)
                     && !this.wanted.contains(&fragment)
         };
         let useless: Vec<_> = self.standing_where(is_useless);
-        self.lift_standing(useless, ahead, waiting);
+        self.lift_standing(useless, pending, waiting);
         self.wanted.clear();
-        self.postpone_standing(contacts, ahead);
+        self.postpone_standing(contacts, pending);
     }
 
     /// Postpones each standing fence that starts earlier than it should.
-    pub fn postpone_standing(&mut self, contacts: &Contacts, ahead: &mut Ahead) {
+    pub fn postpone_standing(&mut self, contacts: &Contacts, pending: &mut Pending) {
         for (&fragment, &fence) in &self.standing {
             let asked = self.asked.get_mut(&fence).expect("a standing fence is asked for");
             let is_open = may_stay_open(contacts, fragment, &asked.held.peers);
             self.closings += u64::from(std::mem::replace(&mut asked.is_open, is_open) && !is_open);
-            let until = next_use(self.tide, ahead, is_open);
+            let until = next_use(self.tide, pending, is_open);
             if asked.earliest.min(asked.held.start).tick < until {
                 self.postponements += 1;
-                asked.postpone(fence, until, ahead);
+                asked.postpone(fence, until, pending);
             }
         }
     }
 
-    pub fn lift_standing_at(&mut self, peer: SiteId, ahead: &mut Ahead, waiting: &mut Waiting) {
+    pub fn lift_standing_at(&mut self, peer: SiteId, pending: &mut Pending, waiting: &mut Waiting) {
         let there = self.standing_where(|_, _, asked| asked.held.peers.contains(&peer));
-        self.lift_standing(there, ahead, waiting);
+        self.lift_standing(there, pending, waiting);
     }
 
-    pub fn lift_all_standing(&mut self, ahead: &mut Ahead, waiting: &mut Waiting) {
-        self.lift_standing(self.standing.keys().copied().collect(), ahead, waiting);
+    pub fn lift_all_standing(&mut self, pending: &mut Pending, waiting: &mut Waiting) {
+        self.lift_standing(self.standing.keys().copied().collect(), pending, waiting);
     }
 
     fn standing_where(&self, is_wanted: impl Fn(&Self, Fragment, &Asked) -> bool) -> Vec<Fragment> {
@@ -287,22 +287,22 @@ impl Fences {
         standing.map(|(fragment, _)| *fragment).collect()
     }
 
-    fn lift_standing(&mut self, fragments: Vec<Fragment>, ahead: &mut Ahead, waiting: &mut Waiting) {
+    fn lift_standing(&mut self, fragments: Vec<Fragment>, pending: &mut Pending, waiting: &mut Waiting) {
         for fragment in fragments {
             let fence = self.standing.remove(&fragment).expect("it was just listed");
-            self.lift(fence, ahead);
+            self.lift(fence, pending);
             waiting.wake(Blocker::Grants(fence));
         }
     }
 
-    fn standing_fence(&mut self, fragment: Fragment, contacts: &Contacts, ahead: &mut Ahead) -> FenceId {
+    fn standing_fence(&mut self, fragment: Fragment, contacts: &Contacts, pending: &mut Pending) -> FenceId {
         if let Some(&fence) = self.standing.get(&fragment) {
             return fence;
         }
         let peers: Sites = self.context.holding(fragment).expect("a site holds what it writes").eager_peers[..].into();
-        let wanted = next_use(self.tide, ahead, may_stay_open(contacts, fragment, &peers));
-        let fence = ahead.new_fence_id();
-        self.ask(fence, [fragment.span()].into(), peers, Some(wanted), ahead);
+        let wanted = next_use(self.tide, pending, may_stay_open(contacts, fragment, &peers));
+        let fence = pending.new_fence_id();
+        self.ask(fence, [fragment.span()].into(), peers, Some(wanted), pending);
         self.standing.insert(fragment, fence);
         fence
     }
@@ -323,7 +323,7 @@ impl Fences {
         spans: Arc<[Span]>,
         peers: Sites,
         standing_from: Option<Tick>,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
     ) {
         let ask = Notice::Ask {
             fence,
@@ -331,14 +331,14 @@ impl Fences {
             wanted: standing_from.unwrap_or_default(),
             kind: if standing_from.is_some() { FenceKind::Standing } else { FenceKind::Early },
         };
-        ahead.give_notice(peers.clone(), ask);
+        pending.give_notice(peers.clone(), ask);
         let held = HeldFence { spans, missing: peers.clone(), peers, start: Position::MIN };
         self.asked.insert(fence, Asked { held, earliest: Position::MAX, is_open: false });
     }
 
-    fn lift(&mut self, fence: FenceId, ahead: &mut Ahead) -> Option<Asked> {
+    fn lift(&mut self, fence: FenceId, pending: &mut Pending) -> Option<Asked> {
         let asked = self.asked.remove(&fence)?;
-        ahead.give_notice(asked.held.peers.clone(), Notice::Lift(fence));
+        pending.give_notice(asked.held.peers.clone(), Notice::Lift(fence));
         Some(asked)
     }
 }
@@ -349,12 +349,12 @@ impl Asked {
             && needs.written().all(|keys| self.held.spans.iter().any(|span| keys.is_within(span)))
     }
 
-    fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead) {
-        let start = Position::start_of(until, ahead.frontier.present().rank);
+    fn postpone(&mut self, fence: FenceId, until: Tick, pending: &mut Pending) {
+        let start = Position::start_of(until, pending.frontier.present().rank);
         (self.held.start, self.earliest) = (self.held.start.max(start), self.earliest.max(start));
         #[cfg(debug_assertions)]
         let until = crate::mistake::overstate(until);
-        ahead.give_notice(self.held.peers.clone(), Notice::Postpone { fence, until });
+        pending.give_notice(self.held.peers.clone(), Notice::Postpone { fence, until });
     }
 }
 
@@ -364,6 +364,6 @@ fn may_stay_open(contacts: &Contacts, fragment: Fragment, peers: &[SiteId]) -> b
 }
 
 /// When a standing fence should next be used.
-fn next_use(tide: Tick, ahead: &Ahead, is_open: bool) -> Tick {
-    if is_open { ahead.frontier.clock(Lane::Early) } else { tide }
+fn next_use(tide: Tick, pending: &Pending, is_open: bool) -> Tick {
+    if is_open { pending.frontier.clock(Lane::Early) } else { tide }
 }

@@ -124,23 +124,23 @@ impl Following {
         let Context { plan, site, tuning, .. } = &*self.context;
         // A site further down is a little more patient, so that it does not give up on one that is about to recover
         // by leaving the real culprit behind.
-        let patience = tuning.stall / 2 * u32::from(plan.placement.rank(*site).0) / plan.placement.site_count() as u32;
+        let allowance = tuning.stall / 2 * u32::from(plan.placement.rank(*site).0) / plan.placement.site_count() as u32;
         for (&writer, followed) in &mut self.sites {
             let mark = mark_of(writer);
             if std::mem::replace(&mut followed.mark, mark) < mark || mark >= time {
                 followed.moved_at = now;
             }
-            if time.since(mark) <= tuning.trail_max + self.lag + patience {
+            if time.since(mark) <= tuning.trail_max + self.lag + allowance {
                 followed.close_at = now;
             }
             // One that answers may only be holding its clock at a tide, or waiting for a site above it.
             let stall = if contacts.is_silent(now, writer) {
                 tuning.stall
             } else {
-                tuning.stall / 2 + tuning.hold_max + patience
+                tuning.stall / 2 + tuning.hold_max + allowance
             };
             let has_stalled =
-                now.since(followed.moved_at) >= stall || now.since(followed.close_at) >= tuning.stall / 4 + patience;
+                now.since(followed.moved_at) >= stall || now.since(followed.close_at) >= tuning.stall / 4 + allowance;
             let is_left_behind = plan.settings.leave_behind && (has_stalled || followed.is_left_behind && mark < clock);
             if std::mem::replace(&mut followed.is_left_behind, is_left_behind) != is_left_behind {
                 let what = if is_left_behind { "leaving a site behind" } else { "taking a site back" };

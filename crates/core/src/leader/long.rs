@@ -19,13 +19,13 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, Position, Stop};
 
-use super::ahead::{Ahead, Written};
+use super::pending::{Pending, Written};
 use super::transaction::Transaction;
 use super::waiting::TransactionId;
-use crate::aside::{Job, LongJob, LongResult};
+use crate::background::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex};
-use crate::{AsideJob, Refusal, Term, View};
+use crate::{BackgroundJob, Refusal, Term, View};
 
 const RUNNING_MAX: usize = 4;
 /// The first may have been slow only because its rows were not in memory.
@@ -84,9 +84,9 @@ pub(super) enum Next {
     Judge(Box<Ran>),
     /// It has turned out to be long. Look at it again as such.
     Again,
-    Start(AsideJob),
+    Start(BackgroundJob),
     /// There is no thread for it now, or it cannot have the site to itself yet.
-    WaitForRoom,
+    WaitForCapacity,
     /// Other transactions have the memory, and keep it while they wait.
     WaitForMemory,
     Refuse(Refusal),
@@ -148,8 +148,8 @@ impl LongRuns {
     }
 
     /// Holds what has been written since the last call against every optimistic run.
-    pub fn follow_writes(&mut self, ahead: &mut Ahead) {
-        let written = std::mem::replace(&mut ahead.written, (!self.transactions.is_empty()).then(Written::default));
+    pub fn follow_writes(&mut self, pending: &mut Pending) {
+        let written = std::mem::replace(&mut pending.written, (!self.transactions.is_empty()).then(Written::default));
         let Some(written) = written else { return };
         for long in self.transactions.values_mut() {
             match &mut long.stage {
@@ -167,18 +167,18 @@ impl LongRuns {
         &mut self,
         now: Moment,
         view: &Arc<View>,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         id: TransactionId,
         transaction: &mut Transaction,
     ) -> Next {
-        self.follow_writes(ahead);
+        self.follow_writes(pending);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
-        let at = ahead.frontier.next_position(transaction.lane);
+        let at = pending.frontier.next_position(transaction.lane);
         if let Stage::Prepared(ran, _) = &mut long.stage {
             // What it saw above the present, the late clock will soon pass.
-            match ran.take().filter(|ran| ran.newest_seen < ahead.frontier.next_position(Lane::Early)) {
+            match ran.take().filter(|ran| ran.newest_seen < pending.frontier.next_position(Lane::Early)) {
                 Some(mut ran) => {
-                    ran.limit = ran.reads.limit(&self.context, &ahead.frontier, at);
+                    ran.limit = ran.reads.limit(&self.context, &pending.frontier, at);
                     return Next::Judge(ran);
                 }
                 None => long.stage = Stage::Conflicted,
@@ -186,11 +186,11 @@ impl LongRuns {
         }
         let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0;
         // One that is crowded out must wait for others as long as itself, which takes more than a wait for a peer may.
-        let allowance = (tuning.aside_time_max / 2).saturating_sub(long.time_waited);
+        let allowance = (tuning.background_time_max / 2).saturating_sub(long.time_waited);
         let waited = long.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
         long.time_waited += waited;
         transaction.extend_deadline(waited);
-        let may_try_on = transaction.has_timeout && long.time_spent < tuning.aside_time_max;
+        let may_try_on = transaction.has_timeout && long.time_spent < tuning.background_time_max;
         if now >= transaction.deadline || long.overlong_runs >= OVERLONG_RUNS_MAX && !may_try_on {
             return Next::Refuse(Refusal::TimedOut);
         }
@@ -200,16 +200,17 @@ impl LongRuns {
             if long.is_crowded_out {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
             }
-            return if lacks_memory { Next::WaitForMemory } else { Next::WaitForRoom };
+            return if lacks_memory { Next::WaitForMemory } else { Next::WaitForCapacity };
         }
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
-            (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, ahead.overlay.oldest());
+            (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
-            let (keys, large_updates) = (ahead.overlay.keys().cloned().collect(), ahead.overlay.large_updates.clone());
+            let (keys, large_updates) =
+                (pending.overlay.keys().cloned().collect(), pending.overlay.large_updates.clone());
             long.stage = Stage::Optimistic(Some(Written { keys, large_updates }));
-            client_deadline.unwrap_or(now + tuning.aside_time_max)
+            client_deadline.unwrap_or(now + tuning.background_time_max)
         };
         self.running += 1;
         long.abandon_at = Some(deadline + tuning.exclusive_time_max / 2);
@@ -217,13 +218,13 @@ impl LongRuns {
             id: id.0,
             program: transaction.program.clone(),
             view: view.clone(),
-            frontier: ahead.frontier.clone(),
-            overlay: is_alone.then(|| ahead.overlay.clone()),
+            frontier: pending.frontier.clone(),
+            overlay: is_alone.then(|| pending.overlay.clone()),
             lane: transaction.lane,
             deadline,
             is_cancelled: long.is_cancelled.clone(),
         }));
-        Next::Start(AsideJob { term: self.term, job })
+        Next::Start(BackgroundJob { term: self.term, job })
     }
 
     /// Takes in a run's result. Returns it if it is final, or if it had the site to itself; otherwise [`Self::next`]
@@ -231,13 +232,13 @@ impl LongRuns {
     pub fn finish(
         &mut self,
         now: Moment,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         result: LongResult,
         transaction: Option<&mut Transaction>,
     ) -> Option<Ran> {
         let (id, LongResult { ran, reads, took, .. }) = (TransactionId(result.id), result);
         self.running -= 1;
-        self.follow_writes(ahead);
+        self.follow_writes(pending);
         let (transaction, long) = transaction.zip(self.transactions.get_mut(&id))?;
         long.abandon_at = None;
         let is_crowded_out = ran.result == Err(Stop::OutOfMemory);

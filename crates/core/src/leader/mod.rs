@@ -5,24 +5,25 @@
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
 mod admission;
-mod ahead;
 mod chooser;
 mod clock;
 mod clocks;
 mod contacts;
 mod contention;
+mod deduplicator;
 mod early_lane;
 mod environment;
 mod execution;
 mod fences;
 mod following;
-mod intake;
+mod host;
 mod interest;
 mod last_run;
 mod late;
 mod long;
 mod needs;
 mod pacing;
+mod pending;
 mod prefetch;
 mod receive;
 mod recognition;
@@ -33,7 +34,6 @@ mod row_queues;
 mod scheduler;
 mod sender;
 mod spreading;
-mod surroundings;
 mod tally;
 mod tide_demand;
 mod tides;
@@ -48,34 +48,34 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::Incarnation;
-use tidemark_wire::event::{Event, Tidy};
+use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
-use tidemark_wire::stream::{Lineage, Notice, Record};
+use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
-use self::ahead::Ahead;
 use self::chooser::decider::Decider;
 use self::clock::Clock;
 use self::clocks::Clocks;
 use self::contacts::Contacts;
+use self::deduplicator::{Deduplicator, Sorted};
 use self::environment::Environment;
-use self::intake::{Intake, Sorted};
+pub(crate) use self::host::Host;
 use self::pacing::Installer;
+use self::pending::Pending;
 use self::recognition::Recognition;
 use self::scheduler::Scheduler;
 use self::sender::Sender;
-pub(crate) use self::surroundings::Surroundings;
-use crate::aside::Done;
+use crate::background::Done;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::{AsideResult, DiskError, EntryId, LogIndex, Output, Status, Term};
+use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Output, Status, Term};
 
 pub(crate) struct Leader {
     context: Arc<Context>,
     term: Term,
-    ahead: Ahead,
+    pending: Pending,
     clocks: Clocks,
     contacts: Contacts,
     recognition: Recognition,
@@ -86,30 +86,30 @@ pub(crate) struct Leader {
     decider: Decider,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
-    intake: Intake,
+    deduplicator: Deduplicator,
     beat_at: Moment,
-    tidied_at: Moment,
+    collected_at: Moment,
     wake_at: Moment,
 }
 
 impl Leader {
-    pub fn new(context: Arc<Context>, now: Moment, time: Tick, state: &SiteState, lineage: Lineage) -> Self {
+    pub fn new(context: Arc<Context>, now: Moment, time: Tick, state: &SiteState, stream_id: StreamId) -> Self {
         let term = state.applied.term;
-        let mut ahead = Ahead::new(context.clone(), state);
-        if state.frontier.lineage.is_none() {
-            ahead.record(Event::Found(lineage));
+        let mut pending = Pending::new(context.clone(), state);
+        if state.frontier.stream_id.is_none() {
+            pending.record(Event::Found(stream_id));
         }
         let fenced: Sites =
             state.outbox.holders.iter().filter(|(_, it)| it.has_fences).map(|(&site, _)| site).collect();
         if !fenced.is_empty() || !state.frontier.own.fences.is_empty() {
-            ahead.give_notice(fenced, Notice::LiftAll);
+            pending.give_notice(fenced, Notice::LiftAll);
         }
-        ahead.discard_abandoned_pieces();
-        let clocks = Clocks::new(context.clone(), now, time, &ahead.frontier);
+        pending.discard_abandoned_pieces();
+        let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
         Self {
             term,
-            recognition: Recognition::new(context.clone(), now, &ahead.frontier),
-            ahead,
+            recognition: Recognition::new(context.clone(), now, &pending.frontier),
+            pending,
             contacts: Contacts::new(context.clone(), term, now),
             sender: Sender::new(context.clone(), term),
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next),
@@ -118,9 +118,9 @@ impl Leader {
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
-            intake: Intake::default(),
+            deduplicator: Deduplicator::default(),
             beat_at: now,
-            tidied_at: now,
+            collected_at: now,
             wake_at: now,
         }
     }
@@ -135,7 +135,7 @@ impl Leader {
 
     /// The time cannot be earlier than this, since no early clock runs further ahead of it than the longest lead.
     pub fn earliest_time(&self) -> Tick {
-        self.ahead.frontier.clock(Lane::Early) - self.clocks.lead.most()
+        self.pending.frontier.clock(Lane::Early) - self.clocks.lead.most()
     }
 
     /// This node has not been running for the last `away`.
@@ -150,13 +150,13 @@ impl Leader {
             return entry;
         }
         self.admissions.insert(member, (incarnation, None));
-        self.ahead.record(Event::Admit { member, incarnation });
+        self.pending.record(Event::Admit { member, incarnation });
         None
     }
 
     /// Puts an event in the log that concerns neither rows nor the clock.
     pub fn propose(&mut self, event: Event) {
-        self.ahead.record(event);
+        self.pending.record(event);
     }
 
     pub fn note_admitted(&mut self, member: u8, incarnation: Incarnation, entry: EntryId) {
@@ -168,7 +168,7 @@ impl Leader {
     /// Returns the requests among these that have been given back before.
     pub fn handle_gateway_message(
         &mut self,
-        around: &mut Surroundings,
+        host: &mut Host,
         member: u8,
         incarnation: Incarnation,
         message: GatewayMessage,
@@ -177,14 +177,14 @@ impl Leader {
         let (oldest_open, requests) = match message {
             GatewayMessage::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
             GatewayMessage::Cancel { sequence } => {
-                self.with_scheduler(around, |scheduler, env| scheduler.cancel(env, origin(sequence)));
+                self.with_scheduler(host, |scheduler, env| scheduler.cancel(env, origin(sequence)));
                 return Vec::new();
             }
             _ => return Vec::new(),
         };
-        let Sorted { new, returned } = self.intake.sort(member, incarnation, oldest_open, requests);
+        let Sorted { new, returned } = self.deduplicator.sort(member, incarnation, oldest_open, requests);
         for request in new {
-            self.with_scheduler(around, |scheduler, env| scheduler.submit(env, origin(request.sequence), request));
+            self.with_scheduler(host, |scheduler, env| scheduler.submit(env, origin(request.sequence), request));
         }
         returned
     }
@@ -192,60 +192,61 @@ impl Leader {
     /// Gives up every request that has not run, and says whose they are.
     pub fn return_requests(&mut self) -> Vec<(u8, Incarnation, Vec<u64>)> {
         let mut by_gateway: BTreeMap<_, Vec<u64>> = BTreeMap::new();
-        for origin in self.scheduler.clear(&mut self.ahead) {
-            self.intake.note_returned(origin);
+        for origin in self.scheduler.clear(&mut self.pending) {
+            self.deduplicator.note_returned(origin);
             by_gateway.entry((origin.member, origin.incarnation)).or_default().push(origin.sequence);
         }
         by_gateway.into_iter().map(|((member, incarnation), sequences)| (member, incarnation, sequences)).collect()
     }
 
-    pub fn handle_ping(&mut self, around: &mut Surroundings, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
-        let is_genuine = self.ahead.frontier.inbox(from.site).lineage.is_none_or(|lineage| lineage == ping.lineage);
-        self.recognition.hear(around.now, from.site, ping.acquaintance, &around.replica.state.frontier)?;
+    pub fn handle_ping(&mut self, host: &mut Host, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
+        let is_genuine =
+            self.pending.frontier.inbox(from.site).stream_id.is_none_or(|stream_id| stream_id == ping.stream_id);
+        self.recognition.hear(host.now, from.site, ping.acquaintance, &host.replica.state.frontier)?;
         if !is_genuine {
             // Our pings tell it what is wrong, though they echo none of its own.
-            self.contacts.keep_pinging(around.now, from.site);
+            self.contacts.keep_pinging(host.now, from.site);
             self.recognition.note_impostor(from.site);
             return Ok(());
         }
-        if self.clocks.tides.timetable.hear(self.clocks.early_time(around.time).at(around.now), &ping.timetable) {
-            self.contacts.ping_all_soon(around.now);
+        if self.clocks.tides.timetable.hear(self.clocks.early_time(host.time).at(host.now), &ping.timetable) {
+            self.contacts.ping_all_soon(host.now);
         }
         // A choice from far in the future could never be replaced.
-        if ping.lanes.made.tick <= around.time.at(around.now) + self.context.tuning.window {
-            self.adopt(around.now, &ping.lanes);
+        if ping.lanes.made.tick <= host.time.at(host.now) + self.context.tuning.window {
+            self.adopt(host.now, &ping.lanes);
         }
         self.scheduler.note_ping();
         if let Some(progress) =
-            self.contacts.hear(around.now, around.time.wall(around.now), from, ping)
+            self.contacts.hear(host.now, host.time.wall(host.now), from, ping)
             // An emptied site says why it waits. The progress of its lost stream would only make it stop.
             && !self.recognition.is_waiting()
         {
-            self.sender.note_progress(around.now, from.site, progress, &around.replica.state.outbox);
+            self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
         }
         Ok(())
     }
 
     /// Makes `late` the choice of lanes, here and soon at every site.
-    pub fn choose_lanes(&mut self, around: &Surroundings, late: LateTables) {
-        self.make_choice(around, late, self.ahead.frontier.choice.candidates.to_vec());
+    pub fn choose_lanes(&mut self, host: &Host, late: LateTables) {
+        self.make_choice(host, late, self.pending.frontier.choice.candidates.to_vec());
     }
 
     pub fn handle_traffic(&mut self, now: Moment, from: SiteId, traffic: Traffic) {
         // Pings pass the choice on, but a site that shares no rows with the others gets none unless it is needed.
-        if traffic.choice < self.ahead.frontier.choice.made && from != self.context.site {
+        if traffic.choice < self.pending.frontier.choice.made && from != self.context.site {
             self.contacts.need(now, from);
         }
         self.decider.hear(traffic);
     }
 
-    pub fn handle_aside(&mut self, around: &mut Surroundings, result: AsideResult) -> Result<(), DiskError> {
+    pub fn handle_background(&mut self, host: &mut Host, result: BackgroundResult) -> Result<(), DiskError> {
         if result.term != self.term {
             return Ok(());
         }
         match result.done? {
-            Done::Long(result) => self.with_scheduler(around, |scheduler, env| scheduler.finish_aside(env, *result)),
-            Done::Warmed(ids) => {
+            Done::Long(result) => self.with_scheduler(host, |scheduler, env| scheduler.finish_long_run(env, *result)),
+            Done::Prefetched(ids) => {
                 self.scheduler.note_prefetched(ids);
                 Ok(())
             }
@@ -254,42 +255,41 @@ impl Leader {
     }
 
     /// Runs what can run, and returns the next entry if one is due.
-    pub fn poll(&mut self, around: &mut Surroundings) -> Result<Option<Vec<Event>>, DiskError> {
-        let now = around.now;
-        self.ahead.note_stored(around.replica.stored);
-        if !around.can_propose {
+    pub fn poll(&mut self, host: &mut Host) -> Result<Option<Vec<Event>>, DiskError> {
+        let now = host.now;
+        self.pending.note_stored(host.replica.stored);
+        if !host.can_propose {
             self.wake_at = Moment::MAX;
             return Ok(None);
         }
-        self.with_scheduler(around, Scheduler::begin_poll);
+        self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
             let until = now + 2 * self.context.tuning.heartbeat;
             self.recognition.awaited().for_each(|site| self.contacts.need_until(now, site, until));
             // Upstream sites are not late for a clock that has not started.
-            self.clocks.early = Clock::new(self.context.clone(), now, &self.ahead.frontier);
+            self.clocks.early = Clock::new(self.context.clone(), now, &self.pending.frontier);
         } else {
             // New transactions should run at the present, so the late clock moves first. It may then have stops to make.
-            self.with_scheduler(around, Scheduler::advance_late);
-            self.run_and_advance(around)?;
-            while self.with_scheduler(around, Scheduler::advance_late) {
-                self.with_scheduler(around, Scheduler::run)?;
+            self.with_scheduler(host, Scheduler::advance_late);
+            self.run_and_advance(host)?;
+            while self.with_scheduler(host, Scheduler::advance_late) {
+                self.with_scheduler(host, Scheduler::run)?;
             }
         }
-        let replica = around.replica;
-        let is_staging = self.with_scheduler(around, |scheduler, env| scheduler.stage(env, replica));
-        let is_installing = self.installer.poll(replica, &mut self.ahead, &self.context.tuning);
-        self.review_lanes(around);
-        self.tidy(now);
+        let replica = host.replica;
+        let is_staging = self.with_scheduler(host, |scheduler, env| scheduler.stage(env, replica));
+        let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
+        self.review_lanes(host);
+        self.collect_garbage(now);
 
-        let entry = self.ahead.seal(now, &self.context.tuning);
-        let has_work = self.scheduler.has_work() && !around.is_congested && !self.recognition.is_waiting();
+        let entry = self.pending.seal(now, &self.context.tuning);
+        let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
         let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
-        let early_at =
-            self.clocks.early.wake_at(now, self.clocks.early_time(around.time), &self.clocks.tides.timetable);
+        let early_at = self.clocks.early.wake_at(now, self.clocks.early_time(host.time), &self.clocks.tides.timetable);
         let late_at =
-            self.clocks.late.as_ref().map(|late| late.wake_at(now, around.time, self.scheduler.first_late_tick()));
+            self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));
         let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
-        self.wake_at = work_at.min(self.ahead.seal_at(&self.context.tuning)).min(clock_at);
+        self.wake_at = work_at.min(self.pending.seal_at(&self.context.tuning)).min(clock_at);
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
             self.wake_at = self.wake_at.min(now + self.context.tuning.entry_interval);
@@ -302,22 +302,22 @@ impl Leader {
         if crate::Mistake::FillEntryUntilPoll.is_planted() {
             return false;
         }
-        self.ahead.is_full(&self.context.tuning)
+        self.pending.is_full(&self.context.tuning)
     }
 
     pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
-        self.ahead.note_proposed(index, events);
+        self.pending.note_proposed(index, events);
     }
 
     /// The events of an entry that this leader proposed, to save decoding them.
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
-        self.ahead.take_proposed(index)
+        self.pending.take_proposed(index)
     }
 
     /// The store must keep every deletion from this position on. A group's version that came late may still be in the
     /// overlay, and would come back to life if the newer deletion that hides it were collected.
     pub fn oldest_overlaid(&self) -> Position {
-        self.ahead.overlay.oldest().min(self.scheduler.oldest_overlaid())
+        self.pending.overlay.oldest().min(self.scheduler.oldest_overlaid())
     }
 
     pub fn note_record(&mut self, index: LogIndex, record: Record) {
@@ -325,20 +325,20 @@ impl Leader {
     }
 
     /// Tells other sites what is committed.
-    pub fn publish(&mut self, around: &mut Surroundings) -> Result<(), DiskError> {
-        let is_beat = around.now >= self.beat_at;
+    pub fn publish(&mut self, host: &mut Host) -> Result<(), DiskError> {
+        let is_beat = host.now >= self.beat_at;
         if is_beat {
-            self.beat_at = around.now + self.context.tuning.heartbeat;
-            self.contacts.need_those_with_business(around.now, &around.replica.state);
+            self.beat_at = host.now + self.context.tuning.heartbeat;
+            self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
-        self.contacts.ping(around, &self.ahead.frontier, self.clocks.tides.timetable.news(), is_beat);
-        for holder in self.sender.begin_reseeds(around, self.ahead.next_index()) {
-            self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, holder));
+        self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), is_beat);
+        for holder in self.sender.begin_reseeds(host, self.pending.next_index()) {
+            self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, holder));
         }
-        self.sender.settle_doubt(around.replica.state.applied.index, self.ahead.next_index())?;
-        let has_more = self.sender.send(around, &self.contacts, &self.clocks, is_beat)?;
+        self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
+        let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
         self.wake_at =
-            self.wake_at.min(if has_more { around.now + self.context.tuning.entry_interval } else { self.beat_at });
+            self.wake_at.min(if has_more { host.now + self.context.tuning.entry_interval } else { self.beat_at });
         Ok(())
     }
 
@@ -360,7 +360,7 @@ impl Leader {
             left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(now, status);
         self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
-        let (frontier, lanes) = (&self.ahead.frontier, &mut status.lanes);
+        let (frontier, lanes) = (&self.pending.frontier, &mut status.lanes);
         (lanes.has_late_lane, lanes.lead_ms) =
             (frontier.has_late_lane(), self.clocks.lead.current().as_millis() as u64);
         let mut late = BTreeMap::new();
@@ -371,50 +371,50 @@ impl Leader {
     }
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.
-    fn review_lanes(&mut self, around: &mut Surroundings) {
+    fn review_lanes(&mut self, host: &mut Host) {
         let chooser = self.context.placement().sites().next().expect("there is a site");
-        match self.scheduler.sampler.take_report(around.now, &self.ahead.frontier.choice) {
-            Some(traffic) if chooser == self.context.site => self.handle_traffic(around.now, chooser, traffic),
+        match self.scheduler.sampler.take_report(host.now, &self.pending.frontier.choice) {
+            Some(traffic) if chooser == self.context.site => self.handle_traffic(host.now, chooser, traffic),
             Some(traffic) => {
                 let nodes = self.context.placement().nodes(chooser);
-                around.outputs.extend(nodes.map(|node| Output::send(node, Body::Traffic(traffic.clone()))));
+                host.outputs.extend(nodes.map(|node| Output::send(node, Body::Traffic(traffic.clone()))));
             }
             None => {}
         }
-        let period = self.clocks.tides.timetable.period(self.ahead.frontier.clock(Lane::Early));
-        if let Some((late, candidates)) = self.decider.poll(around.now, &self.ahead.frontier.choice, period) {
-            self.make_choice(around, late, candidates);
+        let period = self.clocks.tides.timetable.period(self.pending.frontier.clock(Lane::Early));
+        if let Some((late, candidates)) = self.decider.poll(host.now, &self.pending.frontier.choice, period) {
+            self.make_choice(host, late, candidates);
         }
     }
 
-    fn make_choice(&mut self, around: &Surroundings, late: LateTables, candidates: Vec<(TableId, Summary)>) {
-        let current = &self.ahead.frontier.choice;
+    fn make_choice(&mut self, host: &Host, late: LateTables, candidates: Vec<(TableId, Summary)>) {
+        let current = &self.pending.frontier.choice;
         if late != *current.late {
             tracing::info!(?late, "choosing new lanes");
         }
-        let made = Position::start_of(around.time.at(around.now).max(current.made.tick.next()), self.context.rank());
-        self.adopt(around.now, &LaneChoice { made, late: late.into(), candidates: candidates.into() });
+        let made = Position::start_of(host.time.at(host.now).max(current.made.tick.next()), self.context.rank());
+        self.adopt(host.now, &LaneChoice { made, late: late.into(), candidates: candidates.into() });
     }
 
     fn adopt(&mut self, now: Moment, choice: &LaneChoice) {
-        if choice.made > self.ahead.frontier.choice.made {
-            self.ahead.record(Event::Choose(choice.clone()));
+        if choice.made > self.pending.frontier.choice.made {
+            self.pending.record(Event::Choose(choice.clone()));
             self.contacts.ping_all_soon(now);
         }
     }
 
     /// Moves the early clock as far as it may go, stopping at each tide, and runs what can run at each stop.
-    fn run_and_advance(&mut self, around: &mut Surroundings) -> Result<(), DiskError> {
-        let (now, time) = (around.now, self.clocks.early_time(around.time));
+    fn run_and_advance(&mut self, host: &mut Host) -> Result<(), DiskError> {
+        let (now, time) = (host.now, self.clocks.early_time(host.time));
         let Clocks { early, tides, .. } = &mut self.clocks;
-        let mut target = early.target(now, time, &tides.timetable, &self.ahead.frontier, &self.contacts);
+        let mut target = early.target(now, time, &tides.timetable, &self.pending.frontier, &self.contacts);
         loop {
-            self.with_scheduler(around, Scheduler::run)?;
+            self.with_scheduler(host, Scheduler::run)?;
             if self.scheduler.take_starvation_warning() {
-                self.clocks.tides.note_pressure(now);
+                self.clocks.tides.note_starvation(now);
             }
-            let (clock, tide) = (self.ahead.frontier.clock(Lane::Early), self.clocks.tides.next);
-            if !self.scheduler.lets_clock_move(now, &self.ahead.frontier, target, tide) {
+            let (clock, tide) = (self.pending.frontier.clock(Lane::Early), self.clocks.tides.next);
+            if !self.scheduler.lets_clock_move(now, &self.pending.frontier, target, tide) {
                 return Ok(());
             }
             if clock == tide {
@@ -425,12 +425,12 @@ impl Leader {
             if step <= clock {
                 return Ok(());
             }
-            let event = self.clocks.advance_early(now, step, &self.ahead.frontier);
-            self.ahead.record(event);
+            let event = self.clocks.advance_early(now, step, &self.pending.frontier);
+            self.pending.record(event);
             self.scheduler.note_clock(step);
             // The sites below are waiting for the mark, and at a tide, those above for the postponements.
             if step < self.clocks.tides.next {
-                self.ahead.hurry();
+                self.pending.hurry();
             }
         }
     }
@@ -438,29 +438,29 @@ impl Leader {
     /// Lets the early clock leave the tide that it is at, and returns its new target, unless it should be held there.
     fn turn_tide(&mut self, now: Moment, time: Tick, target: Tick) -> Option<Tick> {
         let Clocks { early, tides, .. } = &mut self.clocks;
-        let is_pressed = tides.is_pressed(now);
-        if self.scheduler.holds_tide(|site| is_pressed && !self.contacts.is_too_slow(site)) && tides.may_hold(now) {
+        let is_starving = tides.is_starving(now);
+        if self.scheduler.holds_tide(|site| is_starving && !self.contacts.is_too_slow(site)) && tides.may_hold(now) {
             if self.scheduler.waits_for_late_fence() {
                 tides.timetable.cap_lead(time);
             }
             return None;
         }
-        let skipped = tides.skip_after_hold(now, time, &self.ahead.frontier);
+        let skipped = tides.skip_after_hold(now, time, &self.pending.frontier);
         let target = skipped.and_then(|tick| early.resume_from(time, tick)).unwrap_or(target);
         // Whoever has waited for more than a period is rare, and can afford to read again.
-        let long_ago = self.ahead.frontier.present().tick - tides.next.since(tides.last);
-        self.ahead.changed.forget_through(Position::start_of(long_ago, self.context.rank()));
+        let long_ago = self.pending.frontier.present().tick - tides.next.since(tides.last);
+        self.pending.changed.forget_through(Position::start_of(long_ago, self.context.rank()));
         tides.turn(now, time, target);
-        self.scheduler.turn_tide(now, tides.next, &self.contacts, &mut self.ahead);
-        self.ahead.hurry();
+        self.scheduler.turn_tide(now, tides.next, &self.contacts, &mut self.pending);
+        self.pending.hurry();
         Some(target)
     }
 
-    fn tidy(&mut self, now: Moment) {
-        let (tuning, elapsed) = (&self.context.tuning, now.since(self.tidied_at));
+    fn collect_garbage(&mut self, now: Moment) {
+        let (tuning, elapsed) = (&self.context.tuning, now.since(self.collected_at));
         if elapsed >= tuning.window / 5 {
-            self.tidied_at = now;
-            self.ahead.record(Event::Tidy(Tidy {
+            self.collected_at = now;
+            self.pending.record(Event::CollectGarbage(GarbageCollection {
                 elapsed,
                 confirmed: self.sender.confirmations(),
                 window: tuning.window,
@@ -472,22 +472,18 @@ impl Leader {
         }
     }
 
-    fn with_scheduler<T>(
-        &mut self,
-        around: &mut Surroundings,
-        act: impl FnOnce(&mut Scheduler, &mut Environment) -> T,
-    ) -> T {
+    fn with_scheduler<T>(&mut self, host: &mut Host, act: impl FnOnce(&mut Scheduler, &mut Environment) -> T) -> T {
         let mut env = Environment {
-            now: around.now,
-            time: around.time.at(around.now),
-            view: &around.replica.view,
-            is_congested: around.is_congested,
-            is_disk_full: around.is_disk_full,
-            ahead: &mut self.ahead,
+            now: host.now,
+            time: host.time.at(host.now),
+            view: &host.replica.view,
+            is_congested: host.is_congested,
+            is_disk_full: host.is_disk_full,
+            pending: &mut self.pending,
             contacts: &mut self.contacts,
             clocks: &mut self.clocks,
             sender: &self.sender,
-            outputs: around.outputs,
+            outputs: host.outputs,
         };
         act(&mut self.scheduler, &mut env)
     }

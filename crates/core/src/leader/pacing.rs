@@ -14,7 +14,7 @@ use tidemark_wire::message::Origin;
 use tidemark_wire::piece::{Piece, StageId};
 use tidemark_wire::stream::Item;
 
-use super::ahead::Ahead;
+use super::pending::Pending;
 use super::waiting::TransactionId;
 use crate::context::Context;
 use crate::replica::Replica;
@@ -92,7 +92,7 @@ impl Stager {
     pub fn poll(
         &mut self,
         replica: &Replica,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         exclusive: Option<TransactionId>,
     ) -> Option<(TransactionId, Moment)> {
         let tuning = &self.context.tuning;
@@ -100,10 +100,10 @@ impl Stager {
         let is_served = |staging: &Staging| exclusive.map_or(!is_store_behind, |id| id == staging.id);
         let staging = self.transactions.iter_mut().find(|staging| !staging.is_complete() && is_served(staging))?;
         self.unstored.note_stored(replica.stored);
-        while !staging.is_complete() && has_room_to_stage(&self.unstored, ahead, tuning) {
+        while !staging.is_complete() && may_stage_more(&self.unstored, pending, tuning) {
             let (event, weight) = staging.next_step();
-            self.unstored.0.push_back((ahead.next_index(), weight));
-            ahead.record(event);
+            self.unstored.0.push_back((pending.next_index(), weight));
+            pending.record(event);
         }
         staging.is_complete().then_some((staging.id, staging.began))
     }
@@ -116,13 +116,13 @@ impl Stager {
     }
 
     /// The transaction's latest run will not commit. Takes back whatever of it is in the log.
-    pub fn discard(&mut self, id: TransactionId, ahead: &mut Ahead) {
+    pub fn discard(&mut self, id: TransactionId, pending: &mut Pending) {
         let Some(Staging { origin, stage, fragments, answer_bytes, .. }) = self.remove(id) else { return };
         if !fragments.is_empty() {
-            ahead.record(Event::Publish(Item::Discard { stage, fragments }));
+            pending.record(Event::Publish(Item::Discard { stage, fragments }));
         }
         if answer_bytes > 0 {
-            ahead.record(Event::AnswerPart { origin, offset: 0, part: Bytes::new() });
+            pending.record(Event::AnswerPart { origin, offset: 0, part: Bytes::new() });
         }
     }
 
@@ -155,12 +155,12 @@ impl Staging {
 
 impl Installer {
     /// Logs the next step if the pace allows, and says whether there is more to install.
-    pub fn poll(&mut self, replica: &Replica, ahead: &mut Ahead, tuning: &Tuning) -> bool {
+    pub fn poll(&mut self, replica: &Replica, pending: &mut Pending, tuning: &Tuning) -> bool {
         let backlog_bytes = replica.state.installs.backlog_bytes();
         self.unstored.note_stored(replica.stored);
         while self.unstored.bytes() < backlog_bytes.min(INSTALLING_STEPS_MAX * tuning.piece_bytes) {
-            self.unstored.0.push_back((ahead.next_index(), tuning.piece_bytes));
-            ahead.record(Event::Install { bytes: tuning.piece_bytes });
+            self.unstored.0.push_back((pending.next_index(), tuning.piece_bytes));
+            pending.record(Event::Install { bytes: tuning.piece_bytes });
         }
         backlog_bytes > 0
     }
@@ -179,13 +179,13 @@ impl Unstored {
 /// How long `pieces` may take to reach another site and be taken in there, on a busy day.
 pub(super) fn transfer_time(pieces: &[Piece], tuning: &Tuning) -> Duration {
     let weight: usize = pieces.iter().map(Piece::weight).sum();
-    Duration::from_secs_f64(weight as f64 / SLOW_BYTES_PER_SECOND).min(tuning.aside_time_max / 2)
+    Duration::from_secs_f64(weight as f64 / SLOW_BYTES_PER_SECOND).min(tuning.background_time_max / 2)
 }
 
-fn has_room_to_stage(unstored: &Unstored, ahead: &Ahead, tuning: &Tuning) -> bool {
+fn may_stage_more(unstored: &Unstored, pending: &Pending, tuning: &Tuning) -> bool {
     #[cfg(debug_assertions)]
     if crate::Mistake::StageAllAtOnce.is_planted() {
         return true;
     }
-    unstored.bytes() < STAGING_STEPS_MAX * tuning.piece_bytes && !ahead.is_full(tuning)
+    unstored.bytes() < STAGING_STEPS_MAX * tuning.piece_bytes && !pending.is_full(tuning)
 }

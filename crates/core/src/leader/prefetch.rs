@@ -10,8 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::waiting::TransactionId;
-use crate::aside::{Job, WarmingJob};
-use crate::{AsideJob, Term, View};
+use crate::background::{Job, PrefetchJob};
+use crate::{BackgroundJob, Term, View};
 
 const JOBS_MAX: usize = 32;
 /// Those in one job wait for each other's reads.
@@ -41,12 +41,12 @@ impl Prefetch {
         self.jobs -= 1;
     }
 
-    pub fn start_jobs(&mut self, view: &Arc<View>) -> impl Iterator<Item = AsideJob> {
+    pub fn start_jobs(&mut self, view: &Arc<View>) -> impl Iterator<Item = BackgroundJob> {
         std::iter::from_fn(|| {
             (self.jobs < JOBS_MAX && !self.queue.is_empty()).then(|| {
                 self.jobs += 1;
                 let programs = std::iter::from_fn(|| self.queue.pop_first()).take(PROGRAMS_PER_JOB).collect();
-                AsideJob { term: self.term, job: Job::Warming(WarmingJob { programs, view: view.clone() }) }
+                BackgroundJob { term: self.term, job: Job::Prefetch(PrefetchJob { programs, view: view.clone() }) }
             })
         })
     }

@@ -11,17 +11,17 @@ use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
-use super::{Leader, Surroundings};
+use super::{Host, Leader};
 use crate::Output;
 
 impl Leader {
-    pub fn handle_packet(&mut self, around: &mut Surroundings, from: SiteId, packet: Packet) {
+    pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, packet: Packet) {
         let (own, writer) = (self.context.site, packet.writer);
         let is_by_route = packet.may_come_from(from, &self.context.plan);
         if writer == own || !packet.is_well_formed(self.context.placement()) || !is_by_route {
             return;
         }
-        self.relay(around, &packet);
+        self.relay(host, &packet);
         if self.recognition.is_waiting() {
             return;
         }
@@ -29,15 +29,15 @@ impl Leader {
         if from != writer {
             self.contacts.note_relayed(writer, packet.sent);
         }
-        let inbox = self.ahead.frontier.inbox(writer);
-        let is_genuine = inbox.lineage.is_none_or(|lineage| lineage == packet.lineage);
+        let inbox = self.pending.frontier.inbox(writer);
+        let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == packet.stream_id);
         let Some(after) = destination.after.filter(|_| is_genuine) else { return };
         if after > inbox.received {
             return self.contacts.note_gap(writer, packet.sent);
         }
         let has_news =
             packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
-        let is_too_much = self.must_drop(around, packet.records.iter().flat_map(|record| &record.items));
+        let is_too_much = self.must_drop(host, packet.records.iter().flat_map(|record| &record.items));
         if !has_news || is_too_much {
             return;
         }
@@ -50,35 +50,35 @@ impl Leader {
         let mut items = items;
         for item in &mut items {
             if let Item::Notice { notice, .. } = item {
-                self.fit_to_tides(around, writer, notice);
-                self.scheduler.note_notice(&mut self.ahead, writer, notice);
+                self.fit_to_tides(host, writer, notice);
+                self.scheduler.note_notice(&mut self.pending, writer, notice);
             }
         }
-        let Packet { lineage, through, marks, tide, .. } = packet;
+        let Packet { stream_id, through, marks, tide, .. } = packet;
         self.clocks.tides.note_announcement(writer, marks.early, tide);
         if let Some(late) =
             self.clocks.late.as_mut().filter(|_| items.iter().any(|item| matches!(item, Item::Update(_))))
         {
-            late.note_activity(around.now);
+            late.note_activity(host.now);
         }
-        self.ahead.record(Event::Receive { writer, lineage, items, through, marks });
+        self.pending.record(Event::Receive { writer, stream_id, items, through, marks });
         self.scheduler.note_mark(writer);
     }
 
-    pub fn handle_reseed(&mut self, around: &mut Surroundings, writer: SiteId, mut chunk: ReseedChunk) {
+    pub fn handle_reseed(&mut self, host: &mut Host, writer: SiteId, mut chunk: ReseedChunk) {
         let (placement, inbox, progress) =
-            (self.context.placement(), self.ahead.frontier.inbox(writer), chunk.progress);
+            (self.context.placement(), self.pending.frontier.inbox(writer), chunk.progress);
         let follows_on = match progress.chunk.checked_sub(1) {
             Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..progress }),
             None => inbox.reseed < Some(progress),
         };
         let is_genuine =
-            inbox.lineage.is_none_or(|lineage| lineage == chunk.lineage) && chunk.is_from(writer, placement);
+            inbox.stream_id.is_none_or(|stream_id| stream_id == chunk.stream_id) && chunk.is_from(writer, placement);
         if self.recognition.is_waiting()
             || !follows_on
             || !is_genuine
             || progress.base <= inbox.received
-            || self.must_drop(around, &chunk.items)
+            || self.must_drop(host, &chunk.items)
         {
             return;
         }
@@ -92,46 +92,46 @@ impl Leader {
         chunk.items = chunk.items.into_iter().filter_map(unless_had).collect();
         let is_marked = placement.holdings(self.context.site).any(|(.., held)| held.marked_writers.contains(&writer));
         let is_last = chunk.end.is_some();
-        self.ahead.record(Event::Reseed { writer, chunk, is_marked });
+        self.pending.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);
         self.scheduler.note_mark(writer);
         if is_last {
             // Any grant in the part of its stream that the reseed stands in for will never come.
-            self.with_scheduler(around, |scheduler, env| scheduler.give_up_on(env, writer));
+            self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, writer));
         }
     }
 
     /// Whether the site has too much to do to take `items` now. They will be sent again. An entry stays full only while
     /// the leader cannot propose.
-    fn must_drop<'a>(&self, around: &Surroundings, items: impl IntoIterator<Item = &'a Item>) -> bool {
-        let takes_nothing = around.is_congested || around.is_disk_full || self.has_full_entry();
+    fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
+        let takes_nothing = host.is_congested || host.is_disk_full || self.has_full_entry();
         let takes_no_pieces =
-            around.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
+            host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
         items.into_iter().any(|item| takes_nothing || takes_no_pieces && matches!(item, Item::Piece { .. }))
     }
 
     /// Chooses when a fence that a site below asks for should start, and times the rounds of those that it has.
-    fn fit_to_tides(&mut self, around: &Surroundings, writer: SiteId, notice: &mut Notice) {
-        let (now, time) = (around.now, self.clocks.early_time(around.time).at(around.now));
+    fn fit_to_tides(&mut self, host: &Host, writer: SiteId, notice: &mut Notice) {
+        let (now, time) = (host.now, self.clocks.early_time(host.time).at(host.now));
         match notice {
             // The late clock can reach a start only once the early clock has passed it, so that must not be at a tide.
             Notice::Ask { wanted, kind: FenceKind::Late, .. } => {
-                *wanted = self.ahead.frontier.clock(Lane::Early).next().max(*wanted);
+                *wanted = self.pending.frontier.clock(Lane::Early).next().max(*wanted);
             }
             _ if self.context.is_below(writer) => {}
-            Notice::Ask { wanted, .. } if self.clocks.tides.is_pressed(now) => {
+            Notice::Ask { wanted, .. } if self.clocks.tides.is_starving(now) => {
                 *wanted = self.clocks.tides.next.max(*wanted)
             }
             Notice::Ask { kind: FenceKind::Early, spans, .. }
                 if !spans.iter().any(|span| span.fragment().is_schema()) =>
             {
-                let is_news = self.clocks.tides.timetable.be_brisk(time, time + self.context.tuning.window);
+                let is_news = self.clocks.tides.timetable.use_fine_steps(time, time + self.context.tuning.window);
                 if is_news {
                     self.contacts.ping_all_soon(now);
                 }
             }
             Notice::Postpone { fence: id, .. } | Notice::Lift(id) if !self.contacts.is_too_slow(writer) => {
-                if let Some(fence) = self.ahead.frontier.promises(writer).fence(*id) {
+                if let Some(fence) = self.pending.frontier.promises(writer).fence(*id) {
                     self.clocks.tides.note_turn_taken(now, fence.start.tick);
                 }
             }
@@ -139,7 +139,7 @@ impl Leader {
         }
     }
 
-    fn relay(&self, around: &mut Surroundings, packet: &Packet) {
+    fn relay(&self, host: &mut Host, packet: &Packet) {
         let mut by_hop: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for &destination in &packet.destinations {
             let relays = self.context.plan.relays(packet.writer, destination.site);
@@ -151,7 +151,7 @@ impl Leader {
             let Some(leader) = self.contacts.leader(hop) else { continue };
             let sites: Sites = destinations.iter().map(|destination| destination.site).collect();
             let records = packet.records.iter().filter_map(|record| record.part_for(&sites, self.context.placement()));
-            around.outputs.push(Output::send(
+            host.outputs.push(Output::send(
                 leader,
                 Body::Packet(Packet { destinations, records: records.collect(), ..*packet }),
             ));

@@ -1,12 +1,12 @@
 //! Checks that this site is the one that the other sites remember.
 //!
 //! A site whose nodes all start with empty disks cannot tell whether it is new or has lost everything. The others can:
-//! they remember its lineage, or that it once confirmed part of their streams. So a site that has no data does nothing
+//! they remember its stream id, or that it once confirmed part of their streams. So a site that has no data does nothing
 //! until every other site has said that it remembers neither. That costs a new cluster nothing, because its first
 //! CREATE TABLE needs every site anyway.
 //!
 //! A site that has data may have been started on the disks of an earlier cluster. It stops if another site knows it by
-//! a later lineage, and none knows it by its own.
+//! a later stream id, and none knows it by its own.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,13 +20,13 @@ use crate::site::Frontier;
 
 pub(super) struct Recognition {
     context: Arc<Context>,
-    took_office: Moment,
+    began_leading: Moment,
     /// If this site has no data, the sites that have yet to say that they know of none.
     awaited: BTreeSet<SiteId>,
     /// A site that remembers data of this one's which it does not have.
     objector: Option<SiteId>,
     is_recognized: bool,
-    /// The sites that have been reported for using another lineage than the one that is known here.
+    /// The sites that have been reported for using another stream id than the one that is known here.
     impostors: BTreeSet<SiteId>,
 }
 
@@ -34,11 +34,11 @@ impl Recognition {
     pub fn new(context: Arc<Context>, now: Moment, frontier: &Frontier) -> Self {
         // The late clock may stay at zero for a while after an earlier leader was recognized and moved the early one.
         let is_new =
-            frontier.clock(Lane::Early) == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.lineage.is_none());
+            frontier.clock(Lane::Early) == Tick(0) && frontier.inboxes.iter().all(|inbox| inbox.stream_id.is_none());
         #[cfg(debug_assertions)]
         let is_new = is_new && !crate::Mistake::StartAfreshUnasked.is_planted();
         let awaited = context.placement().sites().filter(|&site| is_new && site != context.site).collect();
-        Self { context, took_office: now, awaited, objector: None, is_recognized: false, impostors: BTreeSet::new() }
+        Self { context, began_leading: now, awaited, objector: None, is_recognized: false, impostors: BTreeSet::new() }
     }
 
     /// While this holds, the site neither moves its clock nor takes in other sites' streams, and so serves no client.
@@ -58,18 +58,18 @@ impl Recognition {
         known: Acquaintance,
         committed: &Frontier,
     ) -> Result<(), DiskError> {
-        // Until its own lineage is committed, this may be a first leader that has been replaced.
-        let Some(own) = committed.lineage else { return Ok(()) };
-        self.is_recognized |= known.lineage == Some(own);
+        // Until its own stream id is committed, this may be a first leader that has been replaced.
+        let Some(own) = committed.stream_id else { return Ok(()) };
+        self.is_recognized |= known.stream_id == Some(own);
         if self.is_waiting() {
-            if known.lineage == Some(own) || known.lineage.is_none() && !known.has_confirmed {
+            if known.stream_id == Some(own) || known.stream_id.is_none() && !known.has_confirmed {
                 self.awaited.remove(&site);
             } else if self.objector.replace(site).is_none() {
                 tracing::error!("{}", self.objection(site));
             }
-        } else if known.lineage > Some(own)
+        } else if known.stream_id > Some(own)
             && !self.is_recognized
-            && now.since(self.took_office) > self.context.tuning.wait_max
+            && now.since(self.began_leading) > self.context.tuning.wait_max
         {
             return Err(DiskError::Failed(format!(
                 "{} has data from this site that none of this site's nodes has; restore their disks",
@@ -79,7 +79,7 @@ impl Recognition {
         Ok(())
     }
 
-    /// `site` has sent a ping under another lineage than its rows here came with.
+    /// `site` has sent a ping under another stream id than its rows here came with.
     pub fn note_impostor(&mut self, site: SiteId) {
         if self.impostors.insert(site) {
             let site = self.context.name(site);

@@ -49,7 +49,7 @@ impl Outlook<'_> {
             State::InBackground => return None,
             _ if transaction.has_timeout => None,
             State::Waiting(Blocker::Staging(_)) => return None,
-            State::Waiting(Blocker::Room) if self.now < transaction.may_wait_for_room_until => return None,
+            State::Waiting(Blocker::Capacity) if self.now < transaction.may_wait_for_room_until => return None,
             // A peer that answers is only slow, or was asked too late because the transaction had queued.
             State::Waiting(Blocker::Grants(_) | Blocker::Ping) => {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
@@ -93,7 +93,7 @@ impl Outlook<'_> {
     pub fn is_dormant(&self, transaction: &Transaction) -> bool {
         match *transaction.state() {
             State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
-            State::Waiting(Blocker::Room | Blocker::Staging(_)) => true,
+            State::Waiting(Blocker::Capacity | Blocker::Staging(_)) => true,
             State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
             State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),
             _ => false,

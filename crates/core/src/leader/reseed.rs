@@ -25,7 +25,7 @@ use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, Stream
 
 use self::scan::Scan;
 use self::window::Window;
-use super::Surroundings;
+use super::Host;
 use super::contacts::Contacts;
 use super::sender::Recent;
 use crate::context::Context;
@@ -94,11 +94,11 @@ impl Reseed {
     pub fn poll(
         &mut self,
         context: &Context,
-        around: &mut Surroundings,
+        host: &mut Host,
         contacts: &Contacts,
         recent: &Recent,
     ) -> Result<bool, DiskError> {
-        let state = &around.replica.state;
+        let state = &host.replica.state;
         let cut = state.outbox.holders.get(&self.holder).and_then(|holder| holder.cut_short);
         // The holder was away, or too slow, for so long that the stream has been trimmed past the reseed as well.
         self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.followed < cut.through));
@@ -106,18 +106,18 @@ impl Reseed {
         if crate::Mistake::ReseedNeedsItsBase.is_planted() {
             self.pass.take_if(|pass| pass.end.is_none() && cut.is_some_and(|cut| pass.progress.base < cut.through));
         }
-        let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(around.now, self.holder));
-        let Some(leader) = leader.filter(|_| around.replica.stored >= self.barrier) else { return Ok(false) };
+        let leader = contacts.leader(self.holder).filter(|_| !contacts.is_silent(host.now, self.holder));
+        let Some(leader) = leader.filter(|_| host.replica.stored >= self.barrier) else { return Ok(false) };
         let pass = self.pass.get_or_insert_with(|| Pass::new(context, self.term, self.holder, self.since, state));
-        if pass.has_room(context.tuning.in_flight_bytes_max) {
+        if pass.is_window_open(context.tuning.in_flight_bytes_max) {
             pass.overflow_bytes = 0;
         }
         if pass.end.is_none() && pass.overflow_bytes < context.tuning.in_flight_bytes_max {
-            pass.gather(context, around, self.holder, recent)?;
+            pass.gather(context, host, self.holder, recent)?;
         }
-        let chunks = pass.window.take_due(around.now, &context.tuning);
-        around.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
-        Ok(pass.has_room(context.tuning.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
+        let chunks = pass.window.take_due(host.now, &context.tuning);
+        host.outputs.extend(chunks.into_iter().map(|chunk| Output::send(leader, Body::Reseed(chunk))));
+        Ok(pass.is_window_open(context.tuning.in_flight_bytes_max / 2) || pass.window.can_send(&context.tuning))
     }
 }
 
@@ -154,29 +154,23 @@ impl Pass {
         replica.stored >= self.base_entry
             && !replica.view.large_updates.iter().any(|update| self.uninstalled.contains(&update.position))
             && self.followed == replica.state.outbox.last
-            && self.has_room(context.tuning.in_flight_bytes_max / 2)
+            && self.is_window_open(context.tuning.in_flight_bytes_max / 2)
     }
 
     /// Whether there is more to gather, and less than `bytes_max` is unconfirmed.
-    fn has_room(&self, bytes_max: usize) -> bool {
+    fn is_window_open(&self, bytes_max: usize) -> bool {
         self.end.is_none() && self.window.bytes() < bytes_max
     }
 
     /// Reads the stream first, since it does not wait, and lets the scan fill only half of the window.
-    fn gather(
-        &mut self,
-        context: &Context,
-        around: &Surroundings,
-        holder: SiteId,
-        recent: &Recent,
-    ) -> Result<(), DiskError> {
-        let (state, store) = (&around.replica.state, &*around.replica.view.store);
+    fn gather(&mut self, context: &Context, host: &Host, holder: SiteId, recent: &Recent) -> Result<(), DiskError> {
+        let (state, store) = (&host.replica.state, &*host.replica.view.store);
         let chunk_bytes = context.tuning.packet_bytes;
         // Records that are gone were not for this holder, or the pass would have been given up.
         self.followed = self.followed.max(state.outbox.trimmed);
         for record in recent.read(store, self.followed, state.outbox.last, 2 * chunk_bytes)?.iter() {
             self.followed = record.number;
-            if !self.has_room(context.tuning.in_flight_bytes_max) {
+            if !self.is_window_open(context.tuning.in_flight_bytes_max) {
                 self.overflow_bytes += record.bytes();
             }
             #[cfg(debug_assertions)]
@@ -188,7 +182,7 @@ impl Pass {
                 self.add_part(context, item, holder, state);
             }
         }
-        if !self.may_scan(context, around.replica) {
+        if !self.may_scan(context, host.replica) {
             return Ok(());
         }
         for (position, write) in self.scan.step(context, store, state.history.retention.horizon)? {
@@ -227,9 +221,9 @@ impl Pass {
     }
 
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
-        let lineage = state.frontier.lineage.expect("a site that has a stream has a lineage");
+        let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
         let Gathered { items, bytes } = std::mem::take(&mut self.gathered);
-        self.window.push(ReseedChunk { lineage, progress: self.progress, items, end }, bytes);
+        self.window.push(ReseedChunk { stream_id, progress: self.progress, items, end }, bytes);
         self.progress.chunk += 1;
     }
 }

@@ -14,7 +14,6 @@ use tidemark_wire::piece::Manifest;
 use tidemark_wire::stream::Notice;
 
 use super::admission::Admission;
-use super::ahead::Ahead;
 use super::chooser::sampler::Sampler;
 use super::contacts::Contacts;
 use super::early_lane::EarlyLane;
@@ -25,6 +24,7 @@ use super::late::lane::LateLane;
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::{Stager, transfer_time};
+use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
@@ -33,7 +33,7 @@ use super::tally::Tally;
 use super::transaction::{State, Transaction};
 use super::transactions::{Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
-use crate::aside::LongResult;
+use crate::background::LongResult;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::rules::Covered;
@@ -104,14 +104,15 @@ impl Scheduler {
             env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {
-            return env.ahead.record(Event::Conclude { origin, outcome, is_spreading: false });
+            return env.pending.record(Event::Conclude { origin, outcome, is_spreading: false });
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
-        let is_prefetched =
-            env.view.store.is_waiting_for_disk() || self.admission.is_busy(open) || self.context.tuning.always_warms;
+        let is_prefetched = env.view.store.is_waiting_for_disk()
+            || self.admission.is_busy(open)
+            || self.context.tuning.always_prefetches;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
         if let Some(mut unneeded) = self.row_queues.receive(env.now, &mut transaction) {
-            self.early.fences.release(&mut unneeded, env.ahead, &mut self.transactions.waiting);
+            self.early.fences.release(&mut unneeded, env.pending, &mut self.transactions.waiting);
         }
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
@@ -124,8 +125,8 @@ impl Scheduler {
 
     /// Refuses every transaction that needs `peer`, and so gives up every fence there.
     pub fn give_up_on(&mut self, env: &mut Environment, peer: SiteId) {
-        self.end_leases(Moment::MAX, env.ahead);
-        self.early.fences.lift_standing_at(peer, env.ahead, &mut self.transactions.waiting);
+        self.end_leases(Moment::MAX, env.pending);
+        self.early.fences.lift_standing_at(peer, env.pending, &mut self.transactions.waiting);
         self.refuse_where(env, |this, _, it| {
             let has_fence = this.early.fences.is_at(&it.claim, peer) || this.late.fences.is_at(&it.late_claim, peer);
             (has_fence || it.peers.contains(&peer)).then_some(Refusal::Unreachable(peer))
@@ -133,12 +134,12 @@ impl Scheduler {
     }
 
     /// Drops every transaction, and returns whose they were.
-    pub fn clear(&mut self, ahead: &mut Ahead) -> Vec<Origin> {
-        self.end_leases(Moment::MAX, ahead);
+    pub fn clear(&mut self, pending: &mut Pending) -> Vec<Origin> {
+        self.end_leases(Moment::MAX, pending);
         let all = self.transactions.abandon();
         let forget = |id| {
             let taken = self.transactions.take(id).expect("it was just listed");
-            self.forget(ahead, taken)
+            self.forget(pending, taken)
         };
         all.into_iter().map(forget).collect()
     }
@@ -164,16 +165,16 @@ impl Scheduler {
         self.transactions.waiting.wake_lifts(writer);
     }
 
-    pub fn note_notice(&mut self, ahead: &mut Ahead, from: SiteId, notice: &Notice) {
+    pub fn note_notice(&mut self, pending: &mut Pending, from: SiteId, notice: &Notice) {
         let waiting = &mut self.transactions.waiting;
         match *notice {
             Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) => {}
             // Early transactions that read the fragment must now leave their lane.
             Notice::MoveToLate { .. } => waiting.wake_lifts(from),
             Notice::Grant { fence, start } => {
-                self.early.fences.note_grant(from, fence, start, ahead, waiting);
-                self.late.fences.note_grant(from, fence, start, ahead, waiting);
-                if ahead.frontier.has_late_lane() {
+                self.early.fences.note_grant(from, fence, start, pending, waiting);
+                self.late.fences.note_grant(from, fence, start, pending, waiting);
+                if pending.frontier.has_late_lane() {
                     waiting.wake(Blocker::Grants(fence));
                 }
             }
@@ -185,17 +186,17 @@ impl Scheduler {
         }
     }
 
-    pub fn finish_aside(&mut self, env: &mut Environment, result: LongResult) -> Result<(), DiskError> {
-        self.transactions.waiting.wake(Blocker::Room);
+    pub fn finish_long_run(&mut self, env: &mut Environment, result: LongResult) -> Result<(), DiskError> {
+        self.transactions.waiting.wake(Blocker::Capacity);
         let Some(mut taken) = self.transactions.take_to_run(TransactionId(result.id)) else {
-            self.execution.long.finish(env.now, env.ahead, result, None);
+            self.execution.long.finish(env.now, env.pending, result, None);
             return Ok(());
         };
         // A run that had the site to itself must be judged before anything else moves.
         let (id, transaction) = (taken.id, &mut taken.transaction);
-        let decision = match self.execution.long.finish(env.now, env.ahead, result, Some(transaction)) {
+        let decision = match self.execution.long.finish(env.now, env.pending, result, Some(transaction)) {
             Some(ran) => self.judge(env, id, transaction, ran),
-            None if self.execution.long.has_site() => Decision::Wait(Blocker::Room),
+            None if self.execution.long.has_site() => Decision::Wait(Blocker::Capacity),
             None => self.attempt(env, id, transaction)?,
         };
         // The run saw the copies as they were when it began. What it now waits for may have come meanwhile.
@@ -212,11 +213,11 @@ impl Scheduler {
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
         self.admission.note_poll(env.now);
-        env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunAside));
-        self.execution.begin_poll(env.ahead);
-        self.end_leases(env.now, env.ahead);
+        env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunInBackground));
+        self.execution.begin_poll(env.pending);
+        self.end_leases(env.now, env.pending);
         self.follow_choice(env);
-        self.spreading.poll(env.now, env.contacts, env.ahead);
+        self.spreading.poll(env.now, env.contacts, env.pending);
         if env.now >= self.sweep_at {
             self.sweep(env);
         }
@@ -224,7 +225,7 @@ impl Scheduler {
 
     /// Logs the next pieces of large transactions, and says whether there are more.
     pub fn stage(&mut self, env: &mut Environment, replica: &Replica) -> bool {
-        if let Some((id, began)) = self.stager.poll(replica, env.ahead, self.execution.long.staging_alone()) {
+        if let Some((id, began)) = self.stager.poll(replica, env.pending, self.execution.long.staging_alone()) {
             let mut taken = self.transactions.take_to_run(id).expect("a transaction that ends stops staging");
             let (it, took) = (&mut taken.transaction, env.now.since(began));
             it.extend_deadline(took);
@@ -246,7 +247,7 @@ impl Scheduler {
     pub fn run(&mut self, env: &mut Environment) -> Result<(), DiskError> {
         // A run that has the site to itself was judged by the fences as they stood.
         if !self.execution.long.has_site() {
-            self.early.fences.postpone_standing(env.contacts, env.ahead);
+            self.early.fences.postpone_standing(env.contacts, env.pending);
         }
         let is_in_batch = self.transactions.waiting.has_woken();
         let newcomers = if is_in_batch { self.early.tide_demand.latecomers() } else { TransactionId::MAX };
@@ -266,16 +267,16 @@ impl Scheduler {
     pub fn advance_late(&mut self, env: &mut Environment) -> bool {
         let wanted = if self.has_work() { Tick(0) } else { self.first_late_tick() };
         let Some(late) = env.clocks.late.as_mut().filter(|_| !self.execution.long.has_site()) else { return false };
-        let before = env.ahead.frontier.clock(Lane::Late);
-        let Some(event) = late.advance(env.now, env.time, &env.ahead.frontier, &self.late.turns, wanted) else {
+        let before = env.pending.frontier.clock(Lane::Late);
+        let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted) else {
             return false;
         };
-        env.ahead.record(event);
-        let clock = env.ahead.frontier.clock(Lane::Late);
+        env.pending.record(event);
+        let clock = env.pending.frontier.clock(Lane::Late);
         self.transactions.waiting.wake_late_clock(clock);
         // Other sites are waiting at their stops to hear that this one has got to its own.
         if late.phases.last_stop(clock) > before {
-            env.ahead.hurry();
+            env.pending.hurry();
         }
         true
     }
@@ -307,29 +308,29 @@ impl Scheduler {
     }
 
     /// The clock leaves a tide, and the next is at `next`.
-    pub fn turn_tide(&mut self, now: Moment, next: Tick, contacts: &Contacts, ahead: &mut Ahead) {
+    pub fn turn_tide(&mut self, now: Moment, next: Tick, contacts: &Contacts, pending: &mut Pending) {
         self.early.tide_demand.turn_tide();
-        self.early.fences.turn_tide(now, next, contacts, ahead, &mut self.transactions.waiting);
+        self.early.fences.turn_tide(now, next, contacts, pending, &mut self.transactions.waiting);
     }
 
     /// Brings the lanes in line with the choice that the sites have made.
     fn follow_choice(&mut self, env: &mut Environment) {
-        let wants_late_lane = self.late.terms.wants_late_lane(&env.ahead.frontier);
-        env.clocks.watch(env.now, env.time, wants_late_lane, &env.ahead.frontier, env.contacts);
+        let wants_late_lane = self.late.terms.wants_late_lane(&env.pending.frontier);
+        env.clocks.watch(env.now, env.time, wants_late_lane, &env.pending.frontier, env.contacts);
         // A run that has the site to itself must commit at the position, and on the terms, that it began with.
         if self.execution.long.has_site() {
             return;
         }
-        let has_new_terms = self.late.terms.review(env.now, env.ahead);
-        let join = env.clocks.join_lanes(env.time, &env.ahead.frontier);
+        let has_new_terms = self.late.terms.review(env.now, env.pending);
+        let join = env.clocks.join_lanes(env.time, &env.pending.frontier);
         if has_new_terms || join.is_some() {
             self.transactions.waiting.wake_all();
         }
-        join.into_iter().for_each(|event| env.ahead.record(event));
+        join.into_iter().for_each(|event| env.pending.record(event));
     }
 
     fn may_run_more(&self, env: &Environment) -> bool {
-        let is_log_behind = env.is_congested || env.ahead.is_full(&self.context.tuning);
+        let is_log_behind = env.is_congested || env.pending.is_full(&self.context.tuning);
         self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
     }
 
@@ -340,10 +341,10 @@ impl Scheduler {
         id: TransactionId,
         it: &mut Transaction,
     ) -> Result<Decision, DiskError> {
-        if !env.ahead.frontier.has_late_lane() {
+        if !env.pending.frontier.has_late_lane() {
             it.lane = Lane::Early;
         }
-        let at = env.ahead.frontier.next_position(it.lane);
+        let at = env.pending.frontier.next_position(it.lane);
         self.execution.note_look();
         it.limit = None;
         if at.tick < env.clocks.floor(it.lane) {
@@ -352,16 +353,16 @@ impl Scheduler {
         if at <= it.floor {
             return Ok(Decision::Wait(Blocker::clock(it.lane, it.floor.tick.next())));
         }
-        let early_clock = env.ahead.frontier.clock(Lane::Early);
+        let early_clock = env.pending.frontier.clock(Lane::Early);
         if let Some(blocker) = self.row_queues.join(env.now, early_clock, it, &mut self.transactions.waiting) {
             // It holds no fence while others are ahead of it.
             if matches!(blocker, Blocker::RowQueue(_)) {
-                self.early.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
+                self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
             }
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
-        let limit = it.last_run.reads.limit(&self.context, &env.ahead.frontier, at);
+        let limit = it.last_run.reads.limit(&self.context, &env.pending.frontier, at);
         let known = match it.lane {
             Lane::Early => {
                 self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting)
@@ -371,20 +372,20 @@ impl Scheduler {
         if let Some(decision) = known {
             return Ok(decision);
         }
-        Ok(match self.execution.run(env.now, env.view, env.ahead, (id, it), limit)? {
+        Ok(match self.execution.run(env.now, env.view, env.pending, (id, it), limit)? {
             Next::Judge(ran) => self.judge(env, id, it, *ran),
             Next::Again => return self.attempt(env, id, it),
-            Next::WaitForRoom => Decision::Wait(Blocker::Room),
+            Next::WaitForCapacity => Decision::Wait(Blocker::Capacity),
             // Those that have the memory may be waiting behind its fences, here or through other sites.
             Next::WaitForMemory => {
-                self.early.fences.release(&mut it.claim, env.ahead, &mut self.transactions.waiting);
-                self.late.fences.release(&mut it.late_claim, env.ahead, &mut self.transactions.waiting);
-                Decision::Wait(Blocker::Room)
+                self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
+                self.late.fences.release(&mut it.late_claim, env.pending, &mut self.transactions.waiting);
+                Decision::Wait(Blocker::Capacity)
             }
             Next::Refuse(refusal) => Decision::End(Outcome::Refused(refusal)),
             Next::Start(job) => {
-                self.stager.discard(id, env.ahead);
-                env.outputs.push(Output::RunAside(job));
+                self.stager.discard(id, env.pending);
+                env.outputs.push(Output::RunInBackground(job));
                 Decision::RunInBackground
             }
         })
@@ -411,7 +412,7 @@ impl Scheduler {
             Lane::Early => self.early.judge(env, it, &ran, waiting),
             Lane::Late => match self.late.needs(env, it, &ran, waiting) {
                 Ok(needs) => {
-                    self.early.fences.release(&mut it.claim, env.ahead, waiting);
+                    self.early.fences.release(&mut it.claim, env.pending, waiting);
                     self.late.judge(env, it, (&ran, needs), waiting)
                 }
                 // It has moved to the early lane. This run cannot commit there, but it shows which fences to ask for.
@@ -419,7 +420,7 @@ impl Scheduler {
                 Err(again) => Err(again),
             },
         };
-        let present = env.ahead.frontier.present().tick;
+        let present = env.pending.frontier.present().tick;
         let decision = match verdict {
             // It has seen a version that was committed in the early lane, above where it stands.
             Ok(covered) if ran.newest_seen >= covered.position() => {
@@ -468,7 +469,7 @@ impl Scheduler {
         let position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
         if it.joining().is_none() {
-            self.sampler.note(&ran, it.queueing.is_some(), &env.ahead.frontier.choice);
+            self.sampler.note(&ran, it.queueing.is_some(), &env.pending.frontier.choice);
         }
         let answer = match &mut ran.result {
             Ok(verdict) => std::mem::take(&mut verdict.answer),
@@ -477,13 +478,13 @@ impl Scheduler {
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
         let written = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
         let is_spreading = self.spreading.note_commit(env.now, position, written);
-        env.ahead.keep_until_stored(ran.writes.reservation.take());
+        env.pending.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
-        env.ahead.commit(covered, ran.writes.into_writes(), manifest);
+        env.pending.commit(covered, ran.writes.into_writes(), manifest);
         if self.row_queues.grant(env.now, it) {
             // The whole queue waits for this entry.
-            env.ahead.hurry();
+            env.pending.hurry();
         }
         if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
             late.note_early_commit(position.tick);
@@ -499,8 +500,8 @@ impl Scheduler {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
             Decision::RunInBackground => State::InBackground,
-            Decision::End(outcome) => return self.conclude(env.ahead, taken, outcome, false),
-            Decision::Spread(finished) => return self.conclude(env.ahead, taken, Outcome::Finished(finished), true),
+            Decision::End(outcome) => return self.conclude(env.pending, taken, outcome, false),
+            Decision::Spread(finished) => return self.conclude(env.pending, taken, Outcome::Finished(finished), true),
         };
         self.early.fences.pass_row_on(taken.blocker, &mut self.transactions.waiting);
         // The late clock waits for a transaction only while other sites' rows are all that it lacks.
@@ -513,22 +514,22 @@ impl Scheduler {
         }
     }
 
-    fn conclude(&mut self, ahead: &mut Ahead, taken: Taken, outcome: Outcome, is_spreading: bool) {
-        let origin = self.forget(ahead, taken);
-        ahead.record(Event::Conclude { origin, outcome, is_spreading });
+    fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, is_spreading: bool) {
+        let origin = self.forget(pending, taken);
+        pending.record(Event::Conclude { origin, outcome, is_spreading });
     }
 
-    fn forget(&mut self, ahead: &mut Ahead, Taken { id, mut transaction, blocker }: Taken) -> Origin {
+    fn forget(&mut self, pending: &mut Pending, Taken { id, mut transaction, blocker }: Taken) -> Origin {
         let waiting = &mut self.transactions.waiting;
-        self.early.fences.release(&mut transaction.claim, ahead, waiting);
-        self.late.fences.release(&mut transaction.late_claim, ahead, waiting);
+        self.early.fences.release(&mut transaction.claim, pending, waiting);
+        self.late.fences.release(&mut transaction.late_claim, pending, waiting);
         self.late.turns.leave(&mut transaction.turn);
-        if let Some(Queueing::Join(party, _) | Queueing::Leave(party)) = transaction.queueing {
-            self.row_queues.leave(party, waiting);
+        if let Some(Queueing::Join(locker, _) | Queueing::Leave(locker)) = transaction.queueing {
+            self.row_queues.leave(locker, waiting);
         }
         self.early.fences.pass_row_on(blocker, waiting);
         self.execution.long.forget(id);
-        self.stager.discard(id, ahead);
+        self.stager.discard(id, pending);
         self.prefetch.forget(id);
         transaction.origin
     }
@@ -537,7 +538,7 @@ impl Scheduler {
     fn sweep(&mut self, env: &mut Environment) {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
-        self.transactions.waiting.wake(Blocker::Room);
+        self.transactions.waiting.wake(Blocker::Capacity);
         self.refuse_where(env, |_, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it)));
         self.execution.long.note_time(env.now);
         for id in self.execution.long.overdue(env.now) {
@@ -548,7 +549,7 @@ impl Scheduler {
         self.admission.count_dormant(open.len(), || open.iter().filter(|(_, it)| outlook.is_dormant(it)).count());
         // No tide will turn to postpone them, and they would stop their holders' writers.
         if env.clocks.early.upstream.stopped_by(env.now).is_some() {
-            self.early.fences.lift_all_standing(env.ahead, &mut self.transactions.waiting);
+            self.early.fences.lift_all_standing(env.pending, &mut self.transactions.waiting);
         }
     }
 
@@ -561,9 +562,9 @@ impl Scheduler {
         }
     }
 
-    fn end_leases(&mut self, now: Moment, ahead: &mut Ahead) {
+    fn end_leases(&mut self, now: Moment, pending: &mut Pending) {
         for mut claim in self.row_queues.end_leases(now) {
-            self.early.fences.release(&mut claim, ahead, &mut self.transactions.waiting);
+            self.early.fences.release(&mut claim, pending, &mut self.transactions.waiting);
         }
     }
 }

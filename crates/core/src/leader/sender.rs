@@ -16,7 +16,7 @@ use tidemark_wire::stream::{Destination, Item, Packet, Record, StreamNumber};
 
 use self::cursor::Cursor;
 pub(super) use self::recent::Recent;
-use super::Surroundings;
+use super::Host;
 use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
@@ -88,8 +88,8 @@ impl Sender {
 
     /// Returns the holders that have just been found to need records that are gone. Their reseeds will stand in for
     /// the stream up to `barrier` or later, so no fence at them may be used after that entry.
-    pub fn begin_reseeds(&mut self, around: &Surroundings, barrier: LogIndex) -> Vec<SiteId> {
-        let outbox = &around.replica.state.outbox;
+    pub fn begin_reseeds(&mut self, host: &Host, barrier: LogIndex) -> Vec<SiteId> {
+        let outbox = &host.replica.state.outbox;
         let mut begun = Vec::new();
         for (&holder, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| cursor.reseed.is_none()) {
             let cut = outbox.holders.get(&holder).and_then(|holder| holder.cut_short);
@@ -99,7 +99,7 @@ impl Sender {
                 begun.push(holder);
             } else if cursor.sent < cursor.confirmed {
                 cursor.accepted = cursor.accepted.max(cursor.confirmed);
-                cursor.rewind(around.now, outbox);
+                cursor.rewind(host.now, outbox);
             }
         }
         begun
@@ -108,13 +108,13 @@ impl Sender {
     /// Sends what is due, and says whether there is more that could go at once.
     pub fn send(
         &mut self,
-        around: &mut Surroundings,
+        host: &mut Host,
         contacts: &Contacts,
         clocks: &Clocks,
         is_beat: bool,
     ) -> Result<bool, DiskError> {
         self.tide = clocks.tides.next;
-        let (now, state, tuning) = (around.now, &around.replica.state, &self.context.tuning);
+        let (now, state, tuning) = (host.now, &host.replica.state, &self.context.tuning);
         let own = &state.frontier.own;
         let last_step = clocks.late.as_ref().map_or(Tick(0), |late| late.phases.step_around(own.marks.late, false).0);
         let mut has_more = false;
@@ -139,13 +139,13 @@ impl Sender {
                 tests.entry(relay).or_default().push(Destination { site: holder, after: None });
             }
             if let Some(reseed) = &mut cursor.reseed {
-                has_more |= reseed.poll(&self.context, around, contacts, &self.recent)?;
+                has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
                 continue;
             }
             let addressed = state.outbox.holders.get(&holder).map_or(StreamNumber(0), |holder| holder.addressed);
             let has_records = addressed > cursor.sent;
             cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
-            let has_room = cursor.has_room(tuning);
+            let has_room = cursor.is_window_open(tuning);
             let is_due = has_room && cursor.has_news(has_records, own.marks, (clocks.tides.last, last_step), tuning);
             if is_due || is_beat && cursor.is_quiet(now, tuning) {
                 groups.entry((cursor.sent, cursor.route.first_hop(holder), has_room)).or_default().push(holder);
@@ -153,17 +153,17 @@ impl Sender {
         }
         for ((sent, hop, has_room), holders) in groups {
             let Some(leader) = contacts.leader(hop) else { continue };
-            let Some(packet) = self.fill(around, sent, &holders, has_room)? else { continue };
+            let Some(packet) = self.fill(host, sent, &holders, has_room)? else { continue };
             has_more |= has_room && packet.through < state.outbox.last;
-            around.outputs.push(Output::send(leader, Body::Packet(packet)));
+            host.outputs.push(Output::send(leader, Body::Packet(packet)));
         }
         for (relay, destinations) in tests {
-            let test = self.empty_packet(around, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
-            around.outputs.extend(
+            let test = self.empty_packet(host, StreamNumber(0)).map(|packet| Packet { destinations, ..packet });
+            host.outputs.extend(
                 test.zip(contacts.leader(relay)).map(|(packet, leader)| Output::send(leader, Body::Packet(packet))),
             );
         }
-        self.recent.trim(around.replica.stored, self.context.tuning.recent_bytes);
+        self.recent.trim(host.replica.stored, self.context.tuning.recent_bytes);
         Ok(has_more)
     }
 
@@ -193,15 +193,15 @@ impl Sender {
     /// Makes the next packet for `holders`, which have all been sent the stream up to `sent`.
     fn fill(
         &mut self,
-        around: &Surroundings,
+        host: &Host,
         sent: StreamNumber,
         holders: &[SiteId],
         has_room: bool,
     ) -> Result<Option<Packet>, DiskError> {
-        let (state, bytes_max) = (&around.replica.state, self.context.tuning.packet_bytes);
-        let Some(mut packet) = self.empty_packet(around, sent) else { return Ok(None) };
+        let (state, bytes_max) = (&host.replica.state, self.context.tuning.packet_bytes);
+        let Some(mut packet) = self.empty_packet(host, sent) else { return Ok(None) };
         if has_room {
-            for record in self.recent.read(&*around.replica.view.store, sent, state.outbox.last, bytes_max)? {
+            for record in self.recent.read(&*host.replica.view.store, sent, state.outbox.last, bytes_max)? {
                 packet.records.extend(record.part_for(holders, self.context.placement()));
                 (packet.through, packet.marks) = (record.number, record.marks);
             }
@@ -212,17 +212,17 @@ impl Sender {
         let bytes = packet.records.iter().map(Record::bytes).sum();
         for site in holders {
             let cursor = self.cursors.get_mut(site).expect("it was grouped by its cursor");
-            let after = cursor.note_sent(around.now, &packet, bytes, &state.outbox);
+            let after = cursor.note_sent(host.now, &packet, bytes, &state.outbox);
             packet.destinations.push(Destination { site: *site, after: Some(after) });
         }
         Ok(Some(packet))
     }
 
-    fn empty_packet(&self, around: &Surroundings, through: StreamNumber) -> Option<Packet> {
+    fn empty_packet(&self, host: &Host, through: StreamNumber) -> Option<Packet> {
         Some(Packet {
             writer: self.context.site,
-            lineage: around.replica.state.frontier.lineage?,
-            sent: (self.term, around.now),
+            stream_id: host.replica.state.frontier.stream_id?,
+            sent: (self.term, host.now),
             destinations: Vec::new(),
             records: Vec::new(),
             through,

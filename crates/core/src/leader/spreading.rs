@@ -11,8 +11,8 @@ use tidemark_base::{Fragment, LayoutId, Moment, Position};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
 
-use super::ahead::Ahead;
 use super::contacts::Contacts;
+use super::pending::Pending;
 use crate::context::Context;
 
 pub(super) struct Spreading {
@@ -50,7 +50,7 @@ impl Spreading {
     }
 
     /// Lets the answers go that have waited enough.
-    pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, ahead: &mut Ahead) {
+    pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
         self.commits.retain_mut(|Commit { position, holders, deadline }| {
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
@@ -58,7 +58,7 @@ impl Spreading {
             });
             let is_over = holders.is_empty() || now >= *deadline;
             if is_over {
-                ahead.record(Event::Spread(*position));
+                pending.record(Event::Spread(*position));
             }
             !is_over
         });

@@ -6,7 +6,7 @@
 //!
 //! If a postponement is late, a site whose transactions are waiting for it holds its clock at the tide until they have
 //! run. A period that is too short therefore costs a little time and never starves anyone, and the [`Timetable`] soon
-//! lengthens it. A site holds only while its transactions are *pressed* by fences, and meanwhile every fence that it
+//! lengthens it. A site holds only while its transactions are in danger of starving behind fences, and meanwhile every fence that it
 //! grants starts at a tide: one that started just before would cost a round trip of holding, at each site in turn.
 //!
 //! Holding cannot deadlock. It waits only on fences that start before the tide, at sites further down; their clocks can
@@ -36,7 +36,7 @@ pub(super) struct Tides {
     /// The last that was turned.
     pub last: Tick,
     reached_at: Option<Moment>,
-    pressed_until: Moment,
+    starving_until: Moment,
     /// By upstream site: each next tide that it has announced, with the latest mark that came with it.
     announced: BTreeMap<SiteId, VecDeque<(Tick, Tick)>>,
     rounds: VecDeque<Round>,
@@ -61,7 +61,7 @@ impl Tides {
             hold_max: context.tuning.hold_max,
             last: Tick(0),
             reached_at: None,
-            pressed_until: Moment(0),
+            starving_until: Moment(0),
             announced: upstream.into_iter().map(|site| (site, VecDeque::new())).collect(),
             rounds: VecDeque::new(),
             holds: 0,
@@ -91,12 +91,12 @@ impl Tides {
         }
     }
 
-    pub fn note_pressure(&mut self, now: Moment) {
-        self.pressed_until = now + 4 * self.hold_max;
+    pub fn note_starvation(&mut self, now: Moment) {
+        self.starving_until = now + 4 * self.hold_max;
     }
 
-    pub fn is_pressed(&self, now: Moment) -> bool {
-        now < self.pressed_until
+    pub fn is_starving(&self, now: Moment) -> bool {
+        now < self.starving_until
     }
 
     /// Whether the clock, which is at the tide, may stay there.
@@ -141,7 +141,7 @@ impl Tides {
 
     /// Begins a round, and reports how long the last few took.
     fn measure(&mut self, now: Moment, time: Tick) {
-        if self.is_pressed(now) && self.rounds.len() == ROUNDS_MEASURED {
+        if self.is_starving(now) && self.rounds.len() == ROUNDS_MEASURED {
             let mut took: Vec<_> = self.rounds.iter().map(|round| round.took).collect();
             took.sort();
             self.timetable.note_round(time, took[ROUNDS_MEASURED / 2]);

@@ -24,11 +24,11 @@ pub(super) struct Timetable {
     period_max: u64,
     periods_max: u64,
     step: u64,
-    brisk_step: u64,
+    fine_step: u64,
     /// How long news needs to reach every site.
     notice: Duration,
-    /// The furthest ahead that anyone asks for brisk clocks, with as much again for clocks that disagree.
-    brisk_max: Duration,
+    /// The furthest ahead that anyone asks for fine steps, with as much again for clocks that disagree.
+    fine_steps_max: Duration,
     news: TimetableNews,
 }
 
@@ -43,9 +43,9 @@ impl Timetable {
             epoch: periods_max * micros(period),
             period_max: micros(tuning.hold_max.max(2 * period)),
             step: micros(tuning.idle_mark_interval),
-            brisk_step: micros(tuning.mark_interval),
+            fine_step: micros(tuning.mark_interval),
             notice: tuning.stall,
-            brisk_max: 2 * tuning.window,
+            fine_steps_max: 2 * tuning.window,
             news: TimetableNews::default(),
         }
     }
@@ -54,7 +54,7 @@ impl Timetable {
         &self.news
     }
 
-    /// Returns whether clocks have just become brisk, which should be passed on at once.
+    /// Returns whether clocks have just begun to move in fine steps, which should be passed on at once.
     pub fn hear(&mut self, time: Tick, news: &TimetableNews) -> bool {
         let current = time.0 / self.epoch;
         // News from further off is wrong, and every site would repeat it: it would crowd out the true, or never expire.
@@ -63,17 +63,17 @@ impl Timetable {
                 expect(known, epoch, span);
             }
         }
-        let plausible = |until: Tick| if until <= time + self.brisk_max { until } else { Tick(0) };
-        let (capped_until, brisk_until) = (plausible(news.lead_capped_until), plausible(news.brisk_until));
+        let plausible = |until: Tick| if until <= time + self.fine_steps_max { until } else { Tick(0) };
+        let (capped_until, fine_steps_until) = (plausible(news.lead_capped_until), plausible(news.fine_steps_until));
         self.news.lead_capped_until = self.news.lead_capped_until.max(capped_until);
-        self.be_brisk(time, brisk_until)
+        self.use_fine_steps(time, fine_steps_until)
     }
 
-    /// Returns whether clocks were not brisk before.
-    pub fn be_brisk(&mut self, time: Tick, until: Tick) -> bool {
-        let was_brisk = self.news.brisk_until > time;
-        self.news.brisk_until = self.news.brisk_until.max(until);
-        !was_brisk && until > time
+    /// Returns whether clocks did not move in fine steps before.
+    pub fn use_fine_steps(&mut self, time: Tick, until: Tick) -> bool {
+        let had_fine_steps = self.news.fine_steps_until > time;
+        self.news.fine_steps_until = self.news.fine_steps_until.max(until);
+        !had_fine_steps && until > time
     }
 
     /// This site's rounds take `round`. It goes into the first epoch that all sites can still hear of.
@@ -89,7 +89,7 @@ impl Timetable {
     /// This site's early clock is being held for a late fence. That lasts until the present reaches the fence, so the clock
     /// seems to need more lead however much it has. For a while, no site measures what it needs.
     pub fn cap_lead(&mut self, time: Tick) {
-        self.news.lead_capped_until = self.news.lead_capped_until.max(time + self.brisk_max / 4);
+        self.news.lead_capped_until = self.news.lead_capped_until.max(time + self.fine_steps_max / 4);
     }
 
     pub fn is_lead_capped(&self, time: Tick) -> bool {
@@ -116,7 +116,7 @@ impl Timetable {
     /// The last step at or before `tick`, and the one after. Every tide is a step.
     pub fn steps_around(&self, tick: Tick) -> (Tick, Tick) {
         let periods = self.periods(tick);
-        let step = if tick < self.news.brisk_until { self.brisk_step } else { self.step };
+        let step = if tick < self.news.fine_steps_until { self.fine_step } else { self.step };
         self.around(tick, periods * ((self.epoch / periods + step / 2) / step).max(1))
     }
 
@@ -157,9 +157,9 @@ mod tests {
             epoch: 2_000_000,
             period_max: 600_000,
             step: 60_000,
-            brisk_step: 10_000,
+            fine_step: 10_000,
             notice: second / 2,
-            brisk_max: 10 * second,
+            fine_steps_max: 10 * second,
             news: TimetableNews::default(),
         };
         timetable.hear(time, &TimetableNews { rounds: [(50, second / 5)].into(), ..TimetableNews::default() });
@@ -168,7 +168,7 @@ mod tests {
             time,
             &TimetableNews {
                 rounds: (53..60).map(|epoch| (epoch, second)).collect(),
-                brisk_until: Tick(u64::MAX),
+                fine_steps_until: Tick(u64::MAX),
                 ..TimetableNews::default()
             },
         );

@@ -22,7 +22,7 @@ use super::last_run::LastRun;
 use super::late::fences::LateClaim;
 use super::waiting::Blocker;
 use crate::site::Limit;
-use crate::{Party, Queueing};
+use crate::{LockerId, Queueing};
 
 pub(super) struct Transaction {
     pub origin: Origin,
@@ -75,14 +75,14 @@ pub(super) enum State {
 
 impl Transaction {
     pub fn new(now: Moment, origin: Origin, forwarded: Forwarded, is_prefetched: bool) -> Self {
-        let Forwarded { request, began, patience, .. } = forwarded;
+        let Forwarded { request, began, time_left, .. } = forwarded;
         Self {
             origin,
             program: request.program,
             floor: request.freshness.floor(began),
             began,
             arrived: now,
-            deadline: now + patience,
+            deadline: now + time_left,
             has_timeout: request.timeout.is_some(),
             may_wait_for_room_until: now,
             queueing: request.queueing,
@@ -138,7 +138,7 @@ impl Transaction {
     }
 
     /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.
-    pub fn joining(&self) -> Option<(Party, &[Bytes])> {
-        if let Some(Queueing::Join(party, keys)) = &self.queueing { Some((*party, keys)) } else { None }
+    pub fn joining(&self) -> Option<(LockerId, &[Bytes])> {
+        if let Some(Queueing::Join(locker, keys)) = &self.queueing { Some((*locker, keys)) } else { None }
     }
 }

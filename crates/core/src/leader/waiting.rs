@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidemark_base::{Lane, SiteId, Tick};
 use tidemark_wire::promises::FenceId;
 
-use crate::Party;
+use crate::LockerId;
 
 /// Transactions are numbered as they come, and the earliest goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,10 +36,10 @@ pub(super) enum Blocker {
     Grants(FenceId),
     /// Another transaction of this site, which is writing the same row.
     Row(Bytes),
-    /// Its party's being first in the queues for the rows that it has selected `FOR UPDATE`.
-    RowQueue(Party),
+    /// Its locker's being first in the queues for the rows that it has selected `FOR UPDATE`.
+    RowQueue(LockerId),
     /// A thread, memory, or the site to itself, for a long run.
-    Room,
+    Capacity,
     /// The last of this transaction's pieces entering the log.
     Staging(TransactionId),
 }

@@ -89,7 +89,7 @@ impl Node {
         self.review_space(now);
     }
 
-    pub(super) fn note_no_room(&mut self, now: Moment, kind: WriteKind) {
+    pub(super) fn note_disk_full(&mut self, now: Moment, kind: WriteKind) {
         self.storage.space.note_refused(kind);
         self.review_space(now);
     }
@@ -119,7 +119,7 @@ impl Node {
         let StoreState::Replacing(replacement) = std::mem::replace(&mut self.storage.store, StoreState::InUse) else {
             panic!("a store is replaced only when the node asks for that");
         };
-        assert!(self.leader.is_none(), "a leader in office keeps its store");
+        assert!(self.leader.is_none(), "a leader keeps its store");
         #[cfg(debug_assertions)]
         let before = self.replica.state.applied;
         let damage;

@@ -41,16 +41,16 @@ impl Node {
             Body::Compare(message) => self.handle_compare(now, from, message)?,
             Body::Ping(ping) => {
                 self.time.hear(now, ping.time, self.context.plan.round_trip(from.site, self.id.site) / 2);
-                self.with_leader(now, |leader, around| leader.handle_ping(around, from, &ping)).transpose()?;
+                self.with_leader(now, |leader, host| leader.handle_ping(host, from, &ping)).transpose()?;
             }
             Body::Packet(packet) => {
-                self.with_leader(now, |leader, around| leader.handle_packet(around, from.site, packet));
+                self.with_leader(now, |leader, host| leader.handle_packet(host, from.site, packet));
             }
             Body::Traffic(traffic) => {
-                self.with_leader(now, |leader, around| leader.handle_traffic(around.now, from.site, traffic));
+                self.with_leader(now, |leader, host| leader.handle_traffic(host.now, from.site, traffic));
             }
             Body::Reseed(chunk) => {
-                self.with_leader(now, |leader, around| leader.handle_reseed(around, from.site, chunk));
+                self.with_leader(now, |leader, host| leader.handle_reseed(host, from.site, chunk));
             }
         }
         Ok(())
@@ -66,8 +66,8 @@ impl Node {
         if let GatewayMessage::Returned { sequences } = message {
             self.gateway.take_back(now, &sequences);
         } else if self.leader.is_some() {
-            let returned = self
-                .with_leader(now, |leader, around| leader.handle_gateway_message(around, member, incarnation, message));
+            let returned =
+                self.with_leader(now, |leader, host| leader.handle_gateway_message(host, member, incarnation, message));
             if let Some(sequences) = returned.filter(|sequences| !sequences.is_empty()) {
                 self.send_gateway_message(now, member, GatewayMessage::Returned { sequences });
             }

@@ -2,8 +2,8 @@
 
 mod comparing;
 mod disks;
+mod leading;
 mod messages;
-mod office;
 
 use std::sync::Arc;
 
@@ -13,9 +13,9 @@ use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
-use tidemark_wire::stream::Lineage;
+use tidemark_wire::stream::StreamId;
 
-use crate::aside::Done;
+use crate::background::Done;
 use crate::codec::decode;
 use crate::compare::Comparison;
 use crate::context::Context;
@@ -27,7 +27,7 @@ use crate::replica::{Replica, load_replica};
 use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
-    Apply, AsideResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Refusal, Setup,
+    Apply, BackgroundResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Refusal, Setup,
     Status, Store, Term, TideStatus, WriteKind,
 };
 
@@ -46,12 +46,12 @@ pub struct Node {
     comparison: Comparison,
     /// Present once this node leads and its store holds all that earlier leaders committed.
     leader: Option<Leader>,
-    /// The last term in which it took office. It does so once a term, since only that leader knows which requests it ran.
-    office_term: Term,
+    /// The last term in which it began to lead. It does so once a term, since only that leader knows which requests it ran.
+    led_term: Term,
     /// Requests that came between the election and then.
     early_messages: Vec<(u8, Incarnation, GatewayMessage)>,
-    /// The site's lineage, should this node be its first leader.
-    lineage: Lineage,
+    /// The site's stream id, should this node be its first leader.
+    stream_id: StreamId,
     /// When the node last ran, and until when it excuses its peers' silence because it was itself paused.
     ran_at: Moment,
     grace_until: Moment,
@@ -71,13 +71,13 @@ impl Node {
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let (replica, damage) = load_replica(&context, setup.store.clone(), time)?;
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
-        let lineage = Lineage::new(setup.wall, random.random());
+        let stream_id = StreamId::new(setup.wall, random.random());
         let mut consensus =
             Consensus::start(consensus_config(&setup), setup.log.clone(), replica.state.applied, setup.now, random)?;
-        replica.state.frontier.lineage.map_or(Ok(()), |lineage| consensus.identify(LogId(lineage.0)))?;
+        replica.state.frontier.stream_id.map_or(Ok(()), |stream_id| consensus.identify(LogId(stream_id.0)))?;
         let mut node = Self {
             id: setup.node,
-            lineage,
+            stream_id,
             consensus,
             consensus_outputs: Vec::new(),
             storage: Storage::new(&setup.tuning, replica.saved),
@@ -88,7 +88,7 @@ impl Node {
             time,
             replica,
             leader: None,
-            office_term: Term(0),
+            led_term: Term(0),
             early_messages: Vec::new(),
             ran_at: setup.now,
             grace_until: Moment(0),
@@ -109,7 +109,7 @@ impl Node {
                 self.consensus.handle_disconnect(now, node.member)
             }
             Input::Disconnected(_) => {}
-            Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, around| leader.choose_lanes(around, late))),
+            Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
             }
@@ -130,14 +130,14 @@ impl Node {
             Input::Flushed(number) => self.note_flushed(now, number),
             Input::Snapshot(id, event) => self.note_snapshot(now, id, event),
             Input::StoreReplaced(store) => self.note_store_replaced(store)?,
-            Input::AsideFinished(AsideResult { done: Ok(Done::Probed(result)), .. }) => {
+            Input::BackgroundFinished(BackgroundResult { done: Ok(Done::Probed(result)), .. }) => {
                 self.gateway.note_probed(result)
             }
-            Input::AsideFinished(result) => self.finish_aside(now, result)?,
+            Input::BackgroundFinished(result) => self.finish_long_run(now, result)?,
             Input::Digested(result) => self.handle_digest(now, result)?,
             Input::Check(request) => self.start_check(now, request)?,
             Input::FreeSpace(bytes) => self.note_free_space(now, bytes),
-            Input::NoRoom(kind) => self.note_no_room(now, kind),
+            Input::DiskFull(kind) => self.note_disk_full(now, kind),
             Input::Damaged { damage, reason } => self.note_damage(damage, reason)?,
             Input::DataSetAside(lost) => {
                 self.consensus.note_lost_log(lost);
@@ -162,7 +162,7 @@ impl Node {
         self.tend_disks(now)?;
         self.consensus.tick(now)?;
         self.resign_if_deposed(now);
-        self.take_office(now);
+        self.start_leading(now);
         self.hand_over_if_cut_off(now);
 
         for message in self.gateway.poll(now, self.reach(now), &self.replica.view, outputs) {
@@ -238,8 +238,8 @@ impl Node {
         status
     }
 
-    fn finish_aside(&mut self, now: Moment, result: AsideResult) -> Result<(), DiskError> {
-        let handled = self.with_leader(now, |leader, around| leader.handle_aside(around, result)).transpose();
+    fn finish_long_run(&mut self, now: Moment, result: BackgroundResult) -> Result<(), DiskError> {
+        let handled = self.with_leader(now, |leader, host| leader.handle_background(host, result)).transpose();
         self.check_store(handled.map(drop))
     }
 
@@ -298,8 +298,8 @@ impl Node {
             };
             self.gateway.note_term(id.term);
             for event in &events {
-                if let Event::Found(lineage) = event {
-                    self.consensus.identify(LogId(lineage.0))?;
+                if let Event::Found(stream_id) = event {
+                    self.consensus.identify(LogId(stream_id.0))?;
                 }
                 self.observe(now, id, event);
             }

@@ -101,7 +101,7 @@ mod tests {
 
     use super::*;
     use tidemark_wire::promises::Marks;
-    use tidemark_wire::stream::{Item, Lineage, StreamNumber, Update, Write};
+    use tidemark_wire::stream::{Item, StreamId, StreamNumber, Update, Write};
 
     #[test]
     fn a_write_counts_if_it_came_late_or_was_ahead_of_the_clock() {
@@ -170,7 +170,7 @@ mod tests {
             let items = vec![Item::Update(update)];
             self.take(Event::Receive {
                 writer,
-                lineage: Lineage(1),
+                stream_id: StreamId(1),
                 items,
                 through: StreamNumber(1),
                 marks: Marks::default(),

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Lane, LayoutId, Placement, Position, SiteId, Span};
-use tidemark_wire::event::Tidy;
+use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::stream::{FeedEnd, Update, Write};
 
 use crate::RecordWrite;
@@ -133,10 +133,10 @@ impl Feed {
     }
 
     /// `age` is how long the site has been running in all.
-    pub fn tidy(&mut self, tidy: &Tidy, age: Duration, writes: &mut Vec<RecordWrite>) {
+    pub fn collect_garbage(&mut self, collection: &GarbageCollection, age: Duration, writes: &mut Vec<RecordWrite>) {
         let open_for = age - self.closed.back().map_or(Duration::ZERO, |segment| segment.age);
-        let is_full = self.open_bytes >= tidy.feed_bytes_max / u64::from(SEGMENTS);
-        if self.open_bytes > 0 && (is_full || open_for >= tidy.feed_age_max / SEGMENTS) {
+        let is_full = self.open_bytes >= collection.feed_bytes_max / u64::from(SEGMENTS);
+        if self.open_bytes > 0 && (is_full || open_for >= collection.feed_age_max / SEGMENTS) {
             self.closed.push_back(Segment {
                 age,
                 bytes: std::mem::take(&mut self.open_bytes),
@@ -144,8 +144,9 @@ impl Feed {
             });
         }
         let mut bytes: u64 = self.closed.iter().map(|segment| segment.bytes).sum();
-        while let Some(segment) =
-            self.closed.pop_front_if(|oldest| bytes > tidy.feed_bytes_max || age - oldest.age > tidy.feed_age_max)
+        while let Some(segment) = self
+            .closed
+            .pop_front_if(|oldest| bytes > collection.feed_bytes_max || age - oldest.age > collection.feed_age_max)
         {
             bytes -= segment.bytes;
             for (strand, end) in segment.ends {

@@ -13,7 +13,7 @@ use tidemark_base::{
 };
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
-use tidemark_wire::stream::{Item, Lineage, Notice, ReseedChunk, Update};
+use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, Update};
 use tidemark_wire::traffic::LaneChoice;
 
 use super::inboxes::{Inbox, Inboxes};
@@ -34,7 +34,7 @@ pub(crate) struct Frontier {
     #[n(3)]
     pub choice: LaneChoice,
     #[n(4)]
-    pub lineage: Option<Lineage>,
+    pub stream_id: Option<StreamId>,
     #[n(5)]
     pub inboxes: Inboxes,
     /// The writers with a fence on part of the schema. Nearly always there are none, and every transaction reads it.
@@ -71,7 +71,7 @@ impl Frontier {
             late: None,
             own: Promises::default(),
             choice: LaneChoice::default(),
-            lineage: None,
+            stream_id: None,
             inboxes: Inboxes::default(),
             fencing_schema: Vec::new(),
             deleted: Arc::default(),
@@ -182,7 +182,7 @@ impl Frontier {
     /// Takes in an event. The grants that it makes are added to `grants`.
     pub fn apply(&mut self, placement: &Placement, event: &Event, grants: &mut Vec<Item>) {
         match event {
-            Event::Found(lineage) => self.lineage = self.lineage.or(Some(*lineage)),
+            Event::Found(stream_id) => self.stream_id = self.stream_id.or(Some(*stream_id)),
             Event::Advance(tick) => self.advance(*tick),
             Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary),
             Event::SplitLanes(tick) => {
@@ -200,7 +200,7 @@ impl Frontier {
                 take_own_notice(self.early.rank, &mut self.own, notice);
                 self.note_fences_changed(self.site());
             }
-            Event::Receive { writer, lineage, items, through, marks } => {
+            Event::Receive { writer, stream_id, items, through, marks } => {
                 for item in items {
                     self.receive(placement, *writer, item, grants);
                 }
@@ -208,7 +208,7 @@ impl Frontier {
                     self.note_fences_changed(*writer);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
-                inbox.lineage = Some(*lineage);
+                inbox.stream_id = Some(*stream_id);
                 inbox.received = inbox.received.max(*through);
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
             }
@@ -289,7 +289,7 @@ impl Frontier {
         grants: &mut Vec<Item>,
     ) {
         let inbox = self.inboxes.get_mut(writer);
-        inbox.lineage = Some(chunk.lineage);
+        inbox.stream_id = Some(chunk.stream_id);
         inbox.reseed = Some(chunk.progress);
         inbox.reseed_chunks += 1;
         let Some(end) = &chunk.end else { return };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position};
-use tidemark_wire::event::{KeptCopy, Tidy};
+use tidemark_wire::event::{GarbageCollection, KeptCopy};
 
 use super::Frontier;
 use crate::Retention;
@@ -39,13 +39,20 @@ impl History {
 
     /// `unsettled_from` is the oldest position that another site may still need from this one, or that has yet to be
     /// installed here.
-    pub fn tidy(&mut self, tidy: &Tidy, placement: &Placement, frontier: &mut Frontier, unsettled_from: Position) {
-        self.age += tidy.elapsed;
-        if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= tidy.request_age_max / 64) {
+    pub fn collect_garbage(
+        &mut self,
+        collection: &GarbageCollection,
+        placement: &Placement,
+        frontier: &mut Frontier,
+        unsettled_from: Position,
+    ) {
+        self.age += collection.elapsed;
+        if self.milestones.back().is_none_or(|(age, _)| self.age - *age >= collection.request_age_max / 64) {
             self.milestones.push_back((self.age, frontier.present()));
         }
         let mut requests_from = self.retention.requests_from;
-        while let Some((_, position)) = self.milestones.pop_front_if(|(age, _)| self.age - *age > tidy.request_age_max)
+        while let Some((_, position)) =
+            self.milestones.pop_front_if(|(age, _)| self.age - *age > collection.request_age_max)
         {
             requests_from = position;
         }
@@ -53,7 +60,7 @@ impl History {
         let horizon = self
             .retention
             .horizon
-            .max(Position::end_of(frontier.present().tick - tidy.window - Duration::from_micros(1)));
+            .max(Position::end_of(frontier.present().tick - collection.window - Duration::from_micros(1)));
         let horizon = horizon.min(frontier.present());
         let limits = limits(placement, frontier);
         // A limit that is already outside the window keeps the pin that its readers have been using.

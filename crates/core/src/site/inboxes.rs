@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Position, SiteId};
 use tidemark_wire::promises::Promises;
-use tidemark_wire::stream::{Lineage, ReseedProgress, StreamNumber};
+use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
 #[cbor(transparent)]
@@ -19,7 +19,7 @@ pub(crate) struct Inboxes {
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct Inbox {
     #[n(0)]
-    pub lineage: Option<Lineage>,
+    pub stream_id: Option<StreamId>,
     #[n(1)]
     pub received: StreamNumber,
     #[n(2)]

@@ -19,7 +19,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableId};
-use tidemark_wire::event::{Event, Tidy};
+use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::Record;
 
 use self::feed::Feed;
@@ -122,7 +122,7 @@ impl SiteState {
             }
         }
 
-        let (mut items, mut tidy) = (Vec::new(), None);
+        let (mut items, mut collection) = (Vec::new(), None);
         for event in events {
             self.frontier.apply(placement, &event, &mut items);
             let mut changes = Vec::new();
@@ -133,23 +133,23 @@ impl SiteState {
                 Event::Publish(item) => items.push(item),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
-                Event::Tidy(limits) => tidy = Some(limits),
+                Event::CollectGarbage(limits) => collection = Some(limits),
                 _ => {}
             }
         }
         let record = self.outbox.append(placement, since, items, self.frontier.own.marks, &mut batch.records);
         (self.applied, batch.applied) = (id, id.index);
-        if let Some(tidy) = tidy {
-            self.tidy(placement, &tidy, batch);
+        if let Some(collection) = collection {
+            self.collect_garbage(placement, &collection, batch);
         }
         record
     }
 
-    fn tidy(&mut self, placement: &Placement, tidy: &Tidy, batch: &mut Batch) {
-        self.outbox.tidy(tidy, &mut batch.records);
+    fn collect_garbage(&mut self, placement: &Placement, collection: &GarbageCollection, batch: &mut Batch) {
+        self.outbox.collect_garbage(collection, &mut batch.records);
         let unsettled_from = self.outbox.unsettled_from().min(self.installs.oldest());
-        self.history.tidy(tidy, placement, &mut self.frontier, unsettled_from);
-        self.feed.tidy(tidy, self.history.age, &mut batch.records);
+        self.history.collect_garbage(collection, placement, &mut self.frontier, unsettled_from);
+        self.feed.collect_garbage(collection, self.history.age, &mut batch.records);
         batch.retention = Some(self.history.retention.clone());
         self.save(batch);
     }

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Direction, Fragment, Placement, Position, SiteId};
-use tidemark_wire::event::Tidy;
+use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::promises::Marks;
 use tidemark_wire::stream::{Item, Notice, Record, StreamNumber};
 
@@ -35,7 +35,7 @@ pub(crate) struct Holder {
     /// The last record with anything for it.
     #[n(0)]
     pub addressed: StreamNumber,
-    /// The last number that it confirmed, as of the last tidying.
+    /// The last number that it confirmed, as of the last garbage collection.
     #[n(1)]
     pub confirmed: StreamNumber,
     /// It needs nothing up to here. Past `confirmed` when the records in between were not for it.
@@ -108,8 +108,8 @@ impl Outbox {
         Some(record)
     }
 
-    pub fn tidy(&mut self, tidy: &Tidy, writes: &mut Vec<RecordWrite>) {
-        for &(site, confirmed) in &tidy.confirmed {
+    pub fn collect_garbage(&mut self, collection: &GarbageCollection, writes: &mut Vec<RecordWrite>) {
+        for &(site, confirmed) in &collection.confirmed {
             let holder = self.holders.entry(site).or_default();
             holder.confirmed = holder.confirmed.max(confirmed);
             holder.needless = holder.needless.max(confirmed);
@@ -118,7 +118,7 @@ impl Outbox {
         let before = self.trimmed;
         while let Some(&Segment { last, since, .. }) = self.segments.front() {
             // The newest segment is spared, since a healthy holder has had no time to take the end of it.
-            let is_over_limit = self.bytes() > tidy.stream_bytes_max && last < self.last;
+            let is_over_limit = self.bytes() > collection.stream_bytes_max && last < self.last;
             let needs = |holder: &Holder| holder.needless < holder.addressed.min(last);
             if !is_over_limit && self.holders.values().any(needs) {
                 break;
@@ -136,7 +136,7 @@ impl Outbox {
         // Short segments while holders keep up, so that little is kept; a bounded number of long ones in an outage.
         let are_few = self.segments.len() < 8;
         if let Some(segment) = self.segments.back_mut() {
-            segment.is_open &= !are_few && segment.bytes < tidy.stream_bytes_max / 128;
+            segment.is_open &= !are_few && segment.bytes < collection.stream_bytes_max / 128;
         }
     }
 

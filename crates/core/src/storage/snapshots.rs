@@ -48,14 +48,14 @@ impl SnapshotPoint {
         let state = SiteState::saved_in(store)?;
         Ok(Self {
             index: state.as_ref().map_or(LogIndex(0), |state| state.applied.index),
-            log_id: state.and_then(|state| state.frontier.lineage).map(|lineage| LogId(lineage.0)),
+            log_id: state.and_then(|state| state.frontier.stream_id).map(|stream_id| LogId(stream_id.0)),
         })
     }
 
     /// What a store shows of the log that it was built from. That matters once the log itself cannot be read.
     pub fn trace_of_log(store: &dyn Store) -> Result<LostLog, DiskError> {
         Ok(SiteState::saved_in(store)?.map_or_else(LostLog::default, |state| LostLog {
-            log_id: state.frontier.lineage.map(|lineage| LogId(lineage.0)),
+            log_id: state.frontier.stream_id.map(|stream_id| LogId(stream_id.0)),
             term: state.applied.term,
             committed: state.applied,
             ..LostLog::default()

@@ -12,7 +12,7 @@ pub(crate) struct Space {
     /// The writes that have been refused and are being tried again. Only these show a quota: free space does not.
     refused: BTreeSet<WriteKind>,
     /// How long the log could be and still leave twice the reserve, at the last reading.
-    log_room_bytes: u64,
+    log_space_bytes: u64,
 }
 
 impl Space {
@@ -22,7 +22,7 @@ impl Space {
             log_bytes_min: tuning.flush_bytes,
             is_within_reserve: false,
             refused: BTreeSet::new(),
-            log_room_bytes: u64::MAX,
+            log_space_bytes: u64::MAX,
         }
     }
 
@@ -30,7 +30,8 @@ impl Space {
         // The margin keeps it from flapping as files come and go.
         let margin = if self.is_within_reserve { self.reserve_bytes / 4 } else { 0 };
         self.is_within_reserve = free_bytes < self.reserve_bytes.saturating_add(margin);
-        self.log_room_bytes = free_bytes.saturating_add(log_bytes).saturating_sub(self.reserve_bytes.saturating_mul(2));
+        self.log_space_bytes =
+            free_bytes.saturating_add(log_bytes).saturating_sub(self.reserve_bytes.saturating_mul(2));
     }
 
     pub fn note_refused(&mut self, kind: WriteKind) {
@@ -57,9 +58,9 @@ impl Space {
     /// The most log that may be kept for other members. It gives way before clients' writes do.
     pub fn log_bytes_max(&self) -> u64 {
         #[cfg(debug_assertions)]
-        if crate::Mistake::KeepLogRegardlessOfRoom.is_planted() {
+        if crate::Mistake::KeepLogRegardlessOfSpace.is_planted() {
             return u64::MAX;
         }
-        if self.is_refusing_any() { self.log_bytes_min } else { self.log_room_bytes.max(self.log_bytes_min) }
+        if self.is_refusing_any() { self.log_bytes_min } else { self.log_space_bytes.max(self.log_bytes_min) }
     }
 }

@@ -141,7 +141,7 @@ impl Disk {
         if let Err(error @ DiskError::Full(_)) = &result {
             warn!(%error, "waiting for room on the disk");
             while let Err(DiskError::Full(_)) = result {
-                self.mailbox.post(Event::Input(Input::NoRoom(kind)));
+                self.mailbox.post(Event::Input(Input::DiskFull(kind)));
                 std::thread::sleep(FULL_RETRY);
                 result = write();
             }

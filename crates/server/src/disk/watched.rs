@@ -1,6 +1,6 @@
 //! A store whose failures are reported wherever they happen.
 //!
-//! Reads run on client and aside threads too. There a failure would become one client's error, and the node would go
+//! Reads run on client and background threads too. There a failure would become one client's error, and the node would go
 //! on voting and serving from a damaged disk.
 
 use std::sync::Arc;

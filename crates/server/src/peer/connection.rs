@@ -75,7 +75,7 @@ impl Connection {
         }
         let is_full = !self.output.is_empty() || self.wire.has_unsent();
         if is_full != self.is_watched {
-            poller.watch_for_room(&self.wire.socket, self.token, is_full)?;
+            poller.watch_for_writable(&self.wire.socket, self.token, is_full)?;
             self.is_watched = is_full;
         }
         Ok(sent)

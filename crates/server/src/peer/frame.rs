@@ -13,7 +13,7 @@ const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
     let (start, length) = (buffer.len(), encoding::length(value));
     check_length(length)?;
-    make_room(buffer, HEADER_BYTES + length);
+    reserve(buffer, HEADER_BYTES + length);
     buffer.extend([0; HEADER_BYTES]);
     encoding::append(value, buffer);
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
@@ -25,7 +25,7 @@ pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
 /// Makes room for all of the frame that `input` starts with, once its header is there.
 pub fn expect_rest(input: &mut Vec<u8>) {
     if let Some(Ok((length, _))) = input.first_chunk().map(|header| parse_header(*header)) {
-        make_room(input, (HEADER_BYTES + length).saturating_sub(input.len()));
+        reserve(input, (HEADER_BYTES + length).saturating_sub(input.len()));
     }
 }
 
@@ -48,7 +48,7 @@ pub fn read<T: Decodable>(stream: &mut impl Read) -> io::Result<T> {
 }
 
 /// Leaves some to spare, or the next small message would have a huge one copied to a buffer of twice the size.
-fn make_room(buffer: &mut Vec<u8>, bytes: usize) {
+fn reserve(buffer: &mut Vec<u8>, bytes: usize) {
     if buffer.capacity() - buffer.len() < bytes {
         buffer.reserve(bytes + bytes / 2);
     }

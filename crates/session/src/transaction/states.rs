@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Report, RequestId};
-use tidemark_sql::{Rights, Trial};
+use tidemark_sql::{Rights, Validation};
 use tidemark_value::{Result, SqlError};
 
 use super::local::{Classify, LocalResult};
@@ -57,7 +57,7 @@ pub struct Queueing {
 pub struct Validating {
     execution: Execution,
     run: FinishedRun,
-    indexes: Vec<Trial>,
+    indexes: Vec<Validation>,
 }
 
 /// Its program has been sent to the leader, and may take effect at any moment.
@@ -180,7 +180,7 @@ impl Queueing {
 }
 
 impl Validating {
-    pub fn indexes(&self) -> &[Trial] {
+    pub fn indexes(&self) -> &[Validation] {
         &self.indexes
     }
 

@@ -16,7 +16,7 @@ use tidemark_base::Workload;
 use tidemark_core::{Budget, Outcome, Refusal, Request, View};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
-use tidemark_sql::Trial;
+use tidemark_sql::Validation;
 use tidemark_value::Timestamp;
 
 use crate::dice::Dice;
@@ -180,7 +180,7 @@ impl Host for SimulatedHost {
         self.ask(Effect::Submit { request, awaits_outcome: false });
     }
 
-    fn start_lease(&mut self, _: &Trial) {}
+    fn start_lease(&mut self, _: &Validation) {}
 
     fn lease_refusal(&self, (): &()) -> Option<Refusal> {
         None

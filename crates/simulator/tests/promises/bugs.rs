@@ -12,12 +12,12 @@ use crate::cluster::*;
 #[test]
 fn a_first_leader_that_was_replaced_unawares_does_not_think_its_site_has_lost_its_disks() -> Script {
     let mut cluster = Simulation::new(mix(), 0)?;
-    let is_in_office = |cluster: &Simulation| {
+    let is_leading = |cluster: &Simulation| {
         cluster.leader(TOP).is_some_and(|leader| !cluster.status(leader).unwrap().streams.is_empty())
     };
-    assert!(cluster.run_until(millis(3000), is_in_office)?);
+    assert!(cluster.run_until(millis(3000), is_leading)?);
     let [first, second, third] = cluster.roles(TOP);
-    // The pause outlasts the election, but the lineage that it has just drawn never leaves it.
+    // The pause outlasts the election, but the stream id that it has just drawn never leaves it.
     cluster.separate(vec![first], vec![second, third])?;
     cluster.inject(Fault::Pause(first))?;
     cluster.run_for(millis(3000))?;

@@ -179,7 +179,7 @@ fn a_leader_whose_store_hangs_lets_another_lead_and_answers_what_has_committed()
 
 #[test]
 fn the_log_that_is_kept_for_a_hung_member_gives_way_before_writes_do() -> Script {
-    must_fail_with!(KeepLogRegardlessOfRoom, || {
+    must_fail_with!(KeepLogRegardlessOfSpace, || {
         let mut mix = mix();
         (mix.disk_bytes, mix.tuning.reserve_bytes) = (Some(1_000_000), 100_000);
         (mix.tuning.log_bytes_max, mix.tuning.flush_bytes) = (400_000, 100_000);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{NodeId, Placement, PlacementSpec, encoding};
-use tidemark_core::{Freshness, Outcome, Party, Queueing};
+use tidemark_core::{Freshness, LockerId, Outcome, Queueing};
 use tidemark_simulator::{Fault, Observation, Op, Place, Simulation, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with};
@@ -12,7 +12,7 @@ use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, star
 /// A client that selects the row `FOR UPDATE`, and commits only if the row is still as it saw it.
 struct Client {
     node: NodeId,
-    party: Party,
+    locker: LockerId,
     request: u64,
     has_place: bool,
 }
@@ -28,9 +28,9 @@ fn start() -> Result<(Simulation, Place), Violation> {
     Ok((simulation, pool))
 }
 
-fn join(simulation: &mut Simulation, node: NodeId, party: Party, pool: Place) -> Result<u64, Violation> {
+fn join(simulation: &mut Simulation, node: NodeId, locker: LockerId, pool: Place) -> Result<u64, Violation> {
     let Place::Fixed(fragment) = pool else { unreachable!("the table always exists") };
-    simulation.submit_queueing(node, Vec::new(), Some(Queueing::Join(party, vec![fragment.key(&[0])])))
+    simulation.submit_queueing(node, Vec::new(), Some(Queueing::Join(locker, vec![fragment.key(&[0])])))
 }
 
 fn version(simulation: &mut Simulation, node: NodeId, pool: Place, freshness: Freshness) -> u64 {
@@ -45,8 +45,8 @@ fn prompt_clients_that_queue_never_conflict_and_no_site_starves() -> Script {
     let (mut simulation, pool) = start()?;
     let mut clients = Vec::new();
     for (node, number) in [TOP, MIDDLE, LOW].into_iter().flat_map(members).zip(0..) {
-        let party = Party(number);
-        clients.push(Client { node, party, request: join(&mut simulation, node, party, pool)?, has_place: false });
+        let locker = LockerId(number);
+        clients.push(Client { node, locker, request: join(&mut simulation, node, locker, pool)?, has_place: false });
     }
     let mut commits = BTreeMap::new();
     for _ in 0..10_000 {
@@ -59,12 +59,12 @@ fn prompt_clients_that_queue_never_conflict_and_no_site_starves() -> Script {
                 let freshness = Freshness { after: Some(finished.position), max_lag: None };
                 let version = version(&mut simulation, client.node, pool, freshness);
                 let ops = vec![Op::CompareAndSet { place: pool, key: 0, version }];
-                simulation.submit_queueing(client.node, ops, Some(Queueing::Leave(client.party)))?
+                simulation.submit_queueing(client.node, ops, Some(Queueing::Leave(client.locker)))?
             } else {
                 let transcript: Vec<Observation> = encoding::decode(&finished.answer).unwrap();
                 assert!(transcript.iter().any(Observation::is_write), "{:?} lost: {transcript:?}", client.node);
                 *commits.entry(client.node.site).or_insert(0) += 1;
-                join(&mut simulation, client.node, client.party, pool)?
+                join(&mut simulation, client.node, client.locker, pool)?
             };
         }
     }
@@ -73,12 +73,12 @@ fn prompt_clients_that_queue_never_conflict_and_no_site_starves() -> Script {
 }
 
 #[test]
-fn a_party_that_vanishes_holds_up_writers_only_for_its_shelter_and_the_queue_for_its_place() -> Script {
+fn a_locker_that_vanishes_holds_up_writers_only_for_its_lease_and_the_queue_for_its_place() -> Script {
     let (mut simulation, pool) = start()?;
     let node = members(LOW)[0];
-    let first = join(&mut simulation, node, Party(1), pool)?;
+    let first = join(&mut simulation, node, LockerId(1), pool)?;
     simulation.await_outcome(first)?;
-    let second = join(&mut simulation, node, Party(2), pool)?;
+    let second = join(&mut simulation, node, LockerId(2), pool)?;
     for site in [TOP, LOW] {
         simulation.commit(members(site)[0], pool, 0)?;
     }
@@ -92,7 +92,8 @@ fn a_failover_does_not_lengthen_the_wait_in_a_queue() -> Script {
     let (mut simulation, pool) = start()?;
     let [leader, gateway, _] = simulation.roles(TOP);
     // Each vanishes once it has its place, and so holds up the rest for a second.
-    let requests: Result<Vec<_>, _> = (0..12).map(|party| join(&mut simulation, gateway, Party(party), pool)).collect();
+    let requests: Result<Vec<_>, _> =
+        (0..12).map(|locker| join(&mut simulation, gateway, LockerId(locker), pool)).collect();
     simulation.run_for(millis(1500))?;
     simulation.inject(Fault::Kill(leader))?;
     simulation.run_for(millis(3600))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, Settings, SiteId};
-use tidemark_core::{Outcome, Party, Queueing, Refusal, TideStatus};
+use tidemark_core::{LockerId, Outcome, Queueing, Refusal, TideStatus};
 use tidemark_simulator::{Fault, Mix, Op, Path, Place, Simulation, Violation};
 
 use crate::cluster::*;
@@ -85,12 +85,12 @@ fn a_commit_500_ms_after_a_cut_is_refused_though_select_for_update_has_its_fence
             cluster.run_for(millis(1000))?;
         }
         let join =
-            cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(Party(1), vec![fragment.key(&[0])])))?;
+            cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(1), vec![fragment.key(&[0])])))?;
         cluster.run_for(millis(85))?;
         cluster.inject(Fault::Cut(members(LOW), members(TOP)))?;
         cluster.await_outcome(join)?;
         // The checkers know when the cut began, and judge the outcome.
-        let commit = cluster.submit_queueing(node, vec![Op::put(slots, 0)], Some(Queueing::Leave(Party(1))))?;
+        let commit = cluster.submit_queueing(node, vec![Op::put(slots, 0)], Some(Queueing::Leave(LockerId(1))))?;
         cluster.await_outcome(commit)?;
         cluster.finish()?;
     }
@@ -186,7 +186,7 @@ fn a_long_transaction_on_a_hot_row_gets_its_turn_at_a_tide() -> Script {
     let load = |_| vec![(LOW, vec![Op::put(slots, 0)]), (TOP, vec![Op::Get(slots, 0), Op::put(notes, 0)])];
     for _ in 0..30 {
         offer(&mut cluster, 200, load)?;
-        let runs = cluster.coverage().count(Path::RanAside);
+        let runs = cluster.coverage().count(Path::RanInBackground);
         let long = [vec![Op::put(slots, 0)], vec![Op::Compute(10_000); 20]].concat();
         let id = cluster.submit(leader(&cluster, LOW), long)?;
         while cluster.outcome(id).is_none() {
@@ -194,7 +194,7 @@ fn a_long_transaction_on_a_hot_row_gets_its_turn_at_a_tide() -> Script {
         }
         assert!(matches!(cluster.outcome(id), Some(Outcome::Finished(_))), "{:?}", cluster.outcome(id));
         // One optimistic run, one that finds out which fences it needs, and one that counts.
-        assert!(cluster.coverage().count(Path::RanAside) - runs <= 3);
+        assert!(cluster.coverage().count(Path::RanInBackground) - runs <= 3);
     }
     cluster.finish().map(drop)
 }
@@ -233,9 +233,9 @@ fn a_write_that_runs_out_of_time_does_not_call_a_peer_unreachable_that_answers()
 }
 
 #[test]
-fn transactions_that_ended_before_they_were_warmed_are_not_warmed() -> Script {
+fn transactions_that_have_ended_are_not_prefetched() -> Script {
     let mut mix = mix();
-    (mix.tuning.always_warms, mix.tuning.wait_max) = (true, millis(100));
+    (mix.tuning.always_prefetches, mix.tuning.wait_max) = (true, millis(100));
     let mut cluster = start_with(mix)?;
     let (notes, node) = (cluster.place("notes", "TOP"), leader(&cluster, TOP));
     for _ in 0..10_000 {
@@ -280,8 +280,8 @@ fn writes_that_queue_for_one_row_do_not_have_others_shed() -> Script {
     }
     cluster.run_for(millis(100))?;
     // Each keeps its place for a second.
-    for party in 0..60 {
-        cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(Party(party), vec![fragment.key(&[0])])))?;
+    for locker in 0..60 {
+        cluster.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[0])])))?;
         cluster.run_for(millis(5))?;
     }
     let sent = offer(&mut cluster, 300, |_| vec![(TOP, vec![Op::put(notes, 1)])])?;

@@ -4,7 +4,7 @@
 //! same writers and holders as their rows, and are fenced, replicated and versioned as those are.
 //!
 //! An entry's key is the fragment, the indexed columns, and whichever primary-key columns those leave out. Its value is
-//! the row's key without the fragment. A unique index is no different, so its trial can hold duplicates.
+//! the row's key without the fragment. A unique index is no different, so its validation can hold duplicates.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -72,8 +72,8 @@ impl Index {
         self.kind != IndexKind::Plain
     }
 
-    pub fn is_trial(&self) -> bool {
-        self.kind == IndexKind::Trial
+    pub fn is_validating(&self) -> bool {
+        self.kind == IndexKind::Validating
     }
 
     pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {

@@ -32,7 +32,7 @@ const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
 pub const LAST_ROLE_SERIAL: u8 = b'U';
-/// And of these, [`crate::trial`]'s.
+/// And of these, [`crate::validation`]'s.
 pub const LEASE: u8 = b'l';
 pub const VERDICT: u8 = b'v';
 

@@ -11,7 +11,7 @@ pub fn arbiters(table: &Table, written: Option<&Arbiter>) -> Checked<Arbiters> {
     let choose = |primary_key, chosen: &dyn Fn(&Index) -> bool| {
         let is_chosen = |&at: &usize| {
             let index = &table.indexes[at];
-            index.is_unique() && !index.is_trial() && chosen(index)
+            index.is_unique() && !index.is_validating() && chosen(index)
         };
         let indexes: Vec<_> = (0..table.indexes.len()).filter(is_chosen).collect();
         (primary_key || !indexes.is_empty()).then_some(Arbiters { primary_key, indexes })

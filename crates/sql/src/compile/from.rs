@@ -104,7 +104,7 @@ impl Compiler<'_> {
     pub fn table_to_scan(&mut self, name: &Name) -> Result<Arc<Table>> {
         let mut table = self.catalog.existing_table(name)?;
         for index in
-            Arc::make_mut(&mut table).indexes.iter_mut().filter(|index| !index.always_built && !index.is_trial())
+            Arc::make_mut(&mut table).indexes.iter_mut().filter(|index| !index.always_built && !index.is_validating())
         {
             if let Some(progress_key) = unbuilt_part(index, self.catalog.access)? {
                 index.is_unbuilt = true;

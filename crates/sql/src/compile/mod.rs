@@ -239,7 +239,7 @@ impl<'run> Compiler<'run> {
             return Err(too_complex().into());
         }
         self.depth += levels;
-        let compiled = stack::with_room(|| compile(self));
+        let compiled = stack::with_stack(|| compile(self));
         self.depth -= levels;
         compiled
     }

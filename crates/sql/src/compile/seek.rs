@@ -188,7 +188,7 @@ impl Scan {
 
 /// Whole scans of the same table: by each index, the newest first, and then by the primary key.
 fn ways(scan: &Scan) -> impl Iterator<Item = Scan> {
-    let is_usable = |&at: &usize| !scan.table.indexes[at].is_trial() && !scan.table.indexes[at].is_unbuilt;
+    let is_usable = |&at: &usize| !scan.table.indexes[at].is_validating() && !scan.table.indexes[at].is_unbuilt;
     let indexes = (0..scan.table.indexes.len()).rev().filter(is_usable).map(Some).chain([None]);
     indexes.map(|index| Scan { index, ..Scan::whole(scan.table.clone(), scan.row) })
 }

@@ -20,13 +20,13 @@ use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::Name;
-use crate::{Notice, Severity, Tag, Trial};
+use crate::{Notice, Severity, Tag, Validation};
 
 /// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.
 pub struct Statement<'run> {
     pub context: &'run mut Context,
     pub notices: &'run mut Vec<Notice>,
-    pub untried: &'run mut Vec<Trial>,
+    pub unvalidated: &'run mut Vec<Validation>,
 }
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {

@@ -11,7 +11,7 @@ use crate::catalog::{Catalog, Index, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
 use crate::syntax::schema_tree::IndexDefinition;
-use crate::trial::{Finding, Trial, duplicated};
+use crate::validation::{Finding, Validation, duplicated};
 
 /// How much of one owner's keys the statement itself compares.
 const COMPARED_ROWS_MAX: usize = 100_000;
@@ -48,22 +48,22 @@ pub fn add(
     }
     let draw = u128::from_be_bytes(statement.context.draw()) as u64;
     let (table_name, table_id) = (table.name.clone(), table.id);
-    let trial =
-        Trial { name: format!("trial_{draw:016x}"), index: name, table: table_name, table_id, columns, compared };
-    match trial.finding_in(table, access)? {
+    let validation =
+        Validation { name: format!("trial_{draw:016x}"), index: name, table: table_name, table_id, columns, compared };
+    match validation.finding_in(table, access)? {
         Finding::Failed(error) => Err(error.into()),
         Finding::Passed => {
-            let mut index = table.indexes.remove(trial.place_in(table).expect("it has passed"));
+            let mut index = table.indexes.remove(validation.place_in(table).expect("it has passed"));
             catalog.free_name(&index)?;
-            (index.name, index.kind) = (trial.index, written.kind);
+            (index.name, index.kind) = (validation.index, written.kind);
             catalog.put_index(&index, table)?;
             table.indexes.push(index);
             Ok(())
         }
         // It will not commit. The index is there only so that the statements that follow can be described.
         Finding::Absent | Finding::Awaiting => {
-            statement.untried.push(trial.clone());
-            index::add(table, trial.index, trial.columns, written.kind, catalog)
+            statement.unvalidated.push(validation.clone());
+            index::add(table, validation.index, validation.columns, written.kind, catalog)
         }
     }
 }

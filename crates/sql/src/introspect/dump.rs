@@ -90,7 +90,7 @@ pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>> {
         table
             .indexes
             .iter()
-            .filter(|index| !index.is_trial())
+            .filter(|index| !index.is_validating())
             .for_each(|index| add("index", &index.name, create_index(table, index)));
     }
     for function in Catalog::new(access).all_functions()? {
@@ -121,7 +121,7 @@ fn create_index(table: &Table, index: &Index) -> String {
     let (name, on, columns) = (quoted(&index.name), quoted(&table.name), list(table, &index.columns));
     match index.kind {
         IndexKind::Plain => format!("CREATE INDEX {name} ON {on} ({columns})"),
-        IndexKind::Unique | IndexKind::Trial => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
+        IndexKind::Unique | IndexKind::Validating => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
         IndexKind::Constraint => format!("ALTER TABLE {on} ADD CONSTRAINT {name} UNIQUE ({columns})"),
     }
 }

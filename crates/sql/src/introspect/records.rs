@@ -121,7 +121,7 @@ fn indexes_of(table: &Table) -> Vec<Index<'_>> {
     let (name, columns) = (&table.key_name, &table.key);
     let mut all =
         vec![Index { oid: oid(table.id) + 1, name, columns, is_primary: true, is_unique: true, is_constraint: true }];
-    all.extend(table.indexes.iter().filter(|index| !index.is_trial()).map(|index| Index {
+    all.extend(table.indexes.iter().filter(|index| !index.is_validating()).map(|index| Index {
         oid: oid(index.id),
         name: &index.name,
         columns: &index.columns,

@@ -44,7 +44,7 @@ impl<'run> Machine<'run> {
             }
             sink(machine, row)
         };
-        stack::with_room(|| self.select(&branch.select, ALL, &mut convert)).map(drop)
+        stack::with_stack(|| self.select(&branch.select, ALL, &mut convert)).map(drop)
     }
 }
 

@@ -31,7 +31,7 @@ impl Machine<'_> {
             (machine.frame, machine.snapshots.in_use) = (loop_frame, loop_uses_snapshot);
             for row in &mut batch.rows {
                 machine.assign_row(rows, row)?;
-                (flow, any) = (stack::with_room(|| machine.steps(body, set))?, true);
+                (flow, any) = (stack::with_stack(|| machine.steps(body, set))?, true);
                 if flow != Flow::Next && flow != Flow::Continue(label) {
                     return Ok(false);
                 }

@@ -8,7 +8,7 @@ use super::scan::refused;
 use crate::catalog::IndexEntry;
 use crate::error::Result;
 use crate::plan::{Arbiters, Write};
-use crate::{indexing, trial};
+use crate::{indexing, validation};
 
 /// A row's entries, each after the number of its index.
 pub type Entries = Vec<(usize, IndexEntry)>;
@@ -46,8 +46,8 @@ impl Machine<'_> {
         for (at, entry) in entries {
             let index = &write.table.indexes[*at];
             if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
-                if index.is_trial() {
-                    return Err(trial::undecided(&write.table, index).into());
+                if index.is_validating() {
+                    return Err(validation::undecided(&write.table, index).into());
                 }
                 if let Some(row) = self.access.get(key)? {
                     self.load(write, key, &row.value)?;

@@ -40,7 +40,7 @@ impl<'run> Machine<'run> {
             if !machine.passes(input.after.as_ref())? {
                 return Ok(0);
             }
-            let count = stack::with_room(|| machine.combine(inputs, hashed, left, visit))?;
+            let count = stack::with_stack(|| machine.combine(inputs, hashed, left, visit))?;
             visited += count;
             Ok(count)
         };

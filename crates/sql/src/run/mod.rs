@@ -46,7 +46,7 @@ use snapshot::Snapshots;
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
-use crate::{Answer, Description, Notice, RowVersion, Tag, Trial, ddl, role};
+use crate::{Answer, Description, Notice, RowVersion, Tag, Validation, ddl, role};
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
 type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result;
@@ -87,7 +87,7 @@ struct Machine<'run> {
     snapshots: Snapshots<'run>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
-    untried: Vec<Trial>,
+    unvalidated: Vec<Validation>,
     /// The key and version of the last compare-and-set outside any function, if the data has no say in them.
     compared: Option<RowVersion>,
     /// How many more rows of the result the client is sure to fetch, if it has set a limit.
@@ -116,7 +116,7 @@ pub fn run(
                 return Err(fail(sqlstate::PROTOCOL_VIOLATION, message).into());
             }
             machine.slots[..expected].clone_from_slice(parameters);
-            tag = stack::with_room(|| machine.action(&mut count, &mut result))?;
+            tag = stack::with_stack(|| machine.action(&mut count, &mut result))?;
         }
         Result::Ok(())
     };
@@ -127,8 +127,8 @@ pub fn run(
     }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
-    let Machine { notices, untried, .. } = machine;
-    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices, won, untried })
+    let Machine { notices, unvalidated, .. } = machine;
+    Ok(Answer { description: plan.description.clone(), rows: result.rows, tag, notices, won, unvalidated })
 }
 
 /// The values of expressions that call no user's function.
@@ -176,7 +176,7 @@ impl<'run> Machine<'run> {
             snapshots: Snapshots::default(),
             notices: Vec::new(),
             notices_held: Held::new(memory),
-            untried: Vec::new(),
+            unvalidated: Vec::new(),
             compared: None,
             rows_left: None,
         }
@@ -204,8 +204,8 @@ impl<'run> Machine<'run> {
             }
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Schema(statement) => {
-                let Self { context, notices, untried, .. } = self;
-                ddl::run(statement, &mut ddl::Statement { context, notices, untried }, self.access)
+                let Self { context, notices, unvalidated, .. } = self;
+                ddl::run(statement, &mut ddl::Statement { context, notices, unvalidated }, self.access)
             }
             Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
             Action::Introspect(introspection) => {

@@ -85,7 +85,7 @@ impl<'run> Machine<'run> {
             routine.results.iter().for_each(|&slot| self.set(slot, Value::Null));
             Ok(Flow::Return)
         } else {
-            stack::with_room(|| self.steps(&routine.body, set))
+            stack::with_stack(|| self.steps(&routine.body, set))
         };
         let outcome = outcome.and_then(|_| result(self, routine));
         (self.frame, self.frame_slots, self.links, self.call_depth, self.snapshots.in_use) = caller;

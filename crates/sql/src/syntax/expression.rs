@@ -26,7 +26,7 @@ impl Lowering {
 
     pub fn expr(self, written: Written) -> Checked<Expr> {
         let inner = self.deeper(1)?;
-        stack::with_room(|| inner.structure(written))
+        stack::with_stack(|| inner.structure(written))
     }
 
     pub fn optional(self, written: Option<Written>) -> Checked<Option<Expr>> {

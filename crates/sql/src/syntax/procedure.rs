@@ -86,7 +86,7 @@ fn steps(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Step>> {
     }
     let mut steps = Vec::new();
     while !["end", "else", "elsif", "elseif", "when", "exception"].iter().any(|word| cursor.at(word)) {
-        steps.push(stack::with_room(|| step(cursor, depth + 1))?);
+        steps.push(stack::with_stack(|| step(cursor, depth + 1))?);
         cursor.expect_token(Token::SemiColon)?;
     }
     Ok(steps)

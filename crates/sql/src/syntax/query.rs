@@ -153,7 +153,7 @@ impl Lowering {
                     ast::SetQuantifier::Distinct | ast::SetQuantifier::None => false,
                     _ => return Err(refuse_foreign(operator.word())),
                 };
-                let branch = |body: Box<_>| stack::with_room(|| self.deeper(4)?.body(*body));
+                let branch = |body: Box<_>| stack::with_stack(|| self.deeper(4)?.body(*body));
                 Source::Combination(Combination { operator, all, left: branch(left)?, right: branch(right)? })
             }
             ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) => {

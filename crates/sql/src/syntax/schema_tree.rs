@@ -92,9 +92,9 @@ pub enum IndexKind {
     /// It came from a `UNIQUE` constraint, and goes only with that.
     #[n(2)]
     Constraint,
-    /// It is kept up and built like a unique one, but nothing else sees it: a [`crate::Trial`].
+    /// It is kept up and built like a unique one, but nothing else sees it: a [`crate::Validation`].
     #[n(3)]
-    Trial,
+    Validating,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,7 +1,7 @@
 //! An engine on rows in memory, used as a client would use it.
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Answer, Engine, Error, Trial, TrialStep, split, unbuilt_indexes};
+use tidemark_sql::{Answer, Engine, Error, Validation, ValidationStep, split, unbuilt_indexes};
 use tidemark_value::{Context, SqlError, Timestamp, Type, Value, sqlstate, wire};
 
 use crate::memory::{HOME, Memory};
@@ -18,29 +18,29 @@ impl Database {
         database
     }
 
-    /// Runs a query string as one transaction, after any trials that it needs, and returns the last answer.
+    /// Runs a query string as one transaction, after any validations that it needs, and returns the last answer.
     pub fn run(&mut self, query: &str) -> Result<Option<Answer>, SqlError> {
-        let mut trials = Vec::new();
+        let mut validations = Vec::new();
         let outcome = loop {
             match self.run_or_begin_trials(query) {
-                Ok(Some(answer)) if !answer.untried.is_empty() => trials.extend(answer.untried),
+                Ok(Some(answer)) if !answer.unvalidated.is_empty() => validations.extend(answer.unvalidated),
                 outcome => break outcome,
             }
             self.build_indexes(usize::MAX);
         };
-        trials.iter().for_each(|trial| self.take(trial, TrialStep::End));
+        validations.iter().for_each(|validation| self.take(validation, ValidationStep::End));
         outcome
     }
 
-    /// The same, but if a statement needs trials, it begins them in place of the transaction.
+    /// The same, but if a statement needs validations, it begins them in place of the transaction.
     pub fn run_or_begin_trials(&mut self, query: &str) -> Result<Option<Answer>, SqlError> {
         self.transaction(|database| {
             let mut last = None;
             for statement in split(query)? {
                 let answer = last.insert(database.execute(statement.text, &[])?);
-                if !answer.untried.is_empty() {
+                if !answer.unvalidated.is_empty() {
                     database.memory.roll_back();
-                    answer.untried.iter().for_each(|trial| database.take(trial, TrialStep::Begin));
+                    answer.unvalidated.iter().for_each(|validation| database.take(validation, ValidationStep::Begin));
                     break;
                 }
             }
@@ -48,8 +48,8 @@ impl Database {
         })
     }
 
-    pub fn take(&mut self, trial: &Trial, step: TrialStep) {
-        self.transaction(|database| trial.take(step, &mut database.memory)).unwrap();
+    pub fn take(&mut self, validation: &Validation, step: ValidationStep) {
+        self.transaction(|database| validation.take(step, &mut database.memory)).unwrap();
     }
 
     pub fn run_at(&mut self, site: &str, query: &str) {

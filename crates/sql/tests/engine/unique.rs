@@ -1,7 +1,7 @@
 //! `UNIQUE` that is added to a table whose rows are at several sites.
 
 use tidemark_base::Access;
-use tidemark_sql::{Trial, TrialStep};
+use tidemark_sql::{Validation, ValidationStep};
 
 use crate::database::Database;
 use crate::indexes::loaded;
@@ -9,8 +9,8 @@ use crate::indexes::loaded;
 const CREATE: &str = "CREATE UNIQUE INDEX one_each ON copied (port, n)";
 const INDEXES: &str = "SELECT DISTINCT index_name FROM tidemark.indexes";
 
-fn begin_trial(database: &mut Database) -> Trial {
-    database.run_or_begin_trials(CREATE).unwrap().unwrap().untried.remove(0)
+fn begin_trial(database: &mut Database) -> Validation {
+    database.run_or_begin_trials(CREATE).unwrap().unwrap().unvalidated.remove(0)
 }
 
 fn answer_at(database: &mut Database, site: &str, query: &str) -> String {
@@ -34,7 +34,7 @@ fn a_duplicate_at_any_owner_fails_the_statement_and_leaves_nothing() {
         }
         assert_eq!(database.answer(INDEXES), "");
         assert_eq!(database.answer("SELECT m FROM copied"), "42703");
-        assert!(Trial::all(&mut database.memory).unwrap().is_empty());
+        assert!(Validation::all(&mut database.memory).unwrap().is_empty());
     }
 }
 
@@ -88,14 +88,14 @@ fn at_every_stage_a_new_value_is_taken_and_an_update_cannot_slip_a_duplicate_in(
 #[test]
 fn a_trial_is_no_index_to_queries_and_its_verdicts_end_with_it() {
     let mut database = loaded();
-    let trial = begin_trial(&mut database);
+    let validation = begin_trial(&mut database);
     database.build_indexes(9);
     assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, 0) ON CONFLICT (port, n) DO NOTHING"), "42P10");
     assert_eq!(database.answer("SELECT kind, name, text FROM tidemark.schema_dump").matches("UNIQUE").count(), 0);
     let name = database.answer(INDEXES);
     database.run(&format!("DROP INDEX {name}")).unwrap();
     database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 0, -1)");
-    database.take(&trial, TrialStep::Begin);
+    database.take(&validation, ValidationStep::Begin);
     assert_eq!(database.answer(CREATE), "23505");
 }
 
@@ -126,7 +126,7 @@ fn a_table_or_column_that_is_new_in_the_transaction_needs_no_trial() {
             "UPDATE copied SET k = 1 WHERE port = 'SGSIN' AND id > 998",
         ),
     ] {
-        assert!(database.run_or_begin_trials(statements).unwrap().unwrap().untried.is_empty());
+        assert!(database.run_or_begin_trials(statements).unwrap().unwrap().unvalidated.is_empty());
         assert_eq!(database.answer(insert), "23505");
     }
     assert_eq!(database.answer("ALTER TABLE copied ADD COLUMN j int DEFAULT 1, ADD UNIQUE (port, n, j)"), "0A000");

@@ -34,14 +34,14 @@ impl Quota {
     /// What the error of a write or of a flush means now.
     pub fn reconsider(&self, error: DiskError) -> DiskError {
         match error {
-            DiskError::Full(message) if message.contains(QUOTA_EXCEEDED) && self.finds_room() => {
+            DiskError::Full(message) if message.contains(QUOTA_EXCEEDED) && self.finds_space() => {
                 DiskError::NeedsReopen(message)
             }
             error => error,
         }
     }
 
-    fn finds_room(&self) -> bool {
+    fn finds_space(&self) -> bool {
         let mut probed_at = self.probed_at.lock();
         if probed_at.is_some_and(|moment| moment.elapsed() < PROBE_INTERVAL) {
             return false;

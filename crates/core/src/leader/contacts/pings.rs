@@ -7,7 +7,7 @@ use tidemark_base::{Moment, NodeId, SiteId, Tick};
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
 
 use super::{Contact, Contacts, Heard};
-use crate::leader::Surroundings;
+use crate::leader::Host;
 use crate::site::Frontier;
 use crate::{Output, Term};
 
@@ -54,43 +54,43 @@ impl Contacts {
         Some(&reply.progress)
     }
 
-    /// `ahead` is the frontier with all that this leader has accepted.
-    pub fn ping(&mut self, around: &mut Surroundings, ahead: &Frontier, timetable: &TimetableNews, is_beat: bool) {
-        let (now, heartbeat) = (around.now, self.context.tuning.heartbeat);
-        // A lineage that is not committed yet could still be replaced by another.
-        let Some(lineage) = around.replica.view.frontier.lineage else { return };
+    /// `pending` is the frontier with all that this leader has accepted.
+    pub fn ping(&mut self, host: &mut Host, pending: &Frontier, timetable: &TimetableNews, is_beat: bool) {
+        let (now, heartbeat) = (host.now, self.context.tuning.heartbeat);
+        // A stream id that is not committed yet could still be replaced by another.
+        let Some(stream_id) = host.replica.view.frontier.stream_id else { return };
         for (&site, contact) in &mut self.sites {
             let has_fences =
-                !ahead.inbox(site).promises.fences.is_empty() || !ahead.inbox(site).promises.late.is_empty();
+                !pending.inbox(site).promises.fences.is_empty() || !pending.inbox(site).promises.late.is_empty();
             let is_due = std::mem::take(&mut contact.is_ping_due)
                 || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat);
             if !is_due {
                 continue;
             }
             contact.pinged_at = now;
-            let state = &around.replica.state;
+            let state = &host.replica.state;
             let acquaintance = Acquaintance {
-                lineage: state.frontier.inbox(site).lineage,
+                stream_id: state.frontier.inbox(site).stream_id,
                 has_confirmed: state.outbox.holders.get(&site).is_some_and(|holder| holder.confirmed.0 > 0),
             };
             let ping = Ping {
                 term: self.term,
-                lineage,
+                stream_id,
                 sent: now,
-                time: around.time.at(now),
-                wall: around.time.wall(now),
+                time: host.time.at(now),
+                wall: host.time.wall(now),
                 acquaintance,
                 timetable: timetable.clone(),
-                lanes: ahead.choice.clone(),
+                lanes: pending.choice.clone(),
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
-                reply: contact.reply(around, site, ahead),
+                reply: contact.reply(host, site, pending),
             };
             // A site that has gone quiet may have a new leader.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
-            around.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(ping.clone()))));
+            host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(ping.clone()))));
         }
     }
 }
@@ -104,20 +104,20 @@ impl Contact {
     }
 
     /// The answer to its latest ping.
-    fn reply(&self, around: &Surroundings, site: SiteId, ahead: &Frontier) -> Option<Reply> {
-        let (heard, stored) = (self.heard.as_ref()?, &around.replica.view.frontier);
+    fn reply(&self, host: &Host, site: SiteId, pending: &Frontier) -> Option<Reply> {
+        let (heard, stored) = (self.heard.as_ref()?, &host.replica.view.frontier);
         let inbox = stored.inbox(site);
         let for_leader = |(term, sent)| if term == heard.term { sent } else { Moment(0) };
         let progress = Progress {
-            lineage: inbox.lineage,
+            stream_id: inbox.stream_id,
             confirmed: inbox.received,
-            accepted: ahead.inbox(site).received,
+            accepted: pending.inbox(site).received,
             visible_through: inbox.promises.marks.late.min(stored.own.marks.late),
             reseed: inbox.reseed,
             gap: for_leader(self.gap),
             relayed: for_leader(self.relayed),
         };
-        let doubt = heard.at.since(around.majority_at);
-        Some(Reply { term: heard.term, echo: (heard.sent, around.now.since(heard.at)), doubt, progress })
+        let doubt = heard.at.since(host.majority_at);
+        Some(Reply { term: heard.term, echo: (heard.sent, host.now.since(heard.at)), doubt, progress })
     }
 }

@@ -15,7 +15,7 @@ use tidemark_wire::stream::Notice;
 
 use super::needs::LateNeeds;
 use crate::context::Context;
-use crate::leader::ahead::Ahead;
+use crate::leader::pending::Pending;
 use crate::leader::waiting::{Blocker, Waiting};
 use crate::rules::{Covered, HeldFence, write_rule};
 
@@ -56,12 +56,12 @@ impl LateFences {
     }
 
     /// The earliest tick at which a fence for `needs` could start, if it needs one. `tide` is the next.
-    pub fn soonest_start(&self, claim: &LateClaim, needs: &LateNeeds, tide: Tick, ahead: &Ahead) -> Tick {
+    pub fn soonest_start(&self, claim: &LateClaim, needs: &LateNeeds, tide: Tick, pending: &Pending) -> Tick {
         if needs.fenced.is_empty() {
             return Tick(0);
         }
         let own = claim.fence.map(|fence| &self.open[&fence]).filter(|open| open.users == 1 && open.covers(needs));
-        own.map_or_else(|| above_marks(needs, tide, ahead), |open| open.held.start.tick)
+        own.map_or_else(|| above_marks(needs, tide, pending), |open| open.held.start.tick)
     }
 
     /// Gives the claim a fence that covers `needs`, and does not start before `from`. A transaction that has a turn passes
@@ -71,7 +71,7 @@ impl LateFences {
         claim: &mut LateClaim,
         needs: &LateNeeds,
         (from, tide): (Tick, Tick),
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) {
         if let Some(fence) = claim.fence {
@@ -81,15 +81,15 @@ impl LateFences {
                 return;
             }
             if is_fit && open.users == 1 {
-                return self.postpone(fence, from, ahead, waiting);
+                return self.postpone(fence, from, pending, waiting);
             }
             claim.wrong_guesses = claim.wrong_guesses.saturating_add(u8::from(!is_fit));
-            self.release(claim, ahead, waiting);
+            self.release(claim, pending, waiting);
         }
         if needs.fenced.is_empty() {
             return;
         }
-        let start = above_marks(needs, tide, ahead).max(from);
+        let start = above_marks(needs, tide, pending).max(from);
         let is_shareable = |open: &Open| !open.covers_early && (from..=start).contains(&open.held.start.tick);
         let shared = self.open.iter_mut().find(|(_, open)| is_shareable(open) && open.covers(needs));
         claim.fence = Some(match shared {
@@ -97,7 +97,7 @@ impl LateFences {
                 open.users += 1;
                 fence
             }
-            None => self.announce(needs.fenced.spans(claim.wrong_guesses).into(), start, needs, ahead),
+            None => self.announce(needs.fenced.spans(claim.wrong_guesses).into(), start, needs, pending),
         });
     }
 
@@ -111,13 +111,19 @@ impl LateFences {
     }
 
     /// Proof that `needs` may be written at `at`, or else what to wait for.
-    pub fn cover(&self, claim: &LateClaim, needs: &LateNeeds, at: Position, ahead: &Ahead) -> Result<Covered, Blocker> {
+    pub fn cover(
+        &self,
+        claim: &LateClaim,
+        needs: &LateNeeds,
+        at: Position,
+        pending: &Pending,
+    ) -> Result<Covered, Blocker> {
         let too_soon = (at.tick < needs.from).then_some(Blocker::LateClock(needs.from));
         if let Some(blocker) = self.blocker(claim, at).or(too_soon) {
             return Err(blocker);
         }
         let held = claim.fence.map(|fence| &self.open[&fence].held);
-        let covered = write_rule(&ahead.frontier.own, held.as_slice(), needs.fenced.writes(&self.context), at);
+        let covered = write_rule(&pending.frontier.own, held.as_slice(), needs.fenced.writes(&self.context), at);
         Ok(covered.expect("a claim with nothing to wait for satisfies the write rule"))
     }
 
@@ -131,36 +137,36 @@ impl LateFences {
         holder: SiteId,
         fence: FenceId,
         start: Position,
-        ahead: &mut Ahead,
+        pending: &mut Pending,
         waiting: &mut Waiting,
     ) {
         let Some(open) = self.open.get_mut(&fence) else { return };
         open.held.missing.retain(|peer| *peer != holder);
         // The other holders need not stop reading before it can be used.
         if start > open.held.start {
-            self.postpone(fence, start.tick, ahead, waiting);
+            self.postpone(fence, start.tick, pending, waiting);
         }
     }
 
     /// Lifts the claim's fence if nobody else needs it. What was written behind it must already be recorded.
-    pub fn release(&mut self, claim: &mut LateClaim, ahead: &mut Ahead, waiting: &mut Waiting) {
+    pub fn release(&mut self, claim: &mut LateClaim, pending: &mut Pending, waiting: &mut Waiting) {
         let Some(fence) = claim.fence.take() else { return };
         let open = self.open.get_mut(&fence).expect("a claim's fence is open");
         open.users -= 1;
         if open.users == 0 {
-            ahead.give_notice(std::mem::take(&mut open.holders), Notice::Lift(fence));
+            pending.give_notice(std::mem::take(&mut open.holders), Notice::Lift(fence));
             self.open.remove(&fence);
             waiting.wake(Blocker::LateLift(self.context.site));
         }
     }
 
-    fn announce(&mut self, spans: Arc<[Span]>, start: Tick, needs: &LateNeeds, ahead: &mut Ahead) -> FenceId {
-        let (fence, peers) = (ahead.new_fence_id(), needs.fenced.peers.clone());
+    fn announce(&mut self, spans: Arc<[Span]>, start: Tick, needs: &LateNeeds, pending: &mut Pending) -> FenceId {
+        let (fence, peers) = (pending.new_fence_id(), needs.fenced.peers.clone());
         let others = needs.holders.iter().copied().filter(|holder| !peers.contains(holder)).collect();
-        ahead.give_notice(others, Notice::Announce { fence, spans: spans.clone(), start });
+        pending.give_notice(others, Notice::Announce { fence, spans: spans.clone(), start });
         if !peers.is_empty() {
             let ask = Notice::Ask { fence, spans: spans.clone(), wanted: start, kind: FenceKind::Late };
-            ahead.give_notice(peers.clone(), ask);
+            pending.give_notice(peers.clone(), ask);
         }
         let start = Position::start_of(start, self.context.rank());
         let held = HeldFence { spans, missing: peers.clone(), peers, start };
@@ -169,10 +175,10 @@ impl LateFences {
         fence
     }
 
-    fn postpone(&mut self, fence: FenceId, until: Tick, ahead: &mut Ahead, waiting: &mut Waiting) {
+    fn postpone(&mut self, fence: FenceId, until: Tick, pending: &mut Pending, waiting: &mut Waiting) {
         let open = self.open.get_mut(&fence).expect("only an open fence is postponed");
         open.held.start = Position::start_of(until, self.context.rank());
-        ahead.give_notice(open.holders.clone(), Notice::Postpone { fence, until });
+        pending.give_notice(open.holders.clone(), Notice::Postpone { fence, until });
         waiting.wake(Blocker::LateLift(self.context.site));
     }
 }
@@ -185,6 +191,6 @@ impl Open {
 }
 
 /// The first tick at which a new fence for `needs` may start.
-fn above_marks(needs: &LateNeeds, tide: Tick, ahead: &Ahead) -> Tick {
-    needs.from.max(if needs.writes_early { tide.next() } else { ahead.frontier.own.marks.summary.next() })
+fn above_marks(needs: &LateNeeds, tide: Tick, pending: &Pending) -> Tick {
+    needs.from.max(if needs.writes_early { tide.next() } else { pending.frontier.own.marks.summary.next() })
 }

@@ -56,8 +56,8 @@ impl LateLane {
             written.extend(keys.iter().map(|key| Fragment::of(key)));
             written.dedup();
         }
-        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.ahead));
-        let frontier = &env.ahead.frontier;
+        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.pending));
+        let frontier = &env.pending.frontier;
         // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
             return Err(Decision::Again);
@@ -68,7 +68,7 @@ impl LateLane {
             && !it.has_left_early
             && !ran.reads.has_late_rows(&self.context, frontier)
         {
-            self.fences.release(&mut it.late_claim, env.ahead, waiting);
+            self.fences.release(&mut it.late_claim, env.pending, waiting);
             it.lane = Lane::Early;
             return Err(Decision::Again);
         }
@@ -83,7 +83,7 @@ impl LateLane {
         (ran, needs): (&Ran, LateNeeds),
         waiting: &mut Waiting,
     ) -> Result<Covered, Decision> {
-        let (at, tide) = (env.ahead.frontier.next_position(Lane::Late), env.clocks.tides.next);
+        let (at, tide) = (env.pending.frontier.next_position(Lane::Late), env.clocks.tides.next);
         env.check_peers(it, &needs.eager_peers, ran.limit)?;
         // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
         if let Some(id) = needs.ungranted {
@@ -96,19 +96,20 @@ impl LateLane {
         };
         let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
             let partners: Sites =
-                ran.reads.late_limits(&self.context, &env.ahead.frontier, at).map(|it| it.writer).collect();
-            let from = self.fences.soonest_start(&it.late_claim, &needs, tide, env.ahead).max(at.tick).max(needs.from);
+                ran.reads.late_limits(&self.context, &env.pending.frontier, at).map(|it| it.writer).collect();
+            let from =
+                self.fences.soonest_start(&it.late_claim, &needs, tide, env.pending).max(at.tick).max(needs.from);
             self.turns.assign(env.time, &mut it.turn, from, &partners)
         });
-        self.fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.ahead, waiting);
+        self.fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.pending, waiting);
         if it.late_claim.has_fence() {
             needs.holders.iter().for_each(|&holder| it.note_waited_for(holder));
         }
         if let Some(limit) = ran.limit {
             it.note_limit(limit);
-            let ahead = turn.filter(|&stop| stop > at.tick);
-            return Err(Decision::Wait(ahead.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
+            let later_stop = turn.filter(|&stop| stop > at.tick);
+            return Err(Decision::Wait(later_stop.map_or(Blocker::Mark(limit.writer), Blocker::LateClock)));
         }
-        self.fences.cover(&it.late_claim, &needs, at, env.ahead).map_err(Decision::Wait)
+        self.fences.cover(&it.late_claim, &needs, at, env.pending).map_err(Decision::Wait)
     }
 }

@@ -10,7 +10,7 @@ use tidemark_wire::promises::LateFragment;
 use tidemark_wire::stream::{Notice, may_be_late};
 
 use crate::context::Context;
-use crate::leader::ahead::Ahead;
+use crate::leader::pending::Pending;
 use crate::rules::binds_through;
 use crate::site::Frontier;
 
@@ -30,8 +30,8 @@ impl Terms {
     }
 
     /// A transaction is about to write `fragment`. Moves it to the late lane if its table has been chosen for that.
-    pub fn note_write(&self, fragment: Fragment, ahead: &mut Ahead) {
-        let frontier = &ahead.frontier;
+    pub fn note_write(&self, fragment: Fragment, pending: &mut Pending) {
+        let frontier = &pending.frontier;
         if frontier.own.late.contains_key(&fragment)
             || !may_be_late(fragment, self.context.site, self.context.placement())
         {
@@ -39,30 +39,34 @@ impl Terms {
         }
         let Some(summary) = self.chosen(frontier, fragment) else { return };
         let missing = self.context.holding(fragment).expect("it may be late").eager_peers[..].into();
-        let (from, id) = (frontier.clock(Lane::Early), ahead.new_fence_id());
-        self.tell(fragment, Notice::MoveToLate { fragment, late: LateFragment { id, from, missing, summary } }, ahead);
+        let (from, id) = (frontier.clock(Lane::Early), pending.new_fence_id());
+        self.tell(
+            fragment,
+            Notice::MoveToLate { fragment, late: LateFragment { id, from, missing, summary } },
+            pending,
+        );
     }
 
     /// Changes the terms that no longer match the choice. Returns whether there were any.
-    pub fn review(&mut self, now: Moment, ahead: &mut Ahead) -> bool {
+    pub fn review(&mut self, now: Moment, pending: &mut Pending) -> bool {
         let is_repeating = now >= self.repeat_at;
         if is_repeating {
             self.repeat_at = now + self.context.tuning.wait_max / 2;
         }
         let mut has_changed = false;
-        for (&fragment, late) in ahead.frontier.own.late.clone().iter() {
-            let notice = match self.chosen(&ahead.frontier, fragment) {
+        for (&fragment, late) in pending.frontier.own.late.clone().iter() {
+            let notice = match self.chosen(&pending.frontier, fragment) {
                 // Holders have been told that nothing is written before `from`, which a grant may have put ahead.
-                None if late.from.previous() > ahead.frontier.own.marks.early => continue,
+                None if late.from.previous() > pending.frontier.own.marks.early => continue,
                 None => Notice::MoveToEarly(fragment),
                 Some(summary) if summary != late.summary || is_repeating && !late.missing.is_empty() => {
                     let mut new = LateFragment { summary, ..late.clone() };
-                    new.from = binds_through(late, &new, ahead.frontier.own.marks).next();
+                    new.from = binds_through(late, &new, pending.frontier.own.marks).next();
                     Notice::MoveToLate { fragment, late: new }
                 }
                 Some(_) => continue,
             };
-            self.tell(fragment, notice, ahead);
+            self.tell(fragment, notice, pending);
             has_changed = true;
         }
         has_changed
@@ -75,8 +79,8 @@ impl Terms {
         Some(summary.as_ref().filter(|_| has_readers).cloned())
     }
 
-    fn tell(&self, fragment: Fragment, notice: Notice, ahead: &mut Ahead) {
+    fn tell(&self, fragment: Fragment, notice: Notice, pending: &mut Pending) {
         let holding = self.context.holding(fragment).expect("a site holds what it writes");
-        ahead.give_notice(holding.audience[..].into(), notice);
+        pending.give_notice(holding.audience[..].into(), notice);
     }
 }

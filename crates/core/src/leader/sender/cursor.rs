@@ -78,7 +78,7 @@ impl Cursor {
         progress.gap > self.rewound_at
     }
 
-    pub fn has_room(&self, tuning: &Tuning) -> bool {
+    pub fn is_window_open(&self, tuning: &Tuning) -> bool {
         self.in_flight_bytes < tuning.in_flight_bytes_max
     }
 

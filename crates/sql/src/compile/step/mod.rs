@@ -72,7 +72,7 @@ impl<'body, 'run> Body<'body, 'run> {
         let mut steps = Vec::new();
         for step in written {
             self.compiler.count_nodes(1)?;
-            stack::with_room(|| self.step(step, &mut steps))?;
+            stack::with_stack(|| self.step(step, &mut steps))?;
         }
         Ok(steps)
     }

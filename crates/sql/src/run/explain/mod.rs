@@ -241,7 +241,7 @@ impl Explainer<'_, '_, '_> {
             self.detail(if self.depth == 0 { (*title).to_owned() } else { format!("->  {title}") })?;
             self.depth += 1;
         }
-        stack::with_room(|| inside(self))?;
+        stack::with_stack(|| inside(self))?;
         self.depth -= titles.len();
         Ok(())
     }

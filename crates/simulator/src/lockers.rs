@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Fragment, Mode, NodeId};
-use tidemark_core::{Party, Queueing};
+use tidemark_core::{LockerId, Queueing};
 
 use crate::check::Violation;
 use crate::coverage::Path;
@@ -12,33 +12,38 @@ use crate::simulation::{Event, Simulation};
 
 impl Simulation {
     /// Queues for `keys` and one row more.
-    pub(crate) fn join(&mut self, node: NodeId, party: Party, mut keys: Vec<Bytes>) -> Result<(), Violation> {
+    pub(crate) fn join(&mut self, node: NodeId, locker: LockerId, mut keys: Vec<Bytes>) -> Result<(), Violation> {
         if let Place::Fixed(fragment) = self.draw_place(node.site, Mode::is_writable) {
             keys.push(fragment.key(&[self.draw_key()]));
         }
-        self.submit_queueing(node, Vec::new(), Some(Queueing::Join(party, keys))).map(drop)
+        self.submit_queueing(node, Vec::new(), Some(Queueing::Join(locker, keys))).map(drop)
     }
 
     /// If the request that has just finished got a place for a drawn client, lets that client think for a while.
     pub(crate) fn use_place(&mut self, node: NodeId, id: u64) {
-        let Some(Queueing::Join(party, keys)) = self.history.submissions[&id].queueing.clone() else { return };
+        let Some(Queueing::Join(locker, keys)) = self.history.submissions[&id].queueing.clone() else { return };
         self.coverage.reach(Path::PlaceGiven);
         if !self.mix.length.is_zero() && self.dice.chance(0.95) {
             let longest = self.dice.pick(&[1, 1, 1, 30, 1500]);
             let thought = self.dice.millis(0..=longest);
-            self.schedule(thought, Event::UsePlace(node, party, keys));
+            self.schedule(thought, Event::UsePlace(node, locker, keys));
         }
     }
 
-    pub(crate) fn go_on_from_place(&mut self, node: NodeId, party: Party, keys: Vec<Bytes>) -> Result<(), Violation> {
+    pub(crate) fn go_on_from_place(
+        &mut self,
+        node: NodeId,
+        locker: LockerId,
+        keys: Vec<Bytes>,
+    ) -> Result<(), Violation> {
         if self.dice.chance(0.2) {
-            return self.join(node, party, keys);
+            return self.join(node, locker, keys);
         }
         let put = |key: &Bytes| Op::put(Place::Fixed(Fragment::of(key)), key[Fragment::BYTES]);
         let mut ops = if self.dice.chance(0.9) { keys.iter().map(put).collect() } else { Vec::new() };
         if self.dice.chance(0.2) {
             ops.extend(self.draw_ops(node.site, true));
         }
-        self.submit_queueing(node, ops, Some(Queueing::Leave(party))).map(drop)
+        self.submit_queueing(node, ops, Some(Queueing::Leave(locker))).map(drop)
     }
 }

@@ -12,25 +12,25 @@ use crate::site::Frontier;
 use crate::{Budget, DiskError, Term, Ticket, View};
 
 /// Work for another thread.
-pub struct AsideJob {
+pub struct BackgroundJob {
     pub(crate) term: Term,
     pub(crate) job: Job,
 }
 
-pub struct AsideResult {
+pub struct BackgroundResult {
     pub(crate) term: Term,
     pub(crate) done: Result<Done, DiskError>,
 }
 
 pub(crate) enum Job {
     Long(Box<LongJob>),
-    Warming(WarmingJob),
+    Prefetch(PrefetchJob),
     Probe(ProbeJob),
 }
 
 pub(crate) enum Done {
     Long(Box<LongResult>),
-    Warmed(Vec<u64>),
+    Prefetched(Vec<u64>),
     Probed(ProbeResult),
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct LongResult {
     pub took: Duration,
 }
 
-pub(crate) struct WarmingJob {
+pub(crate) struct PrefetchJob {
     pub programs: Vec<(u64, Bytes)>,
     pub view: Arc<View>,
 }
@@ -72,20 +72,20 @@ pub(crate) struct ProbeResult {
     pub is_long: bool,
 }
 
-impl AsideJob {
+impl BackgroundJob {
     /// Whether it computes little and only waits for the disk. Such jobs should not queue behind the others.
     pub fn is_brief(&self) -> bool {
-        matches!(self.job, Job::Warming(_) | Job::Probe(_))
+        matches!(self.job, Job::Prefetch(_) | Job::Probe(_))
     }
 
     /// Runs it to its end or its deadline. `clock` gives the time on the clock that drives the node.
-    pub fn run(self, clock: &dyn Fn() -> Moment) -> AsideResult {
+    pub fn run(self, clock: &dyn Fn() -> Moment) -> BackgroundResult {
         let done = match self.job {
             Job::Long(job) => job.run(clock).map(|result| Done::Long(Box::new(result))),
-            Job::Warming(job) => job.run(clock()).map(Done::Warmed),
+            Job::Prefetch(job) => job.run(clock()).map(Done::Prefetched),
             Job::Probe(job) => Ok(Done::Probed(job.run(clock))),
         };
-        AsideResult { term: self.term, done }
+        BackgroundResult { term: self.term, done }
     }
 }
 
@@ -111,7 +111,7 @@ impl LongJob {
     }
 }
 
-impl WarmingJob {
+impl PrefetchJob {
     fn run(self, now: Moment) -> Result<Vec<u64>, DiskError> {
         let budget = Budget { units: self.view.context.tuning.serial_units_max, interrupted: &|| false };
         let warm = |(id, program): &(u64, Bytes)| {

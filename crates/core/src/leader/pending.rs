@@ -17,7 +17,7 @@ use crate::run::{Changed, Overlay};
 use crate::site::{Frontier, SiteState, StageChange, Stages};
 use crate::{LogIndex, Tuning};
 
-pub(super) struct Ahead {
+pub(super) struct Pending {
     pub frontier: Frontier,
     pub overlay: Overlay,
     pub changed: Changed,
@@ -48,7 +48,7 @@ pub(super) struct Written {
     pub large_updates: Vec<Arc<LargeUpdate>>,
 }
 
-impl Ahead {
+impl Pending {
     pub fn new(context: Arc<Context>, state: &SiteState) -> Self {
         Self {
             context,
@@ -97,7 +97,7 @@ impl Ahead {
         }
         self.note_stages(&event);
         // What merely arrives can wait for the clock's next step, since readers cannot use it before.
-        self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::Tidy(_));
+        self.is_urgent |= !grants.is_empty() || !matches!(event, Event::Receive { .. } | Event::CollectGarbage(_));
         self.events.push(event);
     }
 

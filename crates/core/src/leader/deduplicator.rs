@@ -6,7 +6,7 @@ use tidemark_consensus::Incarnation;
 use tidemark_wire::message::{Forwarded, Origin};
 
 #[derive(Default)]
-pub(super) struct Intake {
+pub(super) struct Deduplicator {
     /// By member, for its current run only.
     gateways: BTreeMap<u8, Received>,
 }
@@ -31,7 +31,7 @@ enum Fate {
     Returned,
 }
 
-impl Intake {
+impl Deduplicator {
     pub fn sort(&mut self, member: u8, incarnation: Incarnation, oldest_open: u64, requests: Vec<Forwarded>) -> Sorted {
         let fresh = || Received { incarnation, oldest_open, sequences: BTreeMap::new() };
         let received = self.gateways.entry(member).or_insert_with(fresh);

@@ -7,7 +7,7 @@ use crate::network_time::NetworkTime;
 use crate::replica::Replica;
 
 /// The rest of the node, as the leader needs it for one call.
-pub(crate) struct Surroundings<'a> {
+pub(crate) struct Host<'a> {
     pub now: Moment,
     pub time: NetworkTime,
     pub replica: &'a Replica,

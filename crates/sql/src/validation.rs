@@ -1,15 +1,15 @@
 //! Proves, before a unique index is made, that no owner's rows break it.
 //!
-//! The site that runs `CREATE UNIQUE INDEX` cannot see most of the rows. So the statement first asks for a *trial*: the
+//! The site that runs `CREATE UNIQUE INDEX` cannot see most of the rows. So the statement first asks for a *validation*: the
 //! same index under another name, added by a transaction of its own, which no query uses. Each owner builds its part
 //! and writes its *verdict* into the catalog, the one place that every site both writes and reads. Then the statement
-//! runs again and adopts the trial, or fails. Its transaction stays all or nothing, whatever else is in it.
+//! runs again and adopts the validation, or fails. Its transaction stays all or nothing, whatever else is in it.
 //!
 //! A verdict stays true. Of two rows with the same values, whichever gets its entry second finds the other's: the
 //! building then reports a duplicate, or the write is refused.
 //!
-//! A trial whose session has died must not refuse writes for ever, so it has a *lease*: a key that the session keeps
-//! writing. Ending a trial is always safe, since a statement that does not find it asks again.
+//! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a key that the session keeps
+//! writing. Ending a validation is always safe, since a statement that does not find it asks again.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -23,9 +23,9 @@ use crate::error::{Checked, Result, fail, sqlstate};
 use crate::indexing::{Progress, Stage};
 use crate::syntax::schema_tree::IndexKind;
 
-/// The trial that a statement needs. It is also the value of the lease, and so a disk format.
+/// The validation that a statement needs. It is also the value of the lease, and so a disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Trial {
+pub struct Validation {
     /// The same at each run of the statement, and for no other.
     #[n(0)]
     pub(crate) name: String,
@@ -43,10 +43,10 @@ pub struct Trial {
     pub(crate) compared: Vec<OwnerId>,
 }
 
-/// A transaction that a session runs for a trial. Each is a change to the schema, and so needs every site.
+/// A transaction that a session runs for a validation. Each is a change to the schema, and so needs every site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
-pub enum TrialStep {
+pub enum ValidationStep {
     #[n(0)]
     Begin,
     #[n(1)]
@@ -56,7 +56,7 @@ pub enum TrialStep {
     End,
 }
 
-/// How a trial stands.
+/// How a validation stands.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Finding {
     /// It has not begun, or has ended.
@@ -69,7 +69,7 @@ pub enum Finding {
 /// What one owner has found so far. This is a disk format.
 #[derive(Encode, Decode)]
 struct Verdict {
-    /// A trial that has been dropped and begun again keeps its name, but not this.
+    /// A validation that has been dropped and begun again keeps its name, but not this.
     #[n(0)]
     index: TableId,
     #[n(1)]
@@ -78,13 +78,13 @@ struct Verdict {
     duplicate: Option<String>,
 }
 
-impl Trial {
-    /// Every trial, with where its lease was last written.
+impl Validation {
+    /// Every validation, with where its lease was last written.
     pub fn all(access: &mut dyn Access) -> Result<Vec<(Self, Position)>> {
         let mut all = Vec::new();
         for value in catalog::scan(LEASE, access)? {
-            let trial: Self = decode(&value)?;
-            all.extend(access.get(&trial.lease_key())?.map(|lease| (trial, lease.position)));
+            let validation: Self = decode(&value)?;
+            all.extend(access.get(&validation.lease_key())?.map(|lease| (validation, lease.position)));
         }
         Ok(all)
     }
@@ -94,12 +94,12 @@ impl Trial {
         self.name == other.name
     }
 
-    pub fn take(&self, step: TrialStep, access: &mut dyn Access) -> Result {
+    pub fn take(&self, step: ValidationStep, access: &mut dyn Access) -> Result {
         let catalog = &mut Catalog::new(access);
         match step {
-            TrialStep::Begin => self.begin(catalog)?,
-            TrialStep::Renew => {}
-            TrialStep::End => return self.end(catalog),
+            ValidationStep::Begin => self.begin(catalog)?,
+            ValidationStep::Renew => {}
+            ValidationStep::End => return self.end(catalog),
         }
         Ok(access.put(self.lease_key(), encode(self)).map(drop)?)
     }
@@ -133,7 +133,7 @@ impl Trial {
         table
             .indexes
             .iter()
-            .position(|index| index.is_trial() && index.name == self.name && index.columns == self.columns)
+            .position(|index| index.is_validating() && index.name == self.name && index.columns == self.columns)
     }
 
     fn begin(&self, catalog: &mut Catalog) -> Result {
@@ -141,7 +141,7 @@ impl Trial {
         let Some(mut table) = table.filter(|table| self.place_in(table).is_none()).map(|table| (*table).clone()) else {
             return Ok(());
         };
-        ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Trial, catalog)?;
+        ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Validating, catalog)?;
         Ok(catalog.put_table(table)?)
     }
 
@@ -160,7 +160,7 @@ impl Trial {
     }
 }
 
-/// Tells every site what `owner` has found in building its part of a trial.
+/// Tells every site what `owner` has found in building its part of a validation.
 pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
     let verdict = Verdict { index: index.id, stage: progress.stage, duplicate: progress.duplicate.clone() };
     Ok(access.put(verdict_key(&index.name, owner), encode(&verdict)).map(drop)?)
@@ -181,8 +181,8 @@ pub fn undecided(table: &Table, index: &Index) -> SqlError {
         .with_hint("Nothing was written. Retry when the statement that makes the index has ended.")
 }
 
-fn verdict_key(trial: &str, owner: OwnerId) -> Bytes {
-    catalog::key(VERDICT, &format!("{trial}/{}", owner.0))
+fn verdict_key(validation: &str, owner: OwnerId) -> Bytes {
+    catalog::key(VERDICT, &format!("{validation}/{}", owner.0))
 }
 
 fn encode(value: &impl Encodable) -> Bytes {

@@ -1,6 +1,6 @@
 //! When a node has a [`Leader`], and what that may see of the node.
 //!
-//! Winning an election is not enough. A leader reads the store, so it takes office only once that holds all that earlier
+//! Winning an election is not enough. A leader reads the store, so it begins to lead only once that holds all that earlier
 //! leaders committed.
 
 use tidemark_base::{Moment, Tick};
@@ -8,18 +8,18 @@ use tidemark_wire::message::GatewayMessage;
 
 use super::Node;
 use crate::codec::encode;
-use crate::leader::{Leader, Surroundings};
+use crate::leader::{Host, Leader};
 use crate::{DiskError, Term};
 
 impl Node {
-    pub(super) fn take_office(&mut self, now: Moment) {
+    pub(super) fn start_leading(&mut self, now: Moment) {
         let applied = self.replica.state.applied;
         let is_current = applied.term == self.consensus.term() && self.replica.stored == applied.index;
         if self.leader.is_some() || !self.consensus.is_leader() || !is_current || !self.consensus.store.is_usable {
             return;
         }
-        if self.office_term == applied.term {
-            // It lost its office with its store, and nobody has taken over while that was rebuilt.
+        if self.led_term == applied.term {
+            // It stopped leading, and lost its state as leader with its store, and nobody has taken over while that was rebuilt.
             return self.consensus.step_down(now);
         }
         let clock = self.replica.state.frontier.present().tick;
@@ -27,10 +27,10 @@ impl Node {
             return;
         }
         tracing::info!(term = applied.term.0, "leading");
-        self.office_term = applied.term;
+        self.led_term = applied.term;
         self.time.lead(now, clock);
         self.leader =
-            Some(Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.lineage));
+            Some(Leader::new(self.context.clone(), now, self.time.at(now), &self.replica.state, self.stream_id));
         if self.consensus.wants_admission() {
             self.admit(self.id.member, self.consensus.incarnation());
         }
@@ -83,13 +83,9 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn with_leader<T>(
-        &mut self,
-        now: Moment,
-        act: impl FnOnce(&mut Leader, &mut Surroundings) -> T,
-    ) -> Option<T> {
+    pub(super) fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Host) -> T) -> Option<T> {
         let leader = self.leader.as_mut()?;
-        let mut around = Surroundings {
+        let mut host = Host {
             now,
             time: self.time,
             replica: &self.replica,
@@ -100,7 +96,7 @@ impl Node {
             is_disk_full: !self.consensus.majority_has_space(),
             outputs: &mut self.outbox,
         };
-        Some(act(leader, &mut around))
+        Some(act(leader, &mut host))
     }
 
     /// Gives the requests that have not run back to their gateways, which can refuse them for certain or try elsewhere.

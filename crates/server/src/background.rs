@@ -2,32 +2,32 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{AsideJob, DigestJob, Input};
+use tidemark_core::{BackgroundJob, DigestJob, Input};
 
 use crate::mailbox::{Event, Mailbox};
 use crate::queue::Queue;
 use crate::{clock, process};
 
 /// How many reads may wait for the disk at once.
-const WARMING_THREADS: usize = 8;
+const PREFETCH_THREADS: usize = 8;
 
 /// Each job stands for an open request, and the core bounds those.
-pub struct AsidePool {
-    long: Arc<Queue<AsideJob>>,
-    brief: Arc<Queue<AsideJob>>,
+pub struct BackgroundPool {
+    long: Arc<Queue<BackgroundJob>>,
+    brief: Arc<Queue<BackgroundJob>>,
     digests: Arc<Queue<DigestJob>>,
 }
 
-impl AsidePool {
+impl BackgroundPool {
     pub fn start(threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Self> {
         Ok(Self {
-            long: spawn("aside", threads, mailbox)?,
-            brief: spawn("warming", WARMING_THREADS, mailbox)?,
+            long: spawn("background", threads, mailbox)?,
+            brief: spawn("warming", PREFETCH_THREADS, mailbox)?,
             digests: spawn_digests(mailbox.clone())?,
         })
     }
 
-    pub fn run(&self, job: AsideJob) {
+    pub fn run(&self, job: BackgroundJob) {
         if job.is_brief() { &self.brief } else { &self.long }.push(job);
     }
 
@@ -48,14 +48,14 @@ fn spawn_digests(mailbox: Arc<Mailbox>) -> std::io::Result<Arc<Queue<DigestJob>>
     Ok(jobs)
 }
 
-fn spawn(name: &'static str, threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Arc<Queue<AsideJob>>> {
-    let jobs = Arc::<Queue<AsideJob>>::default();
+fn spawn(name: &'static str, threads: usize, mailbox: &Arc<Mailbox>) -> std::io::Result<Arc<Queue<BackgroundJob>>> {
+    let jobs = Arc::<Queue<BackgroundJob>>::default();
     for _ in 0..threads {
         let (jobs, mailbox) = (jobs.clone(), mailbox.clone());
         process::spawn(name, move || {
             loop {
                 let job = jobs.take_one();
-                mailbox.post(Event::Input(Input::AsideFinished(job.run(&clock::now))));
+                mailbox.post(Event::Input(Input::BackgroundFinished(job.run(&clock::now))));
             }
         })?;
     }
