@@ -135,6 +135,13 @@ impl Keys<'_> {
         Fragment::of(start)
     }
 
+    pub fn contains(self, key: &[u8]) -> bool {
+        match self {
+            Self::One(one) => one == key,
+            Self::Span(start, end) => start <= key && key < end,
+        }
+    }
+
     pub fn is_within(self, span: &Span) -> bool {
         match self {
             Self::One(key) => span.contains(key),

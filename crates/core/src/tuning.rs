@@ -38,8 +38,12 @@ pub struct Tuning {
     pub queue_max: Duration,
     /// ...how long it may then keep its place...
     pub place_max: Duration,
-    /// ...and for how much of that time other sites' writes to those rows wait too.
+    /// ...and for how much of that time it has a lease, which keeps others from changing what it has read.
     pub lease_max: Duration,
+    /// The lease of a block that has lost to a conflict, and has all its statements still to send.
+    pub retry_lease_max: Duration,
+    /// A clock that leases have held at one tick for this long must move before another is granted.
+    pub lease_hold_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -134,6 +138,8 @@ impl Default for Tuning {
             queue_max: Duration::from_secs(5),
             place_max: Duration::from_secs(1),
             lease_max: Duration::from_millis(20),
+            retry_lease_max: Duration::from_millis(100),
+            lease_hold_max: Duration::from_millis(50),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),

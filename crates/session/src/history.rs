@@ -20,7 +20,7 @@ pub struct History {
     /// The highest position that the client has seen anything of. No read goes below it unless a copy has stalled.
     newest_seen: Position,
     last_commit: Option<Receipt>,
-    /// From a read-only block's `40001` until the next transaction begins, with the time of that error.
+    /// From a block's `40001` until the next transaction begins, with the time of that error.
     retry_hint: Option<(Box<RetryHint>, Moment)>,
     /// Statements that a stalled copy sent back to before a change of their columns, and to which position. The client
     /// is told to prepare such a statement again, which helps only if it is then described at that position.

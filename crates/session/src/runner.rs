@@ -61,10 +61,12 @@ impl<H: Host> Runner<H> {
                 State::CheckingRequestId(checking, request) => {
                     checking.resume(Box::pin(self.submit(*request, limit)).await)
                 }
-                State::Queueing(queueing) => match Box::pin(self.queue_for(queueing.rows(), &mut limit)).await {
-                    Ok(turn) => queueing.resume(turn),
-                    Err(error) => State::failed(error),
-                },
+                State::Queueing(queueing) => {
+                    match Box::pin(self.queue_for(queueing.rows(), queueing.request(), &mut limit)).await {
+                        Ok(turn) => queueing.resume(turn),
+                        Err(error) => State::failed(error),
+                    }
+                }
                 State::Validating(validating) => {
                     let validated = Box::pin(self.validate(validating.indexes(), &mut limit)).await;
                     validating.resume(validated)
@@ -90,7 +92,8 @@ impl<H: Host> Runner<H> {
     pub fn release(&mut self) {
         self.validations = Validations::default();
         if let Some(id) = self.queue_id.take() {
-            self.host.submit_and_forget(queue_request(Queueing::Leave(id)));
+            let queueing = Some(Queueing::Leave(id));
+            self.host.submit_and_forget(Request { queueing, ..request_for(&Program::empty()) });
         }
     }
 
@@ -280,9 +283,15 @@ impl<H: Host> Runner<H> {
     }
 
     /// Waits at the leader to be first in the queues for `rows`. Gives the position at which it was, if it came to be.
-    async fn queue_for(&mut self, rows: Vec<Bytes>, limit: &mut TimeLimit) -> Result<Option<Position>> {
+    async fn queue_for(
+        &mut self,
+        rows: Vec<Bytes>,
+        request: Request,
+        limit: &mut TimeLimit,
+    ) -> Result<Option<Position>> {
         let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
-        let Submission { outcome, was_cancelled } = self.submit(queue_request(Queueing::Join(id, rows)), *limit).await;
+        let request = Request { queueing: Some(Queueing::Join(id, rows)), ..request };
+        let Submission { outcome, was_cancelled } = self.submit(request, *limit).await;
         limit.restart_defaults(self.host.now());
         match outcome {
             _ if was_cancelled => Err(errors::cancelled()),
@@ -299,9 +308,4 @@ impl<H: Host> Runner<H> {
         limit.restart_defaults(self.host.now());
         validated
     }
-}
-
-/// A request that does nothing but join or leave the queues for rows.
-fn queue_request(queueing: Queueing) -> Request {
-    Request { queueing: Some(queueing), ..request_for(&Program::empty()) }
 }

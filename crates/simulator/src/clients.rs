@@ -22,6 +22,7 @@ pub struct Terms {
     pub freshness: Freshness,
     pub timeout: Option<Duration>,
     pub queueing: Option<Queueing>,
+    pub is_retry: bool,
 }
 
 impl Terms {
@@ -75,12 +76,18 @@ impl Simulation {
     }
 
     pub fn submit_with(&mut self, node: NodeId, ops: Vec<Op>, terms: Terms) -> Result<u64, Violation> {
-        let Terms { freshness, timeout, queueing } = terms;
+        let Terms { freshness, timeout, queueing, is_retry } = terms;
         let id = self.workload.next_id();
         let program = Program { id, ops };
         tracing::debug!("T{id} goes to {}: {:?} {freshness:?} {timeout:?} {queueing:?}", self.name(node), program.ops);
-        let request =
-            Request { program: encode(&program), freshness, timeout, queueing: queueing.clone(), peers: Vec::new() };
+        let request = Request {
+            program: encode(&program),
+            freshness,
+            timeout,
+            queueing: queueing.clone(),
+            is_retry,
+            peers: Vec::new(),
+        };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);
         let mut submission = Submission {
             node,

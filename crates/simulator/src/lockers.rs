@@ -6,17 +6,25 @@ use tidemark_base::{Fragment, Mode, NodeId};
 use tidemark_core::{LockerId, Queueing};
 
 use crate::check::Violation;
+use crate::clients::Terms;
 use crate::coverage::Path;
 use crate::program::{Op, Place};
 use crate::simulation::{Event, Simulation};
 
 impl Simulation {
-    /// Queues for `keys` and one row more.
+    /// Queues for `keys` and one row more. Some lockers say that they are retries, and show what they will read.
     pub(crate) fn join(&mut self, node: NodeId, locker: LockerId, mut keys: Vec<Bytes>) -> Result<(), Violation> {
         if let Place::Fixed(fragment) = self.draw_place(node.site, Mode::is_writable) {
             keys.push(fragment.key(&[self.draw_key()]));
         }
-        self.submit_queueing(node, Vec::new(), Some(Queueing::Join(locker, keys))).map(drop)
+        let is_retry = locker.0.is_multiple_of(2);
+        let reads = if is_retry {
+            vec![Op::Get(self.draw_place(node.site, |mode| mode != Mode::Report), self.draw_key())]
+        } else {
+            Vec::new()
+        };
+        let terms = Terms { queueing: Some(Queueing::Join(locker, keys)), is_retry, ..Terms::default() };
+        self.submit_with(node, reads, terms).map(drop)
     }
 
     /// If the request that has just finished got a place for a drawn client, lets that client think for a while.

@@ -1,7 +1,8 @@
-//! Rows that many clients want at once: the queue behind `FOR UPDATE`, and compare-and-set.
+//! Rows that many clients want at once: the queue behind `FOR UPDATE`, retries, and compare-and-set.
 
 mod support;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use support::wire::Wire;
@@ -9,6 +10,8 @@ use support::{Cluster, eventually};
 
 /// How long a client keeps its place in a row's queue.
 const PLACE_MAX: Duration = Duration::from_secs(1);
+/// How long the retry of a block has to reach its COMMIT.
+const RETRY_LEASE_MAX: Duration = Duration::from_millis(100);
 const SCHEMA: &str = "CREATE TABLE pools (owner text, id integer, free integer, PRIMARY KEY (owner, id));";
 const TWO_IN_A_GROUP: &str = r#"
 [sites]
@@ -67,6 +70,40 @@ fn clients_that_select_for_update_take_turns() {
     eventually(round, |&commits| commits == 200);
 }
 
+/// Both sites keep changing a group's row, and B its own too. A block at B reads both, and writes back what it has computed.
+#[test]
+fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
+    let cluster = Cluster::start(TWO_IN_A_GROUP, SCHEMA);
+    cluster.await_rows("B", "INSERT INTO pools VALUES ('BOTH', 1, 0), ('B', 1, 0) ON CONFLICT DO NOTHING", "");
+    let is_over = AtomicBool::new(false);
+    let keep_changing = |site: &str, owner: &str| {
+        let mut wire = Wire::connect(&cluster.dsn(site));
+        while !is_over.load(Ordering::Relaxed) {
+            wire.query(&format!("UPDATE pools SET free = free + 1 WHERE owner = '{owner}' AND id = 1")).replies();
+        }
+    };
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let mut commits = || {
+        wire.query("BEGIN; SELECT free FROM pools WHERE owner = 'B' AND id = 1").replies();
+        wire.query("SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
+        // Without a lease, a block that is this slow nearly always loses.
+        std::thread::sleep(RETRY_LEASE_MAX / 4);
+        wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
+        wire.query("COMMIT").replies() == "COMMIT; idle"
+    };
+    let mut round = || (0..8).filter_map(|_| (!commits()).then(&mut commits)).collect::<Vec<_>>();
+    std::thread::scope(|scope| {
+        for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
+            scope.spawn(move || keep_changing(site, owner));
+        }
+        // A busy machine can make a retry outlast its lease, so a round may be repeated.
+        let has_all_won = |retries: &Vec<bool>| retries.len() >= 5 && !retries.contains(&false);
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(&mut round, has_all_won)));
+        is_over.store(true, Ordering::Relaxed);
+        outcome.unwrap();
+    });
+}
+
 #[test]
 fn nobody_waits_for_ever_for_a_row() {
     let cluster = one_site();
@@ -78,7 +115,7 @@ fn nobody_waits_for_ever_for_a_row() {
     assert_eq!(second.value(&lock(1)), "0");
     assert!(first.replies().ends_with("[0]; SELECT 1; open"));
 
-    // Neither holds up a transaction that comes in one piece, and the replay still catches what that changed.
+    // Neither holds up a transaction that comes in one piece for longer than a lease, and the replay still catches what that changed.
     cluster.await_rows("A", &set(1, 5), "");
     first.check("COMMIT", "!40001; idle");
     drop(second);

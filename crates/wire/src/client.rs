@@ -27,6 +27,10 @@ pub struct Request {
     /// Eager peers that it is already known to need. If one is lost it is refused, whatever else a run would find.
     #[n(4)]
     pub peers: Vec<SiteId>,
+    /// With [`Queueing::Join`]: the block has lost to a conflict, and is about to start again. It also queues for the rows
+    /// that the program would write, and its lease is long enough for all its statements.
+    #[cbor(n(5), default)]
+    pub is_retry: bool,
 }
 
 /// Names a *locker*: an open BEGIN...COMMIT that has a place in its site's queues for rows. Drawn at random; a clash would cost only a retry.
@@ -38,7 +42,7 @@ pub struct LockerId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Queueing {
     /// Run only once the locker is first for these rows and could write them, and then keep its place for a while.
-    /// It gives up its place for any others.
+    /// It gives up its place for any others. The program writes nothing, and shows what else the block reads.
     #[n(0)]
     Join(#[n(0)] LockerId, #[cbor(n(1), with = "adapter")] Vec<Bytes>),
     /// Give up the locker's place when this request ends.

@@ -20,6 +20,7 @@ mod host;
 mod interest;
 mod last_run;
 mod late;
+mod leases;
 mod long;
 mod needs;
 mod pacing;
@@ -284,7 +285,7 @@ impl Leader {
 
         let entry = self.pending.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
-        let work_at = if has_work { now } else { self.scheduler.wake_at(now) };
+        let work_at = if has_work { now } else { self.scheduler.wake_at() };
         let early_at = self.clocks.early.wake_at(now, self.clocks.early_time(host.time), &self.clocks.tides.timetable);
         let late_at =
             self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));

@@ -21,6 +21,7 @@ use super::environment::{Decision, Environment};
 use super::execution::Execution;
 use super::last_run::LastRun;
 use super::late::lane::LateLane;
+use super::leases::Leases;
 use super::long::Next;
 use super::needs::Needs;
 use super::pacing::{Stager, transfer_time};
@@ -39,7 +40,7 @@ use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::Frontier;
-use crate::{DiskError, Finished, Outcome, Output, Queueing, Refusal, Status, Term};
+use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, Status, Term};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -51,6 +52,7 @@ pub(super) struct Scheduler {
     early: EarlyLane,
     late: LateLane,
     row_queues: RowQueues,
+    leases: Leases,
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
@@ -71,6 +73,7 @@ impl Scheduler {
             tally: Tally::default(),
             spreading: Spreading::new(context.clone()),
             row_queues: RowQueues::new(context.clone()),
+            leases: Leases::new(context.clone()),
             sweep_at: Moment(0),
             context,
         }
@@ -87,8 +90,8 @@ impl Scheduler {
         !self.execution.long.has_site() && self.transactions.has_runnable(TransactionId::MAX)
     }
 
-    pub fn wake_at(&self, now: Moment) -> Moment {
-        self.row_queues.wake_at(now).min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
+    pub fn wake_at(&self) -> Moment {
+        self.leases.wake_at().min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
     }
 
     pub fn oldest_overlaid(&self) -> Position {
@@ -111,8 +114,12 @@ impl Scheduler {
             || self.admission.is_busy(open)
             || self.context.tuning.always_prefetches;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
-        if let Some(mut unneeded) = self.row_queues.receive(env.now, &mut transaction) {
-            self.early.fences.release(&mut unneeded, env.pending, &mut self.transactions.waiting);
+        self.row_queues.receive(env.now, &mut transaction);
+        match transaction.queueing {
+            // A locker that goes back to a queue must hold no fence while it waits there.
+            Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
+            Some(Queueing::Leave(locker)) => self.leases.hand_over(locker, &mut transaction),
+            None => {}
         }
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
@@ -268,7 +275,9 @@ impl Scheduler {
         let wanted = if self.has_work() { Tick(0) } else { self.first_late_tick() };
         let Some(late) = env.clocks.late.as_mut().filter(|_| !self.execution.long.has_site()) else { return false };
         let before = env.pending.frontier.clock(Lane::Late);
-        let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted) else {
+        let is_held = |step| self.leases.holds_late_clock(env.now, &env.pending.frontier, step);
+        let Some(event) = late.advance(env.now, env.time, &env.pending.frontier, &self.late.turns, wanted, is_held)
+        else {
             return false;
         };
         env.pending.record(event);
@@ -294,7 +303,7 @@ impl Scheduler {
     pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
         let is_at_tide = frontier.clock(Lane::Early) == tide;
         let step = if is_at_tide { target } else { target.min(tide) };
-        !self.execution.long.has_site() && !self.row_queues.holds_clock(now, frontier, step, is_at_tide)
+        !self.execution.long.has_site() && !self.leases.holds_early_clock(now, frontier, step, is_at_tide)
     }
 
     /// See [`super::tide_demand::TideDemand::holds`].
@@ -353,12 +362,7 @@ impl Scheduler {
         if at <= it.floor {
             return Ok(Decision::Wait(Blocker::clock(it.lane, it.floor.tick.next())));
         }
-        let early_clock = env.pending.frontier.clock(Lane::Early);
-        if let Some(blocker) = self.row_queues.join(env.now, early_clock, it, &mut self.transactions.waiting) {
-            // It holds no fence while others are ahead of it.
-            if matches!(blocker, Blocker::RowQueue(_)) {
-                self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
-            }
+        if let Some(blocker) = self.wait_in_queue(env, it, at.tick) {
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
@@ -391,6 +395,23 @@ impl Scheduler {
         })
     }
 
+    /// If the transaction is a request to queue for rows: what keeps it from having its place now, other sites aside.
+    fn wait_in_queue(&mut self, env: &mut Environment, it: &mut Transaction, clock: Tick) -> Option<Blocker> {
+        it.joining().filter(|_| !it.must_find_rows)?;
+        let waiting = &mut self.transactions.waiting;
+        let Some(blocker) = self.row_queues.join(env.now, it, waiting) else {
+            let is_too_late = self.leases.has_held_for_long(env.now, it.lane, clock);
+            return is_too_late.then(|| Blocker::clock(it.lane, clock.next()));
+        };
+        // It holds no fence while others are ahead of it.
+        self.early.fences.release(&mut it.claim, env.pending, waiting);
+        self.late.fences.release(&mut it.late_claim, env.pending, waiting);
+        if it.turn.is_some() {
+            self.leases.note_awaited();
+        }
+        Some(blocker)
+    }
+
     /// Commits a run made at the next position of its lane, if both rules allow it.
     fn judge(&mut self, env: &mut Environment, id: TransactionId, it: &mut Transaction, mut ran: Ran) -> Decision {
         if ran.result == Err(Stop::OutOfTime) {
@@ -409,6 +430,10 @@ impl Scheduler {
         }
         let waiting = &mut self.transactions.waiting;
         let verdict = match it.lane {
+            _ if std::mem::take(&mut it.must_find_rows) => {
+                self.row_queues.add_rows(it, &ran.discarded);
+                Err(Decision::Again)
+            }
             Lane::Early => self.early.judge(env, it, &ran, waiting),
             Lane::Late => match self.late.needs(env, it, &ran, waiting) {
                 Ok(needs) => {
@@ -435,6 +460,7 @@ impl Scheduler {
                 Decision::End(Outcome::Refused(env.outlook().too_late(it)))
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
+            Ok(_) if let Some(lease) = self.leases.blocker(env.now, it, &ran) => Decision::Wait(lease),
             Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
             Ok(covered) => return self.commit(env, (id, it), ran, covered),
             Err(decision) => decision,
@@ -482,7 +508,11 @@ impl Scheduler {
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         env.pending.commit(covered, ran.writes.into_writes(), manifest);
-        if self.row_queues.grant(env.now, it) {
+        if let Some((locker, _)) = it.joining() {
+            if self.row_queues.grant(env.now, locker) {
+                self.leases.grant(env.now, &env.pending.frontier, it, ran.reads);
+            }
+            it.queueing = None;
             // The whole queue waits for this entry.
             env.pending.hurry();
         }
@@ -508,6 +538,14 @@ impl Scheduler {
         if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Early {
             self.late.turns.leave(&mut taken.transaction.turn);
         }
+        match taken.transaction.queueing {
+            Some(Queueing::Join(locker, _)) if taken.transaction.turn.is_some() => {
+                self.row_queues.step_aside(locker, &mut self.transactions.waiting);
+            }
+            // A COMMIT that must wait has missed its chance, and may now need the clock to move.
+            Some(Queueing::Leave(locker)) if !is_again => self.end_lease(locker, env.pending),
+            _ => {}
+        }
         self.transactions.put_back(taken.id, taken.transaction, state);
         if is_again {
             self.transactions.waiting.wake_clock(Tick(0));
@@ -520,13 +558,14 @@ impl Scheduler {
     }
 
     fn forget(&mut self, pending: &mut Pending, Taken { id, mut transaction, blocker }: Taken) -> Origin {
+        if let Some(locker) = transaction.locker() {
+            self.end_lease(locker, pending);
+            self.row_queues.leave(locker, &mut self.transactions.waiting);
+        }
         let waiting = &mut self.transactions.waiting;
         self.early.fences.release(&mut transaction.claim, pending, waiting);
         self.late.fences.release(&mut transaction.late_claim, pending, waiting);
         self.late.turns.leave(&mut transaction.turn);
-        if let Some(Queueing::Join(locker, _) | Queueing::Leave(locker)) = transaction.queueing {
-            self.row_queues.leave(locker, waiting);
-        }
         self.early.fences.pass_row_on(blocker, waiting);
         self.execution.long.forget(id);
         self.stager.discard(id, pending);
@@ -563,8 +602,14 @@ impl Scheduler {
     }
 
     fn end_leases(&mut self, now: Moment, pending: &mut Pending) {
-        for mut claim in self.row_queues.end_leases(now) {
-            self.early.fences.release(&mut claim, pending, &mut self.transactions.waiting);
+        self.leases.expired(now).into_iter().for_each(|locker| self.end_lease(locker, pending));
+    }
+
+    fn end_lease(&mut self, locker: LockerId, pending: &mut Pending) {
+        let waiting = &mut self.transactions.waiting;
+        if let Some((mut claim, mut late_claim)) = self.leases.end(locker, waiting) {
+            self.early.fences.release(&mut claim, pending, waiting);
+            self.late.fences.release(&mut late_claim, pending, waiting);
         }
     }
 }

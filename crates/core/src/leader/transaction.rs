@@ -38,6 +38,12 @@ pub(super) struct Transaction {
     /// Until when a wait for memory does not count against a deadline that is not the client's own.
     pub may_wait_for_room_until: Moment,
     pub queueing: Option<Queueing>,
+    /// See [`crate::Request::is_retry`].
+    pub is_retry: bool,
+    /// Whether it must run once before it queues, to learn which rows it would write.
+    pub must_find_rows: bool,
+    /// It waits for no further lease from this moment on.
+    pub gives_way_until: Moment,
     /// The lane that it runs in, while the site has two.
     pub lane: Lane,
     /// Whether it has had to leave the early lane, so that it must not go back.
@@ -85,6 +91,9 @@ impl Transaction {
             deadline: now + time_left,
             has_timeout: request.timeout.is_some(),
             may_wait_for_room_until: now,
+            is_retry: request.is_retry,
+            must_find_rows: request.is_retry,
+            gives_way_until: Moment::MAX,
             queueing: request.queueing,
             lane: Lane::Late,
             has_left_early: false,
@@ -135,6 +144,11 @@ impl Transaction {
         if !self.waited_for.contains(&site) {
             self.waited_for.push(site);
         }
+    }
+
+    /// The block that it speaks for, if that is in the queues for rows.
+    pub fn locker(&self) -> Option<LockerId> {
+        self.queueing.as_ref().map(|&(Queueing::Join(locker, _) | Queueing::Leave(locker))| locker)
     }
 
     /// The block and its rows, if this is a request to queue for rows that were selected `FOR UPDATE`.

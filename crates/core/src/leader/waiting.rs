@@ -38,6 +38,8 @@ pub(super) enum Blocker {
     Row(Bytes),
     /// Its locker's being first in the queues for the rows that it has selected `FOR UPDATE`.
     RowQueue(LockerId),
+    /// The end of this locker's lease.
+    Lease(LockerId),
     /// A thread, memory, or the site to itself, for a long run.
     Capacity,
     /// The last of this transaction's pieces entering the log.

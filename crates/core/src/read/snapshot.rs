@@ -159,6 +159,10 @@ impl Snapshot {
         !self.writes.is_empty()
     }
 
+    pub fn written_keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.writes.keys()
+    }
+
     /// The eager peers of what it has written.
     pub fn peers(&self, placement: &Placement, site: SiteId) -> Vec<SiteId> {
         let holdings = self.writes.fragments().filter_map(|fragment| placement.holding(site, fragment));

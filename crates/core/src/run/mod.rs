@@ -41,6 +41,7 @@ const BYTES_PER_UNIT: usize = 100;
 /// How often a long run looks up to see whether it should stop.
 const UNITS_BETWEEN_CHECKS: u64 = 10_000;
 const SEEN_MAX: usize = 512;
+const DISCARDED_MAX: usize = 64;
 
 /// How much one run may do before it gets [`Stop::OutOfTime`].
 #[derive(Clone, Copy)]
@@ -172,7 +173,9 @@ impl<'a> Run<'a> {
         if let Some(failure) = self.failure {
             return Err(failure);
         }
+        let mut discarded = Vec::new();
         if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
+            discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
             self.writes = WriteSet::default();
         }
         let stored = |key: &[u8]| match &mut self.memo {
@@ -183,7 +186,7 @@ impl<'a> Run<'a> {
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
-        Ok(Ran { result, writes, packed: None, summary_changes, reads, memo, newest_seen, limit, spent })
+        Ok(Ran { result, writes, discarded, packed: None, summary_changes, reads, memo, newest_seen, limit, spent })
     }
 
     /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows

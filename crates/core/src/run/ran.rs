@@ -18,6 +18,8 @@ const SCHEMA_BYTES_MAX: usize = 16 << 20;
 pub(crate) struct Ran {
     pub result: Result<Verdict, Stop>,
     pub writes: WriteSet,
+    /// The first few keys that it wrote, if its program did not ask to commit and `writes` is therefore empty.
+    pub discarded: Vec<Bytes>,
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,
     pub summary_changes: SummaryChanges,

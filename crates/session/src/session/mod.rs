@@ -314,13 +314,14 @@ impl<H: Host> Session<H> {
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
-            let state = transaction.execute(ending, self.block.has_begun(), self.history.newest_seen());
+            let state = transaction.execute(ending, self.block.has_begun(), self.history.newest_seen(), limit.began);
             self.runner.drive(state, limit).await
         } else {
             (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)
         };
         let (results, mut error) = match conclusion {
-            Conclusion::Open(transaction, results) => {
+            Conclusion::Open(mut transaction, results) => {
+                transaction.await_client(self.host().now());
                 self.block.transaction = Some(transaction);
                 (Some(results), None)
             }

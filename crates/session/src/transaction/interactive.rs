@@ -9,7 +9,7 @@ use tidemark_core::{ReadRequest, Refusal, Snapshot, Step};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
 use super::local::read_role;
-use super::{Demands, Receipt, RetryHint};
+use super::{Demands, Receipt};
 use crate::Location;
 use crate::job::{Attempt, Progress};
 
@@ -36,7 +36,8 @@ pub struct Interactive {
 pub struct Calls<'a> {
     pub program: &'a Program,
     pub answered: usize,
-    pub retry_hint: Option<&'a RetryHint>,
+    /// See [`super::retry_hint::Remedy::OlderPrefix`].
+    pub older_prefix: Option<&'a Program>,
 }
 
 impl Interactive {
@@ -69,6 +70,11 @@ impl Interactive {
         self.snapshot.footprint()
     }
 
+    /// The rows that it has queued for or written, each once.
+    pub fn wanted_rows(&self) -> impl Iterator<Item = &Bytes> {
+        self.queued_rows.iter().chain(self.snapshot.written_keys().filter(|key| !self.queued_rows.contains(key)))
+    }
+
     /// The eager peers of what it has written.
     pub fn eager_peers(&self, location: &Location) -> Vec<SiteId> {
         self.snapshot.peers(&location.plan.placement, location.site)
@@ -92,7 +98,7 @@ impl Interactive {
         let limit = attempt.time_limit;
         self.snapshot.hold_until(limit.began + limit.timeout.unwrap_or(attempt.shared.limits.wait_max) * 3 / 4);
         loop {
-            let hint = calls.retry_hint.filter(|_| self.must_replay && !is_fixed);
+            let hint = calls.older_prefix.filter(|_| self.must_replay && !is_fixed);
             let step = self.run_once(calls, hint, Run { keep_notes: true, ..run }, attempt);
             self.must_replay = !is_fixed && !matches!(step, Step::Done(_));
             return match step {
@@ -124,10 +130,10 @@ impl Interactive {
         culprit(self.reads.get(call).map_or(&[], Vec::as_slice), reads, self.position()).cloned()
     }
 
-    fn run_once(&mut self, calls: &Calls, hint: Option<&RetryHint>, run: Run, attempt: &Attempt) -> Step<Report> {
+    fn run_once(&mut self, calls: &Calls, hint: Option<&Program>, run: Run, attempt: &Attempt) -> Step<Report> {
         let Attempt { view, now, budget, .. } = *attempt;
         if let Some(hint) = hint {
-            let mut find_position = |access: &mut dyn Access| match run.program(&hint.program, 0, access) {
+            let mut find_position = |access: &mut dyn Access| match run.program(hint, 0, access) {
                 Ok(_) | Err(Stop::NotHeld(_)) => Ok(()),
                 Err(stop) => Err(stop),
             };

@@ -14,6 +14,7 @@ use tidemark_sql::{Error, Rights};
 use tidemark_value::{SqlError, sqlstate};
 
 use super::interactive::{Calls, Interactive};
+use super::retry_hint::Remedy;
 use super::{Cause, Ending, Receipt, Transaction};
 use crate::job::{Attempt, INLINE_BYTES_MAX, Job, Progress, done};
 use crate::memory::Reserve;
@@ -153,7 +154,11 @@ impl Transaction {
     fn run_on_snapshot(&mut self, rights: Rights, pool: Workload, attempt: &Attempt) -> Progress<(Report, Receipt)> {
         let can_write = self.interactive.is_none() && !self.is_read_only();
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
-        let calls = Calls { program: &self.program, answered: self.answered, retry_hint: self.retry_hint.as_deref() };
+        let older_prefix = self.retry_hint.as_ref().and_then(|hint| match &hint.remedy {
+            Remedy::OlderPrefix(calls) => Some(calls),
+            Remedy::Lease { .. } => None,
+        });
+        let calls = Calls { program: &self.program, answered: self.answered, older_prefix };
         interactive.run(&calls, &self.demands, attempt.run(rights), pool, attempt)
     }
 }

@@ -9,7 +9,7 @@
 //!   Transaction ──> Running ─────────────────────────────────────> AtLeader ──> Committed, InDoubt,
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
-//!       │            │ │ ├─> Queueing     FOR UPDATE, in a block      │
+//!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
 //!       │            │ └─┘   (these three go back to Running)
 //!       │            v
@@ -17,6 +17,8 @@
 //!       │            │
 //!       └── Open <───┴──> Committed (it only read), RolledBack or Failed
 //! ```
+//!
+//! The retry of a block that has lost to a conflict begins in `Queueing`: see [`RetryHint`].
 //!
 //! `AtLeader` is the only state in which writes can take effect, and the only way out of it is the outcome that the
 //! node reports. Nothing that goes wrong in the session meanwhile, such as a cancel request, a timeout or a lack of
@@ -39,12 +41,18 @@ use tidemark_value::{Result, SqlError, sqlstate};
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::interactive::Interactive;
 pub use self::local::{KnownWrite, is_missing_name};
+use self::retry_hint::Remedy;
 pub use self::retry_hint::RetryHint;
 pub use self::states::State;
 use crate::Location;
 use crate::job::INLINE_BYTES_MAX;
 use crate::settings::Settings;
 use tidemark_base::Reservation;
+
+/// As many as the leader will queue for.
+const QUEUED_ROWS_MAX: usize = 64;
+/// The retry of a block whose client took longer than this would outlast its lease, and hold others up for nothing.
+const LEASED_CLIENT_TIME_MAX: Duration = Duration::from_millis(150);
 
 /// A transaction that has at least one call, and has not ended.
 pub struct Transaction {
@@ -56,6 +64,9 @@ pub struct Transaction {
     has_checked_request_id: bool,
     /// When its first call arrived.
     began: Moment,
+    /// When its client was last given answers, and how long the client has taken in all to send more after such answers.
+    answered_at: Option<Moment>,
+    client_time: Duration,
     /// The calls before this one have been answered from the snapshot.
     answered: usize,
     /// The size of the later calls.
@@ -121,6 +132,8 @@ impl Transaction {
             request_id: None,
             has_checked_request_id: false,
             began: now,
+            answered_at: None,
+            client_time: Duration::ZERO,
             answered: 0,
             unanswered_bytes: 0,
             schema_changes: Vec::new(),
@@ -171,10 +184,16 @@ impl Transaction {
 
     /// Begins to run the unanswered calls. `is_block` says whether the client sent BEGIN, and `newest_seen` is the
     /// highest position that its connection has seen.
-    pub fn execute(mut self: Box<Self>, ending: Ending, is_block: bool, newest_seen: Position) -> State {
+    pub fn execute(mut self: Box<Self>, ending: Ending, is_block: bool, newest_seen: Position, now: Moment) -> State {
         assert!(self.has_unanswered() || ending == Ending::Commit, "there is something to run");
         self.demands.read.previous = self.demands.read.previous.max(newest_seen);
+        self.client_time += self.answered_at.take().map_or(Duration::ZERO, |answered_at| now.since(answered_at));
         State::start(self, ending, is_block)
+    }
+
+    /// It stays open, and from `now` on it waits for its client.
+    pub fn await_client(&mut self, now: Moment) {
+        self.answered_at = Some(now);
     }
 
     pub fn has_unanswered(&self) -> bool {
@@ -259,12 +278,28 @@ impl Transaction {
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
-        let is_hint_useful = only_reads && self.unanswered_bytes <= INLINE_BYTES_MAX;
-        let program = std::mem::replace(&mut self.program, Program::empty());
-        Cause::AnswerChanged {
-            call,
-            row,
-            retry_hint: RetryHint::new(program, self.answered).filter(|_| is_hint_useful),
-        }
+        let retry_hint = if only_reads && !self.is_leased_retry() {
+            let program = std::mem::replace(&mut self.program, Program::empty());
+            RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
+        } else if self.client_time > LEASED_CLIENT_TIME_MAX {
+            None
+        } else {
+            let rows = self.interactive.iter().flat_map(|it| it.wanted_rows()).take(QUEUED_ROWS_MAX).cloned().collect();
+            self.rehearsal().and_then(|rehearsal| RetryHint::for_write(rehearsal, rows, self.retry_hint.take()))
+        };
+        Cause::AnswerChanged { call, row, retry_hint }
+    }
+
+    /// Whether it retries a block that wrote, and so asks for a lease before it reads.
+    fn is_leased_retry(&self) -> bool {
+        self.retry_hint.as_ref().is_some_and(|hint| matches!(hint.remedy, Remedy::Lease { .. })) && !self.is_read_only()
+    }
+
+    /// Its calls so far, as a program that has no effect, unless that would be too much work to ask of the leader.
+    fn rehearsal(&self) -> Option<Program> {
+        let is_long = self.interactive.as_ref().is_some_and(|interactive| interactive.is_long)
+            || self.program.calls.iter().map(Call::bytes).sum::<usize>() > INLINE_BYTES_MAX;
+        let calls = self.program.calls.iter().map(|call| Call { seen: None, won: None, ..call.clone() });
+        (!is_long && self.schema_changes.is_empty()).then(|| self.program.with_calls(calls.collect()))
     }
 }

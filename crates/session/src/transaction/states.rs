@@ -4,12 +4,14 @@
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
-use tidemark_executor::{Answer, End, Report, RequestId};
+use tidemark_executor::{Answer, End, Program, Report, RequestId};
 use tidemark_sql::{Rights, Validation};
 use tidemark_value::{Result, SqlError};
 
+use super::interactive::Interactive;
 use super::local::{Classify, LocalResult};
-use super::{Cause, Conclusion, Ending, Receipt, Results, Transaction};
+use super::retry_hint::Remedy;
+use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
 use crate::{Submission, errors, request_for};
 
@@ -19,8 +21,6 @@ const PROGRAM_BYTES_MAX: usize = 80 << 20;
 const RECORDED_READ_BYTES_MAX: usize = 1 << 20;
 /// On a newer snapshot a statement may select other rows, as when many take "the next job". It queues this many times.
 const QUEUEINGS_MAX: u8 = 4;
-/// As many as the leader will queue for.
-const QUEUED_ROWS_MAX: usize = 64;
 
 pub enum State {
     Running(Running),
@@ -44,13 +44,15 @@ pub struct CheckingRequestId {
     run: FinishedRun,
 }
 
-/// It has selected rows FOR UPDATE and stays open, so it waits at the leader behind others that did the same.
+/// It has selected rows FOR UPDATE and stays open, or it retries a block that lost. So it waits at the leader behind others
+/// that want the same rows.
 ///
-/// It then runs again, on a snapshot that holds all that those committed. The queue only saves retries: a transaction
+/// It then runs on a snapshot that holds all that those committed. The queue only saves retries: a transaction
 /// that gets no turn goes on with the answers that it has, and COMMIT decides whether they hold.
 pub struct Queueing {
     execution: Execution,
-    run: FinishedRun,
+    /// A retry queues before its first run.
+    run: Option<FinishedRun>,
 }
 
 /// It adds a unique index, and waits for every site to validate its own rows. It then runs again.
@@ -81,13 +83,19 @@ struct FinishedRun {
 impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
-        Self::Running(Running(Execution {
-            transaction,
-            ending,
-            repeats_answers: !is_block && !has_answered,
-            has_caught_up: false,
-            queueings: 0,
-        }))
+        let repeats_answers = !is_block && !has_answered;
+        let mut execution = Execution { transaction, ending, repeats_answers, has_caught_up: false, queueings: 0 };
+        let transaction = &mut *execution.transaction;
+        if let Some(Remedy::Lease { rows, .. }) = transaction.retry_hint.as_ref().map(|hint| &hint.remedy)
+            && ending == Ending::StayOpen
+            && !has_answered
+            && !transaction.is_read_only()
+        {
+            let interactive = transaction.interactive.insert(Box::new(Interactive::new(&transaction.demands, true)));
+            (interactive.queued_rows, interactive.answered_rows) = (rows.clone(), rows.len());
+            return Self::Queueing(Box::new(Queueing { execution, run: None }));
+        }
+        Self::Running(Running(execution))
     }
 
     /// The way out of any state but [`AtLeader`], if what it waits for fails.
@@ -171,10 +179,22 @@ impl Queueing {
         self.execution.transaction.interactive.as_ref().map_or_else(Vec::new, |it| it.queued_rows.clone())
     }
 
+    /// The request that shows the leader what the transaction reads, so that its turn comes when all of that is complete.
+    pub fn request(&self) -> Request {
+        let transaction = &self.execution.transaction;
+        match transaction.retry_hint.as_ref().map(|hint| &hint.remedy) {
+            Some(Remedy::Lease { rehearsal, .. }) => Request { is_retry: true, ..request_for(rehearsal) },
+            _ => request_for(&transaction.rehearsal().unwrap_or_else(Program::empty)),
+        }
+    }
+
     /// `turn` is the position at which the transaction came to the front of the queue, if it did.
     pub fn resume(mut self, turn: Option<Position>) -> State {
-        let Some(position) = turn else { return self.execution.conclude(self.run) };
-        self.execution.transaction.restart_from(position);
+        match (turn, self.run) {
+            (Some(position), _) => self.execution.transaction.restart_from(position),
+            (None, Some(run)) => return self.execution.conclude(run),
+            (None, None) => self.execution.transaction.retry_hint = None,
+        }
         State::Running(Running(self.execution))
     }
 }
@@ -282,7 +302,7 @@ impl Execution {
         }
         interactive.queued_rows = rows;
         self.queueings += 1;
-        State::Queueing(Box::new(Queueing { execution: self, run }))
+        State::Queueing(Box::new(Queueing { execution: self, run: Some(run) }))
     }
 
     /// Acts on the report of a run, from this node or from the leader.

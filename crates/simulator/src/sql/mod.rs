@@ -270,8 +270,17 @@ impl Simulation {
         if wants_repeat && request.request_id.is_some() && request.attempts.len() < ATTEMPTS_MAX {
             client.next = Some((number, None));
         }
+        // A block that lost is retried as a new request, so that the checks can still tell the two apart.
+        let is_retried = client.next.is_none() && request.writes && attempt.told.is_error("40001") && !hangs_up;
+        if is_retried {
+            client.next = Some((requests.len(), None));
+            requests.push(request.retry(requests.len()));
+        }
         if hangs_up {
             client.connection = None;
+        }
+        if is_retried {
+            self.coverage.reach(Path::SqlRetried);
         }
         self.note(&fact);
         if !self.is_healed {

@@ -178,6 +178,16 @@ impl Request {
         Self { site, statements, style, writes, rolls_back: false, request_id, after, timeout, attempts }
     }
 
+    /// The same transaction as a new request, with this `number`.
+    pub fn retry(&self, number: usize) -> Self {
+        let renumber = |statement: &Statement| match statement {
+            Statement::Receipt { site, .. } => Statement::Receipt { site: site.clone(), request: number },
+            other => other.clone(),
+        };
+        let statements = self.statements.iter().map(renumber).collect();
+        Self { statements, request_id: self.request_id.map(|_| number), attempts: Vec::new(), ..*self }
+    }
+
     /// All that the client sends for one attempt, if no error comes. `prepared` has the statements of its connection.
     pub fn exchanges(&self, prepared: &mut BTreeSet<String>) -> VecDeque<Exchange> {
         let mut steps: Vec<Vec<(String, Vec<String>)>> = Vec::new();

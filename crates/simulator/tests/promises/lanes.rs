@@ -9,7 +9,9 @@ use std::time::Duration;
 use tidemark_base::{
     FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Position, Settings, SiteId, TableId,
 };
-use tidemark_core::{Finished, Freshness, LaneStatus, LateTable, LateTables, Mistake, Outcome, Refusal};
+use tidemark_core::{
+    Finished, Freshness, LaneStatus, LateTable, LateTables, LockerId, Mistake, Outcome, Queueing, Refusal,
+};
 use tidemark_simulator::{
     Concern, EPOCH, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, Violation, counter_up_to,
     transcript_of,
@@ -33,6 +35,61 @@ fn a_booking_is_local_and_waits_for_nobody() -> Script {
         assert!(took(&cluster, id, at) < LOCAL, "T{id} took {:?}", took(&cluster, id, at));
     }
     cluster.finish().map(drop)
+}
+
+/// Each block reads the partner's hot row and its own, which others change every few milliseconds, and then writes its own.
+#[test]
+fn blocks_that_retry_under_a_lease_all_win_with_one_lane_or_two() -> Script {
+    for has_two_lanes in [true, false] {
+        let mut cluster = if has_two_lanes { start()? } else { start_with(mix())? };
+        if !has_two_lanes {
+            stock(&mut cluster)?;
+        }
+        let reads = |cluster: &Simulation, site| {
+            [partner_of(site), site].map(|owner| Op::Get(place(cluster, "slots", owner), ROOMY)).to_vec()
+        };
+        let join = |cluster: &mut Simulation, node: NodeId, locker| {
+            let Place::Fixed(own) = place(cluster, "slots", node.site) else { unreachable!("it always exists") };
+            let queueing = Some(Queueing::Join(locker, vec![own.key(&[ROOMY])]));
+            cluster.submit_with(node, reads(cluster, node.site), Terms { queueing, is_retry: true, ..Terms::default() })
+        };
+        // For each client: its node and locker, its open request, and what it has read if that request is its COMMIT.
+        let mut clients = Vec::new();
+        for (node, locker) in PORTS.into_iter().flat_map(members).zip((0..).map(LockerId)) {
+            clients.push((node, locker, join(&mut cluster, node, locker)?, None));
+        }
+        let (mut commits, mut others) = (BTreeMap::new(), Vec::new());
+        for step in 0..2000 {
+            let site = PORTS[step % 2];
+            others.push(cluster.submit(members(site)[0], vec![add(&cluster, site, ROOMY, 0)])?);
+            cluster.run_for(millis(2))?;
+            for (node, locker, request, seen) in &mut clients {
+                if cluster.outcome(*request).is_none() {
+                    continue;
+                }
+                let (done, mut ops) = (finished(&mut cluster, *request)?, reads(&cluster, node.site));
+                *request = if let Some(seen) = seen.take() {
+                    assert_eq!(
+                        transcript_of(&done)[..2],
+                        Vec::as_slice(&seen)[..],
+                        "{node:?} lost, with two lanes: {has_two_lanes}"
+                    );
+                    *commits.entry(*node).or_insert(0) += 1;
+                    join(&mut cluster, *node, *locker)?
+                } else {
+                    let freshness = Freshness { after: Some(done.position), max_lag: None };
+                    let read = cluster.read(*node, ops.clone(), freshness).expect("the copies are complete");
+                    *seen = Some(read.transcript);
+                    ops.push(add(&cluster, node.site, ROOMY, 0));
+                    cluster.submit_queueing(*node, ops, Some(Queueing::Leave(*locker)))?
+                };
+            }
+        }
+        assert!(commits.len() == clients.len() && commits.values().all(|&count| count >= 10), "{commits:?}");
+        others.into_iter().try_for_each(|id| finished(&mut cluster, id).map(drop))?;
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

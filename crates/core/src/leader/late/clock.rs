@@ -96,7 +96,7 @@ impl LateClock {
     }
 
     /// The event that moves the clock or the summary mark, if either should move now. `wanted` is the earliest tick that
-    /// any transaction would like the clock to be at.
+    /// any transaction would like the clock to be at. `is_held` is asked before each step, and may forbid it.
     pub fn advance(
         &mut self,
         now: Moment,
@@ -104,6 +104,7 @@ impl LateClock {
         frontier: &Frontier,
         turns: &Turns,
         wanted: Tick,
+        is_held: impl FnOnce(Tick) -> bool,
     ) -> Option<Event> {
         let (clock, marks) = (frontier.clock(Lane::Late), frontier.own.marks);
         // It waits for transactions only until it is this far behind where it could be, since answers wait for it in turn.
@@ -113,7 +114,7 @@ impl LateClock {
             && reachable.since(clock) < self.context.tuning.hold_max;
         let target = if is_standing { clock } else { turns.bound(time, clock, reachable) };
         let is_worth_it = self.step_around(now, clock).1 < target || target >= wanted.min(self.first_awaited());
-        let next = if is_worth_it { target.max(clock) } else { clock };
+        let next = if is_worth_it && target > clock && !is_held(target) { target } else { clock };
         let summary = self.summary_mark(now, time, frontier).min(marks.early).max(marks.summary);
         while self.awaited.first().is_some_and(|&tick| tick <= next) {
             self.awaited.pop_first();

@@ -52,8 +52,9 @@ impl LateLane {
         waiting: &mut Waiting,
     ) -> Result<LateNeeds, Decision> {
         let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
-        if let Some((_, keys)) = it.joining().filter(|_| written.is_empty()) {
-            written.extend(keys.iter().map(|key| Fragment::of(key)));
+        let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
+        if !queued.is_empty() {
+            written.extend(queued.iter().map(|key| Fragment::of(key)));
             written.dedup();
         }
         written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.pending));
@@ -62,7 +63,7 @@ impl LateLane {
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
             return Err(Decision::Again);
         }
-        let needs = LateNeeds::of(&self.context, &frontier.own, &written, ran);
+        let needs = LateNeeds::of(&self.context, &frontier.own, &written, ran, queued);
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early

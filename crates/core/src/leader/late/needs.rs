@@ -1,5 +1,6 @@
 //! What a run's writes need if they are to commit in the late lane.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, LayoutId, Tick};
 use tidemark_wire::promises::{FenceId, Promises, Sites};
@@ -24,7 +25,14 @@ pub(in crate::leader) struct LateNeeds {
 }
 
 impl LateNeeds {
-    pub fn of(context: &Context, own: &Promises, written: &SmallVec<[Fragment; 4]>, ran: &Ran) -> Self {
+    /// `queued` has the rows of a request to queue, which count as written although its run wrote nothing.
+    pub fn of(
+        context: &Context,
+        own: &Promises,
+        written: &SmallVec<[Fragment; 4]>,
+        ran: &Ran,
+        queued: &[Bytes],
+    ) -> Self {
         let mut needs =
             Self { fenced: Needs { all_fragments: written.clone(), ..Needs::default() }, ..Self::default() };
         for &fragment in written.iter().filter(|fragment| fragment.table.layout != LayoutId::REQUESTS) {
@@ -49,6 +57,9 @@ impl LateNeeds {
                 (Some([]), _) => continue,
                 (_, Some(range)) => needs.fenced.ranges.push(range.clone()),
                 (Some(keys), None) => needs.fenced.keys.extend_from_slice(keys),
+                (None, None) if !queued.is_empty() => {
+                    needs.fenced.keys.extend(queued.iter().filter(|key| Fragment::of(key) == fragment).cloned());
+                }
                 (None, None) => needs.fenced.keys.extend(ran.writes.within(fragment).map(|(key, ..)| key.clone())),
             }
             if range.is_some() || needs.fenced.keys.len() > keys_before {

@@ -1,0 +1,179 @@
+//! Keeps what an open block has read from changing, for the few milliseconds that its client needs to reach COMMIT.
+//!
+//! A block gets a *lease* with its place in the [queues for rows](super::row_queues), at a moment when it could commit:
+//! its fences are there, and every copy that it reads is complete. Until its COMMIT has run or the lease has expired:
+//!
+//! - It keeps those fences, which hold off other sites' writes to its rows.
+//! - The clock of its lane stands still, if a step would bring other sites' writes into view or make a copy incomplete.
+//!   The site's other transactions go on meanwhile, at that same tick.
+//! - This site's transactions wait if they would change what it has read.
+//!
+//! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
+//! [`crate::Tuning::lease_hold_max`] must move before another is granted.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_base::{Keys, Lane, Mode, Moment, Position, Tick};
+
+use super::fences::Claim;
+use super::late::fences::LateClaim;
+use super::transaction::Transaction;
+use super::waiting::{Blocker, Waiting};
+use crate::LockerId;
+use crate::context::Context;
+use crate::rules::Read;
+use crate::run::{Ran, Reads};
+use crate::site::Frontier;
+
+pub(super) struct Leases {
+    context: Arc<Context>,
+    leases: BTreeMap<LockerId, Lease>,
+    /// For each lane: the last tick at which its clock was held for a lease, and since when.
+    early_held: Option<(Tick, Moment)>,
+    late_held: Option<(Tick, Moment)>,
+}
+
+/// The fences of a lease, in either lane.
+pub(super) type Claims = (Claim, LateClaim);
+
+struct Lease {
+    lane: Lane,
+    /// Empty once its COMMIT has taken them over.
+    claims: Claims,
+    has_standing_fence: bool,
+    /// The rows that it has queued for, which it is expected to write.
+    rows: Vec<Bytes>,
+    reads: Reads,
+    /// Whether it keeps the clock from every step, and not only from those that would make one of its copies incomplete.
+    stops_clock: bool,
+    /// Whether a transaction is waiting for it that would miss its own turn or tide if the clock moved on.
+    is_awaited: bool,
+    until: Moment,
+}
+
+impl Leases {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None }
+    }
+
+    /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
+    /// request's fences, and leaves it those of any earlier lease to lift.
+    pub fn grant(&mut self, now: Moment, frontier: &Frontier, join: &mut Transaction, mut reads: Reads) {
+        let (locker, rows) =
+            join.joining().map(|(locker, rows)| (locker, rows.to_vec())).expect("it asked for a place");
+        // Only a short run lists these among its reads.
+        rows.iter().for_each(|key| reads.push(Read::whole(Keys::One(key))));
+        let tuning = &self.context.tuning;
+        let lease = Lease {
+            lane: join.lane,
+            has_standing_fence: join.claim.is_sharing(),
+            claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
+            stops_clock: join.is_retry && reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read)),
+            is_awaited: false,
+            until: now + if join.is_retry { tuning.retry_lease_max } else { tuning.lease_max },
+            rows,
+            reads,
+        };
+        (join.claim, join.late_claim) = self.leases.insert(locker, lease).map(|it| it.claims).unwrap_or_default();
+    }
+
+    /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance.
+    pub fn hand_over(&mut self, locker: LockerId, commit: &mut Transaction) {
+        if let Some(lease) = self.leases.get_mut(&locker) {
+            (commit.claim, commit.late_claim) = std::mem::take(&mut lease.claims);
+            commit.has_left_early = commit.late_claim.has_fence();
+        }
+    }
+
+    /// Ends the lease of `locker`, and returns its fences to be lifted.
+    pub fn end(&mut self, locker: LockerId, waiting: &mut Waiting) -> Option<Claims> {
+        let lease = self.leases.remove(&locker)?;
+        waiting.wake(Blocker::Lease(locker));
+        Some(lease.claims)
+    }
+
+    /// Those whose leases last no longer than `now`.
+    pub fn expired(&self, now: Moment) -> Vec<LockerId> {
+        self.leases.iter().filter(|(_, lease)| now >= lease.until).map(|(&locker, _)| locker).collect()
+    }
+
+    /// The lease that a transaction must wait for, although its run could commit now.
+    ///
+    /// That is one whose reads it would change or, if it asks for a lease itself, one that would change its own reads. A
+    /// COMMIT under a lease therefore never waits for another. Leases can follow each other without a gap, so a writer
+    /// gives way for only as long as two of them may last.
+    pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
+        let is_long = ran.memo.is_none();
+        if self.leases.is_empty() || is_long || it.locker().is_some_and(|locker| self.leases.contains_key(&locker)) {
+            return None;
+        }
+        let conflicts = |lease: &Lease| match it.joining() {
+            Some((_, rows)) => has_any(&lease.reads, rows.iter()) || has_any(&ran.reads, lease.rows.iter()),
+            None => now < it.gives_way_until && has_any(&lease.reads, ran.writes.keys()),
+        };
+        let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.until < it.deadline && conflicts(lease);
+        let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
+        lease.is_awaited = true;
+        it.gives_way_until = it.gives_way_until.min(now + 2 * self.context.tuning.retry_lease_max);
+        Some(Blocker::Lease(locker))
+    }
+
+    /// A block whose turn has come is waiting for rows that others have.
+    pub fn note_awaited(&mut self) {
+        self.leases.values_mut().for_each(|lease| lease.is_awaited = true);
+    }
+
+    /// Whether the clock of `lane`, which is at `clock`, has been held for so long that it must move before the next lease.
+    pub fn has_held_for_long(&self, now: Moment, lane: Lane, clock: Tick) -> bool {
+        let held = if lane == Lane::Late { self.late_held } else { self.early_held };
+        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.lease_hold_max)
+    }
+
+    /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the
+    /// clock leaves a tide.
+    pub fn holds_early_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick, is_at_tide: bool) -> bool {
+        let at = Position::start_of(step, self.context.rank());
+        let meets_fence = |lease: &Lease| {
+            let limit = lease.reads.limit(&self.context, frontier, at);
+            limit.is_some_and(|limit| limit.fence.is_some() && limit.lane == Lane::Early)
+        };
+        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Early).any(|lease| {
+            lease.stops_clock || is_at_tide && (lease.has_standing_fence || lease.is_awaited) || meets_fence(lease)
+        });
+        holds && note_hold(&mut self.early_held, now, frontier.clock(Lane::Early))
+    }
+
+    /// The same for the late clock.
+    pub fn holds_late_clock(&mut self, now: Moment, frontier: &Frontier, step: Tick) -> bool {
+        let at = Position::start_of(step, self.context.rank());
+        let holds = self.leases.values().filter(|lease| lease.lane == Lane::Late).any(|lease| {
+            lease.stops_clock || lease.is_awaited || lease.reads.limit(&self.context, frontier, at).is_some()
+        });
+        holds && note_hold(&mut self.late_held, now, frontier.clock(Lane::Late))
+    }
+
+    /// When the next lease expires.
+    pub fn wake_at(&self) -> Moment {
+        self.leases.values().map(|lease| lease.until).min().unwrap_or(Moment::MAX)
+    }
+
+    /// Whether a step of the clock alone can change what `read` finds: other sites write those rows, or the other lane.
+    fn changes_with_clock(&self, frontier: &Frontier, lane: Lane, read: Read) -> bool {
+        let fragment = read.keys.fragment();
+        let is_own = self.context.holding(fragment).is_some_and(|holding| holding.mode == Mode::Own);
+        !fragment.is_schema() && (!is_own || lane == Lane::Late && !frontier.own.late.contains_key(&fragment))
+    }
+}
+
+/// Notes that the clock is being held at `clock`, and returns true.
+fn note_hold(held: &mut Option<(Tick, Moment)>, now: Moment, clock: Tick) -> bool {
+    held.take_if(|(tick, _)| *tick != clock);
+    held.get_or_insert((clock, now));
+    true
+}
+
+fn has_any<'a>(reads: &Reads, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
+    keys.any(|key| reads.iter().any(|read| read.keys.contains(key)))
+}
