@@ -72,8 +72,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [A cluster on one machine](local-clusters.md)
 - [The load generator](load-generator.md)
-- [Counting stale plans and local writes](stale-plans.md)
-- [Counting stale plans and local writes](stale-plans.md)
+- [Counting stale plans and local writes](counting-stale-plans.md)
 - [600 million records on separate machines](full-scale.md)
 - [More ports, real delays and drifting clocks](growth.md)
 - [Watching a cluster](watching.md)
