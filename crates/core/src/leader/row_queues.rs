@@ -53,8 +53,6 @@ impl RowQueues {
         match transaction.queueing {
             Some(Queueing::Join(..)) => {
                 self.add_rows(transaction, &[]);
-                // The client reads at the present, so a place in the early lane would show it nothing.
-                transaction.has_left_early = true;
                 // Its deadline so far counts from when it began, so the time that it spent with an earlier leader counts.
                 let extra = if transaction.has_timeout { Duration::ZERO } else { queue_max.saturating_sub(wait_max) };
                 transaction.deadline = (transaction.deadline + extra).min(now + queue_max);

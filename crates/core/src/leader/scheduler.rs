@@ -509,7 +509,9 @@ impl Scheduler {
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
         env.pending.commit(covered, ran.writes.into_writes(), manifest);
         if let Some((locker, _)) = it.joining() {
-            if self.row_queues.grant(env.now, locker) {
+            // An early answer waits for the present, and a lease would be over before its client had heard of it.
+            let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
+            if self.row_queues.grant(env.now, locker) && is_at_present {
                 self.leases.grant(env.now, &env.pending.frontier, it, ran.reads);
             }
             it.queueing = None;

@@ -20,6 +20,9 @@ const CHAIN_PERIODS: f64 = 3.0;
 /// The same if it writes early rows from the late lane, or holds early rows `FOR UPDATE`. All their readers wait with it.
 const SPANNING_PERIODS: f64 = 10.0;
 
+/// With one lane, how much longer the period gets if blocks often hold the tides for their leases.
+const LEASED_PERIODS: f64 = 1.5;
+
 /// The sum of the sites' reports, with older ones counting for less.
 #[derive(Default)]
 pub(super) struct Workload {
@@ -121,7 +124,8 @@ impl Workload {
     fn wait(&self, shape: &Shape, late: &LateTables, Delays { period, turn }: Delays) -> f64 {
         if late.is_empty() {
             let is_fenced = |read: &RemoteRead| read.is_on_backedge && self.write_share(read.table) >= BUSY_SHARE;
-            return if shape.has_eager_peers || shape.remote_reads.iter().any(is_fenced) { period } else { 0.0 };
+            let waits = shape.has_eager_peers || shape.remote_reads.iter().any(is_fenced);
+            return if waits { period * self.stretch_by_leases() } else { 0.0 };
         }
         let remote = shape.remote_reads.iter().map(|read| &read.table);
         if shape.writes.iter().any(|table| !late.contains_key(table)) {
@@ -147,6 +151,13 @@ impl Workload {
     fn changed_share(&self, table: TableId, summary: &Summary) -> f64 {
         let parts = self.changes.iter().filter(|((of, part), _)| *of == table && summary.covers(part));
         parts.map(|(_, (changed, written))| changed / written).reduce(f64::max).unwrap_or(1.0)
+    }
+
+    /// The period that is measured with two lanes does not show this, since those blocks then leave the tides alone.
+    fn stretch_by_leases(&self) -> f64 {
+        let leased = self.shapes.iter().filter(|(shape, _)| shape.holds_rows && !shape.remote_reads.is_empty());
+        let share = leased.map(|(_, count)| count).sum::<f64>() / self.writers();
+        1.0 + (LEASED_PERIODS - 1.0) * (share / BUSY_SHARE).min(1.0)
     }
 
     fn write_share(&self, table: TableId) -> f64 {
@@ -216,6 +227,14 @@ mod tests {
         assert!(gain(&shipping(read(SAILINGS, None, false)), FAR) < 0.5);
         assert!(gain(&shipping(read(SAILINGS, None, false)), Delays { period: 100.0, ..FAR }) > 0.9);
         assert!(gain(&shipping(read(SAILINGS, None, true)), FAR) > 1.0);
+    }
+
+    #[test]
+    fn exact_reads_pay_even_with_close_tides_if_their_blocks_often_hold_those_tides() {
+        let mut workload = shipping(read(SAILINGS, None, false));
+        let (booking, _) = workload.shapes.iter().find(|(shape, _)| shape.remote_reads.len() == 2).unwrap();
+        workload.shapes.insert(Shape { holds_rows: true, ..booking.clone() }, 4.0);
+        assert!(gain(&workload, Delays { period: 100.0, ..FAR }) < 0.7);
     }
 
     #[test]

@@ -63,10 +63,15 @@ impl LateLane {
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
             return Err(Decision::Again);
         }
-        let needs = LateNeeds::of(&self.context, &frontier.own, &written, ran, queued);
+        // A client reads at the present, so its early rows can be leased only behind a late fence. That holds up their
+        // readers and the tides. It is kept for a block that has lost, and is not for rows that are leaving this lane in bulk.
+        let fences_queued = it.is_retry && self.terms.wants_late_lane(frontier);
+        let needs =
+            LateNeeds::of(&self.context, &frontier.own, &written, ran, if fences_queued { queued } else { &[] });
         if needs.writes_early
             && !needs.writes_late
             && !it.has_left_early
+            && !fences_queued
             && !ran.reads.has_late_rows(&self.context, frontier)
         {
             self.fences.release(&mut it.late_claim, env.pending, waiting);

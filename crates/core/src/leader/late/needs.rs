@@ -25,7 +25,7 @@ pub(in crate::leader) struct LateNeeds {
 }
 
 impl LateNeeds {
-    /// `queued` has the rows of a request to queue, which count as written although its run wrote nothing.
+    /// `queued` has those rows of a request to queue that count as written although its run wrote nothing.
     pub fn of(
         context: &Context,
         own: &Promises,
