@@ -1,4 +1,4 @@
-//! Measures one node's store on data like a port's: `freight COLD_ROWS BOOKINGS MEMORY_MIB`.
+//! Measures one node's store on data like a port's: `store_cost COLD_ROWS BOOKINGS MEMORY_MIB`.
 //!
 //! After a bulk load, each booking reads and writes a hot row and a cold one, inserts a row, and appends records.
 
