@@ -75,7 +75,7 @@ fn damage(message: &mut Message, [place, manner, value]: [u8; 3]) -> bool {
     }
     let mut bytes = encoding::encode(message);
     let numbers = numbers_in(&bytes);
-    let (range, old) = numbers[usize::from(place) % numbers.len()].clone();
+    let Number { range, old, form } = numbers[usize::from(place) % numbers.len()].clone();
     let new = match manner % 6 {
         0 => old.wrapping_add(1),
         1 => old.wrapping_sub(1),
@@ -84,29 +84,53 @@ fn damage(message: &mut Message, [place, manner, value]: [u8; 3]) -> bool {
         4 => u64::from(value % 4),
         _ => value.into(),
     };
-    bytes.splice(range, encoding::encode(&new));
+    let new = match form {
+        Form::Unsigned => encoding::encode(&new),
+        Form::Negative => encoding::encode(&(new as i64)),
+        Form::Flag => encoding::encode(&(old == 0)),
+        Form::Byte => vec![new as u8],
+    };
+    bytes.splice(range, new);
     encoding::decode(&bytes).map(|changed| *message = changed).is_ok()
 }
 
-/// Every unsigned number in an encoded message, with where it is. Each byte of a key or value that would be one counts too.
-fn numbers_in(bytes: &[u8]) -> Vec<(Range<usize>, u64)> {
+/// A part of an encoded message that can be changed by itself.
+#[derive(Clone)]
+struct Number {
+    range: Range<usize>,
+    old: u64,
+    form: Form,
+}
+
+#[derive(Clone, Copy)]
+enum Form {
+    Unsigned,
+    Negative,
+    Flag,
+    /// One byte of a key or a value.
+    Byte,
+}
+
+fn numbers_in(bytes: &[u8]) -> Vec<Number> {
     let (mut decoder, mut numbers) = (Decoder::new(bytes), Vec::new());
     while let Ok(kind) = decoder.datatype() {
         let start = decoder.position();
-        match kind {
-            Type::Array => drop(decoder.array()),
-            Type::Map => drop(decoder.map()),
-            Type::U8 | Type::U16 | Type::U32 | Type::U64 => {
-                let number = decoder.u64().expect("it has that type");
-                numbers.push((start..decoder.position(), number));
-            }
-            Type::Bytes => {
-                let content = decoder.bytes().expect("it has that type");
+        let found = match kind {
+            Type::Array => decoder.array().map(|_| None),
+            Type::Map => decoder.map().map(|_| None),
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => decoder.u64().map(|old| Some((old, Form::Unsigned))),
+            Type::I8 | Type::I16 | Type::I32 | Type::I64 => decoder.i64().map(|old| Some((old as u64, Form::Negative))),
+            Type::Bool => decoder.bool().map(|old| Some((old.into(), Form::Flag))),
+            Type::Bytes => decoder.bytes().map(|content| {
                 let places = decoder.position() - content.len()..;
-                let small = places.zip(content).filter(|(_, byte)| **byte < 24);
-                numbers.extend(small.map(|(place, &byte)| (place..place + 1, byte.into())));
-            }
-            _ => decoder.skip().expect("it has just been encoded"),
+                let byte = |(at, &old): (usize, &u8)| Number { range: at..at + 1, old: old.into(), form: Form::Byte };
+                numbers.extend(places.zip(content).map(byte));
+                None
+            }),
+            _ => decoder.skip().map(|()| None),
+        };
+        if let Some((old, form)) = found.expect("it has just been encoded") {
+            numbers.push(Number { range: start..decoder.position(), old, form });
         }
     }
     numbers
