@@ -96,6 +96,21 @@ impl Cluster {
 
     /// Says which sites have a late lane, so that a run shows whether it tested any.
     pub fn describe_lanes(&self) -> Result<String> {
+        let sites = self.late_lanes()?;
+        Ok(if sites.is_empty() { "no late lanes".into() } else { format!("late lanes at {}", sites.join(", ")) })
+    }
+
+    pub fn await_late_lane(&self) -> Result<()> {
+        let began = Instant::now();
+        while self.late_lanes()?.is_empty() {
+            ensure!(began.elapsed() < RECOVERY_TIME_MAX, "no site has chosen a late lane");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+
+    /// A few words on each site that has one.
+    fn late_lanes(&self) -> Result<Vec<String>> {
         let status = self.status()?;
         let describe = |site: &String| {
             let mut lanes = status["sites"][site]["nodes"].as_array()?.iter().map(|node| &node["lanes"]);
@@ -103,8 +118,7 @@ impl Cluster {
             let summaries = tables.iter().filter(|table| table["has_summary"] == true).count();
             Some(format!("{site} ({} tables, {summaries} with summaries)", tables.len()))
         };
-        let sites = Vec::from_iter(self.topology.sites.iter().filter_map(describe));
-        Ok(if sites.is_empty() { "no late lanes".into() } else { format!("late lanes at {}", sites.join(", ")) })
+        Ok(self.topology.sites.iter().filter_map(describe).collect())
     }
 
     /// Waits until every site has a leader, and every node votes and serves.

@@ -67,6 +67,10 @@ pub struct Options {
     #[arg(long, value_name = "TOML")]
     set: Vec<String>,
 
+    /// Holds the faults back until some site has a late lane, and fails if none gets one
+    #[arg(long)]
+    await_late_lane: bool,
+
     #[arg(long, value_enum, default_value_t = Mix::Everything)]
     mix: Mix,
 
@@ -142,7 +146,6 @@ fn record_and_judge(options: &Options, cluster: &Cluster) -> Result<()> {
 impl Run<'_> {
     fn load_under_faults(&self) -> Result<()> {
         let (options, sites, is_over) = (self.options, &self.cluster.topology.sites, &AtomicBool::new(false));
-        let end = Instant::now() + Duration::from_secs(options.seconds);
         thread::scope(|scope| {
             for (site, stream) in sites.iter().cycle().zip(1..).take(sites.len() * (options.clients + 1)) {
                 // The first client of each site changes the schema.
@@ -159,7 +162,10 @@ impl Run<'_> {
                 });
             }
             let longest = Duration::from_secs(options.longest_fault);
-            let struck = faults::strike_until(self.cluster, &options.faults, longest, end, self.random(0));
+            let ready = if options.await_late_lane { self.cluster.await_late_lane() } else { Ok(()) };
+            let end = Instant::now() + Duration::from_secs(options.seconds);
+            let struck =
+                ready.and_then(|()| faults::strike_until(self.cluster, &options.faults, longest, end, self.random(0)));
             is_over.store(true, Ordering::Relaxed);
             struck
         })?;

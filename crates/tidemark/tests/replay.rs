@@ -5,6 +5,21 @@ use tidemark_replay::Options;
 
 #[test]
 fn random_sql_under_faults_gives_the_answers_of_postgresql() {
+    replay(&[]);
+}
+
+/// Left to choose, the sites keep one lane under so light a load.
+#[test]
+fn random_sql_in_two_lanes_gives_the_answers_of_postgresql() {
+    replay(&["--set", "settings.lanes = 'on'", "--await-late-lane"]);
+}
+
+#[test]
+fn bookings_in_two_lanes_give_the_answers_of_postgresql() {
+    replay(&["--set", "settings.lanes = 'on'", "--await-late-lane", "--mix", "bookings"]);
+}
+
+fn replay(more: &[&str]) {
     let arguments = ["replay", "--program", env!("CARGO_BIN_EXE_tidemark"), "--seconds", "20"];
-    tidemark_replay::run(&Options::parse_from(arguments)).unwrap();
+    tidemark_replay::run(&Options::parse_from(arguments.iter().chain(more))).unwrap();
 }
