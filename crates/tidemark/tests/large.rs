@@ -17,6 +17,12 @@ fn save_small_rows(cluster: &Cluster, site: &str, is_done: &AtomicBool) -> u32 {
     count
 }
 
+/// The first answer must name the limit, so that a client does not try again.
+fn check_too_large(cluster: &Cluster, write: &str) {
+    let error = cluster.try_sql("A", &format!("SET statement_timeout = '100s'; {write}")).map(drop).expect_err(write);
+    assert!(error.starts_with("54000"), "{write}: {error}");
+}
+
 #[test]
 fn many_rows_and_many_bytes_commit_whole_with_no_error_and_no_election() {
     let cluster = &Cluster::start(THREE_SITES, NOTES);
@@ -65,10 +71,9 @@ fn index_entries_do_not_use_up_the_promised_rows() {
     let insert = "INSERT INTO notes SELECT 'A', i, i, i, i, i FROM generate_series(1, 100000) i";
     // Each entry is deleted and added again.
     let update = "UPDATE notes SET a = -a, b = -b, c = -c, d = -d WHERE owner = 'A'";
-    for (id, write) in [insert, update].into_iter().enumerate() {
-        let write = format!("SET tidemark.request_id = '{id}'; {write}");
-        let is_final = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|it| it.starts_with("54000"));
-        assert_eq!(eventually(|| cluster.try_sql("A", &write), is_final), Ok(String::new()));
+    cluster.await_rows("A", "INSERT INTO notes VALUES ('A', 0) ON CONFLICT DO NOTHING", "");
+    for write in [insert, update] {
+        assert_eq!(cluster.try_sql("A", &format!("SET statement_timeout = '100s'; {write}")), Ok(String::new()));
     }
     cluster.await_rows("B", "SELECT count(*) FROM notes WHERE owner = 'A' AND d < 0", "100000");
 }
@@ -77,16 +82,14 @@ fn index_entries_do_not_use_up_the_promised_rows() {
 #[test]
 fn notices_and_long_numbers_count_as_answers() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
+    cluster.save_note("A", 0);
     for large in [
         "DO $$ BEGIN FOR i IN 1..9000 LOOP RAISE NOTICE '%', repeat('x', 8000); END LOOP; END $$",
         "SELECT 1e-2000 FROM generate_series(1, 40000)",
     ] {
-        let write = format!("INSERT INTO notes VALUES ('A', 1, ''); {large}");
-        let is_refusal = |error: &String| ["53T01", "55T01", "57"].iter().any(|code| error.starts_with(code));
-        let answer = eventually(|| cluster.try_sql("A", &write), |answer| !answer.as_ref().is_err_and(is_refusal));
-        assert!(answer.is_err_and(|error| error.starts_with("54000")), "{large}");
+        check_too_large(&cluster, &format!("INSERT INTO notes VALUES ('A', 1, ''); {large}"));
     }
-    cluster.await_rows("A", "SELECT count(*) FROM notes", "0");
+    cluster.await_notes("A", "A", &[0]);
 }
 
 #[test]
@@ -105,11 +108,9 @@ fn the_writes_of_open_transactions_count_against_the_node_s_memory() {
 #[test]
 fn a_transaction_that_would_outgrow_the_memory_budget_is_refused() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
-    let insert =
-        "SET statement_timeout = '100s'; INSERT INTO notes SELECT 'A', i, '' FROM generate_series(1, 1500000) i";
-    let is_final = |answer: &Result<_, String>| answer.as_ref().err().is_none_or(|it| it.starts_with("54000"));
-    assert!(eventually(|| cluster.try_sql("A", insert), is_final).is_err());
-    cluster.await_notes("A", "A", &[]);
+    cluster.save_note("A", 0);
+    check_too_large(&cluster, "INSERT INTO notes SELECT 'A', i, '' FROM generate_series(1, 1500000) i");
+    cluster.await_notes("A", "A", &[0]);
 }
 
 #[test]
