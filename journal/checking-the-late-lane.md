@@ -51,7 +51,8 @@ DDL answered by the holders' early clocks.
 
 **One found a limit.** The design says that bookings stay local beside a slow port. With an eager peer 150 ms slower they do. At 300 ms
 slower, on a link of 150 ms, one took 108 ms. A late write needs proof that its eager peers answered within the last 450 ms, and
-that round trip is itself 450 ms. The promise to refuse a write 500 ms after a cut leaves no way around it, so the script asserts both cases.
+that round trip is itself 450 ms. The promise to refuse a write 500 ms after a cut leaves no way around it, so the script asserts that a booking
+is local up to 190 ms slower, and beyond that waits only for the excess.
 
 ## `verify`
 

@@ -534,11 +534,14 @@ fn no_booking_uses_a_plan_whose_replacement_was_acknowledged_before_it_began() -
     cluster.finish().map(drop)
 }
 
-/// A late write needs proof that its eager peer answered within the last 450 ms. Once a round trip and the gap between two
-/// pings take longer than that, it waits for the excess.
+/// A late write needs proof that its eager peer answered a ping that was sent within the last 450 ms. A ping leaves once a
+/// heartbeat, and its echo waits for the peer's next. Once those two waits and the round trip take longer than 450 ms, the
+/// write waits for the excess, and no more.
 #[test]
 fn beside_a_slow_port_bookings_go_on_and_the_held_clock_shows_as_lag() -> Script {
-    for (delay, wait_max) in [(millis(150), LOCAL), (millis(300), millis(150))] {
+    for delay in [150, 190, 250, 300].map(millis) {
+        let proof_age_max = plan().round_trip(TOP, LOW) + delay + 2 * millis(50);
+        let wait_max = LOCAL + proof_age_max.saturating_sub(millis(450));
         let mut cluster = start()?;
         cluster.inject(Fault::SlowSite(TOP, delay))?;
         let sent = keep_booking(&mut cluster, millis(3000))?;
