@@ -21,6 +21,7 @@ pub struct Mix {
     pub length: Duration,
     /// The room on each disk, if that is limited.
     pub disk_bytes: Option<u64>,
+    theme: Theme,
     pub(crate) habits: Habits,
     /// Whether the nodes run SQL, for clients with sessions.
     pub(crate) has_sql: bool,
@@ -58,6 +59,7 @@ impl Mix {
             tuning: Tuning::default(),
             length: Duration::ZERO,
             disk_bytes: None,
+            theme: Theme::Anything,
             habits: Habits::default(),
             has_sql: false,
             faults: Faults::default(),
@@ -77,6 +79,11 @@ impl Mix {
     /// Whether this seed is one of those that are spent on misbehaving disks.
     pub fn is_about_disks(seed: u64) -> bool {
         seed % 5 == 4
+    }
+
+    /// Whether this mix is one of those that are spent on the late lane.
+    pub fn is_about_lanes(&self) -> bool {
+        self.theme == Theme::Lanes
     }
 
     /// Whether this seed is run a second time, with SQL clients.
@@ -108,6 +115,7 @@ impl Mix {
             tuning: draw_tuning(dice, &plan),
             length: if sites > 8 { dice.millis(3000..=5000) } else { dice.millis(3000..=12_000) },
             disk_bytes: None,
+            theme,
             habits: Habits::draw(dice),
             has_sql: false,
             faults: draw_faults(dice),

@@ -9,6 +9,9 @@ use tidemark_simulator::{Mix, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
 const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
+/// Any change to the core changes what each seed does. So a search, which ends at its first catch, may go on for many
+/// times as long as the rarest mistake needs on average.
+const SEEDS_MAX: usize = 3000;
 
 #[test]
 fn ignoring_a_fence_is_caught() {
@@ -52,27 +55,27 @@ fn reusing_a_read_that_has_changed_is_caught() {
 
 #[test]
 fn reading_a_row_by_its_summarys_mark_is_caught() {
-    check(Mistake::ReadRowBySummaryMark, WRONG_ANSWERS);
+    check_among_lane_seeds(Mistake::ReadRowBySummaryMark, WRONG_ANSWERS);
 }
 
 #[test]
 fn inserting_or_deleting_a_summarized_row_without_a_fence_is_caught() {
-    check(Mistake::ExistenceIsNoSummary, WRONG_ANSWERS);
+    check_among_lane_seeds(Mistake::ExistenceIsNoSummary, WRONG_ANSWERS);
 }
 
 #[test]
 fn an_early_read_of_the_sites_own_late_rows_is_caught() {
-    check(Mistake::EarlyLaneIgnoresLate, WRONG_ANSWERS);
+    check_among_lane_seeds(Mistake::EarlyLaneIgnoresLate, WRONG_ANSWERS);
 }
 
 #[test]
 fn writing_late_before_the_granted_start_is_caught() {
-    check(Mistake::LateBeforeGrantedStart, WRONG_ANSWERS);
+    check_among_lane_seeds(Mistake::LateBeforeGrantedStart, WRONG_ANSWERS);
 }
 
 #[test]
 fn narrowing_a_summary_at_once_is_caught() {
-    check(Mistake::NarrowSummaryAtOnce, WRONG_ANSWERS);
+    check_among_lane_seeds(Mistake::NarrowSummaryAtOnce, WRONG_ANSWERS);
 }
 
 #[test]
@@ -82,7 +85,7 @@ fn a_reseed_that_drops_announced_fences_is_caught() {
 
 #[test]
 fn answering_an_early_write_before_the_present_has_passed_it_is_caught() {
-    check(Mistake::AnswerBeforePresent, &[Concern::Contract, Concern::Freshness]);
+    check_among_lane_seeds(Mistake::AnswerBeforePresent, &[Concern::Contract, Concern::Freshness]);
 }
 
 #[test]
@@ -215,7 +218,7 @@ mod disks {
 #[test]
 fn sql_clients_alone_catch_wrong_answers() {
     for mistake in [Mistake::IgnoreFence, Mistake::OverlookChanges] {
-        let mut failures = (0..300).filter_map(|seed| mistake.plant(|| run_sql_seed(seed)).err());
+        let mut failures = (0..SEEDS_MAX as u64).filter_map(|seed| mistake.plant(|| run_sql_seed(seed)).err());
         let caught = failures.find(|failure| failure.violation.concern == Serializability).expect("nothing caught it");
         run_sql_seed(caught.seed).unwrap();
     }
@@ -225,10 +228,15 @@ fn check(mistake: Mistake, concerns: &[Concern]) {
     check_among(0.., mistake, concerns);
 }
 
-/// One of the first few hundred `seeds` must fail for one of `concerns`, and pass without the mistake.
+fn check_among_lane_seeds(mistake: Mistake, concerns: &[Concern]) {
+    check_among((0..).filter(|&seed| Mix::draw(seed).is_about_lanes()), mistake, concerns);
+}
+
+/// One of the `seeds` must fail for one of `concerns`, and pass without the mistake.
 fn check_among(seeds: impl Iterator<Item = u64>, mistake: Mistake, concerns: &[Concern]) {
-    let mut failures = seeds.take(300).filter_map(|seed| mistake.plant(|| run_seed(seed)).err());
-    let caught = failures.find(|failure| concerns.contains(&failure.violation.concern)).expect("nothing caught it");
-    println!("{mistake:?} is caught by {caught}");
+    let catch = |seed| mistake.plant(|| run_seed(seed)).err().filter(|it| concerns.contains(&it.violation.concern));
+    let mut tries = (1..=SEEDS_MAX).zip(seeds);
+    let (count, caught) = tries.find_map(|(count, seed)| Some((count, catch(seed)?))).expect("nothing caught it");
+    println!("{mistake:?} is caught at try {count}, by {caught}");
     run_seed(caught.seed).unwrap();
 }
