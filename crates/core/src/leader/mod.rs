@@ -134,9 +134,10 @@ impl Leader {
         self.wake_at
     }
 
-    /// The time cannot be earlier than this, since no early clock runs further ahead of it than the longest lead.
+    /// The time cannot be earlier than this, since no early clock runs further ahead of it than the longest lead
+    /// and one step: a free clock moves to the end of a step as the step begins.
     pub fn earliest_time(&self) -> Tick {
-        self.pending.frontier.clock(Lane::Early) - self.clocks.lead.most()
+        self.pending.frontier.clock(Lane::Early) - self.clocks.lead.most() - self.clocks.tides.timetable.step_max()
     }
 
     /// This node has not been running for the last `away`.

@@ -120,6 +120,11 @@ impl Timetable {
         self.around(tick, periods * ((self.epoch / periods + step / 2) / step).max(1))
     }
 
+    /// A period is cut into a whole number of steps, which stretches one by at most half.
+    pub fn step_max(&self) -> Duration {
+        Duration::from_micros(self.step.max(self.fine_step) * 3 / 2 + 1)
+    }
+
     fn periods(&self, at: Tick) -> u64 {
         let round = self.news.rounds.get(&(at.0 / self.epoch)).map_or(0, |round| round.as_micros());
         // With no news there is one period less than the plan allows, for the time that transactions take.

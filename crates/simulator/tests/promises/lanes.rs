@@ -585,11 +585,28 @@ fn failovers_do_not_push_the_time_forward_by_the_lead() -> Script {
         cluster.inject(Fault::Start(leader, Return::Intact))?;
         keep_booking(&mut cluster, millis(2000))?;
     }
+    check_time_is_true(&cluster);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_early_clock_at_the_longest_lead_does_not_push_the_time_forward() -> Script {
+    let mut mix = mix();
+    // The least lead that the plan needs is then also the longest.
+    mix.tuning.lead_max = Duration::ZERO;
+    let mut cluster = start_on(mix)?;
+    for _ in 0..20 {
+        keep_booking(&mut cluster, millis(50))?;
+        check_time_is_true(&cluster);
+    }
+    cluster.finish().map(drop)
+}
+
+fn check_time_is_true(cluster: &Simulation) {
     for node in cluster.nodes() {
         let behind = cluster.status(node).expect("it runs").wall_clock_behind_ms;
         assert!(behind < 10.0, "the sites' time is {behind} ms ahead of the wall clock of {node:?}");
     }
-    cluster.finish().map(drop)
 }
 
 struct Sent {
