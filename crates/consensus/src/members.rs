@@ -89,6 +89,10 @@ pub(crate) struct Condition {
     pub is_leaving: bool,
     #[n(3)]
     pub store: StoreCondition,
+    /// It neither leads nor stands in the term of its report, and so never will.
+    #[n(4)]
+    #[cbor(default)]
+    pub is_following: bool,
 }
 
 pub(crate) struct Members {

@@ -1,5 +1,6 @@
 //! Takes in what other members send, and lets through to Raft only what the restart rule allows.
 
+use raft::StateRole;
 use raft::eraftpb::MessageType;
 use tidemark_base::Moment;
 
@@ -64,6 +65,7 @@ impl Consensus {
             is_leaving: self.is_leaving,
             is_disk_full: self.is_disk_full,
             store: self.store,
+            is_following: matches!(self.raft.raft.state, StateRole::Follower | StateRole::PreCandidate),
         }
     }
 
@@ -90,6 +92,11 @@ impl Consensus {
                 self.recovery.may_vote_for(EntryId { term: Term(message.log_term), index: LogIndex(message.index) })
             }
             MessageType::MsgTimeoutNow => self.is_voter() && !self.is_leaving,
+            // Late messages from a leader that has said that it has stepped down would put off the election.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                let has_stepped_down = |it: Condition| it.is_following && it.report.term == Term(message.term);
+                self.recovery.has_joined() && !self.members.condition(member).is_some_and(has_stepped_down)
+            }
             _ => self.recovery.has_joined(),
         };
         if is_allowed && let Err(error) = self.raft.step(message) {

@@ -38,7 +38,7 @@ impl Leader {
         let has_news =
             packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
         let is_too_much = self.must_drop(host, packet.records.iter().flat_map(|record| &record.items));
-        if !has_news || is_too_much {
+        if !has_news || is_too_much || self.has_full_entry() {
             return;
         }
         let new =

@@ -1,5 +1,8 @@
 //! What is promised when a site's own nodes and disks fail.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use tidemark_core::{Outcome, Refusal};
 use tidemark_simulator::{Fault, Op, Path, Return};
 
@@ -49,6 +52,48 @@ fn a_follower_that_hears_its_leader_but_falls_far_behind_its_log_takes_no_writes
     cluster.tap(|_, _, _| {});
     cluster.commit(follower, notes, 2)?;
     assert_eq!(keys(&cluster.scan(follower, notes)), [0, 2]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn old_heartbeats_of_a_leader_that_has_stepped_down_do_not_put_off_the_election() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, followers @ ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.inject(Fault::Cut(followers.to_vec(), vec![leader]))?;
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let tapped = sent.clone();
+    cluster.tap(move |from, to, message| {
+        let is_raft = from == leader && format!("{message:?}").contains("RaftMessage");
+        tapped.borrow_mut().extend(is_raft.then(|| (to, message.clone())));
+    });
+    assert!(cluster.run_until(millis(2000), |cluster| cluster.leader(TOP).is_none())?);
+    cluster.tap(|_, _, _| {});
+    cluster.heal()?;
+    for _ in 0..15 {
+        sent.borrow().iter().rev().take(10).for_each(|(to, message)| cluster.deliver(leader, *to, message.clone()));
+        cluster.run_for(millis(100))?;
+    }
+    assert!(cluster.leader(TOP).is_some());
+    cluster.commit(followers[0], notes, 0)?;
+    cluster.finish().map(drop)
+}
+
+/// Every run checks the size of each entry as it is logged.
+#[test]
+fn no_entry_overflows_with_refusals_or_with_marks() -> Script {
+    let mut mix = mix();
+    (mix.tuning.entry_bytes, mix.tuning.packet_bytes, mix.tuning.piece_bytes) = (300, 200, 500);
+    mix.tuning.election = millis(30_000);
+    let mut cluster = start_with(mix)?;
+    let (slots, [leader, ..]) = (cluster.place("slots", "LOW"), cluster.roles(LOW));
+    cluster.separate(members(TOP), members(LOW))?;
+    (0..250).try_for_each(|key| cluster.submit(leader, vec![Op::put(slots, key)]).map(drop))?;
+    cluster.run_for(millis(1000))?;
+    cluster.heal()?;
+    cluster.settle()?;
+    // A leader that wakes from a pause can propose nothing until its members have answered.
+    cluster.inject(Fault::Pause(leader))?;
+    cluster.run_for(millis(15_000))?;
     cluster.finish().map(drop)
 }
 
