@@ -70,10 +70,10 @@ impl Replica {
 
     pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
         assert_eq!(id.index.0, self.state.applied.index.0 + 1, "entries are applied in order, and none is skipped");
-        let collects_garbage = events.iter().any(|event| matches!(event, Event::CollectGarbage(_)));
+        let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
         let record = self.state.apply(self.view.context.placement(), id, events, batch);
-        if collects_garbage {
+        if saves {
             self.saving = id.index;
         }
         record

@@ -122,7 +122,7 @@ impl SiteState {
             }
         }
 
-        let (mut items, mut collection) = (Vec::new(), None);
+        let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);
         for event in events {
             self.frontier.apply(placement, &event, &mut items);
             let mut changes = Vec::new();
@@ -133,6 +133,7 @@ impl SiteState {
                 Event::Publish(item) => items.push(item),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
+                Event::Found(_) => is_founded_now = true,
                 Event::CollectGarbage(limits) => collection = Some(limits),
                 _ => {}
             }
@@ -141,6 +142,9 @@ impl SiteState {
         (self.applied, batch.applied) = (id, id.index);
         if let Some(collection) = collection {
             self.collect_garbage(placement, &collection, batch);
+        } else if is_founded_now {
+            // No member would take a snapshot that cannot say whose it is.
+            self.save(batch);
         }
         record
     }

@@ -111,6 +111,24 @@ fn a_damaged_store_is_kept_until_the_node_has_the_rows_that_a_snapshot_had_broug
 }
 
 #[test]
+fn a_snapshot_names_its_cluster_even_if_the_log_was_trimmed_before_the_state_was_first_saved() -> Script {
+    let mut cluster = Simulation::new(mix(), 0)?;
+    cluster.allow_majority_of_faults();
+    assert!(
+        cluster
+            .run_until(millis(1000), |it| it.leader(TOP).is_some_and(|node| it.log_state(node).last.index.0 == 1))?
+    );
+    let [leader, followers @ ..] = cluster.roles(TOP);
+    cluster.inject(Fault::Damage(leader, Harm::LogEntry))?;
+    cluster.inject(Fault::Scrub(leader))?;
+    cluster.run_for(millis(500))?;
+    assert!(cluster.shows(leader, |status| status.log_first == 2));
+    followers.into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
+    followers.into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Empty)))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_source_that_hangs_is_given_up_for_another() -> Script {
     must_fail_with!(WaitForSnapshotForever, || {
         let mut cluster = start_with(short_logs())?;
