@@ -110,7 +110,8 @@ impl Walk {
         effects.extend(answers.keys().map(|&to| Effect::Send(to, CompareMessage::Ask(question.clone()))));
         let round_trip = self.writer.map_or(Duration::ZERO, |writer| context.plan.round_trip(node.id.site, writer));
         // A node may wait for its copy to become complete, and then as long again for its disk.
-        self.due_at = node.now + 2 * context.tuning.wait_max + round_trip;
+        let lag = context.plan.lag(self.writer.unwrap_or(node.id.site)).max(context.plan.lag(node.id.site));
+        self.due_at = node.now + 2 * context.tuning.wait_max + lag + round_trip;
         self.round = Some(Round { question, answers });
     }
 

@@ -72,7 +72,8 @@ impl Answers {
 
     /// Those that can wait no longer for a new view.
     pub fn take_overdue(&mut self, now: Moment, reach: Reach) -> Vec<(Ticket, Outcome)> {
-        let is_early = |held: &Held| held.awaited > held.position;
+        // Once the present has passed it, only the margin is missing, and that is not worth the deadline.
+        let is_early = |held: &Held| held.awaited > held.position && held.position > reach.published;
         let is_overdue = |held: &mut Held| {
             let is_stranded = !reach.has_majority || reach.leader.is_none() || reach.is_disk_full;
             let is_over = if is_early(held) { is_stranded } else { held.position <= reach.published };

@@ -1,8 +1,10 @@
 //! Copies are compared, and what is done when they differ.
 
-use tidemark_base::{Fragment, NodeId, Position};
+use std::sync::Arc;
+
+use tidemark_base::{Fragment, NodeId, Plan, Position};
 use tidemark_core::{Mismatch, MismatchKind};
-use tidemark_simulator::{Fault, Place, Return, RowChange, Simulation, Violation};
+use tidemark_simulator::{Fault, Op, Place, Return, RowChange, Simulation, Terms, Violation};
 
 use crate::cluster::*;
 
@@ -23,6 +25,20 @@ fn times_outvoted(simulation: &Simulation, node: NodeId) -> u64 {
 
 fn mismatches(simulation: &Simulation, node: NodeId) -> Vec<Mismatch> {
     simulation.status(node).unwrap().comparison.mismatches.into_iter().collect()
+}
+
+#[test]
+fn a_copy_is_compared_with_a_writer_whose_clock_trails_by_more_than_a_write_may_wait() -> Script {
+    let mut mix = mix();
+    mix.plan =
+        Arc::new(Plan { round_trips: vec![vec![millis(380); 3]; 3], lags: [0, 195, 390].map(millis).into(), ..plan() });
+    mix.tuning.wait_max = millis(100);
+    let mut simulation = start_with(mix)?;
+    let write = vec![Op::put(simulation.place("slots", "LOW"), 0)];
+    simulation.submit_with(members(LOW)[0], write, Terms::within(millis(5000)))?;
+    simulation.run_for(millis(5000))?;
+    assert!(simulation.check_copies(TOP, false)?.not_compared.is_empty());
+    Ok(())
 }
 
 #[test]

@@ -190,6 +190,17 @@ fn a_site_that_ends_its_late_lane_does_not_follow_early_marks_ahead_of_the_time(
 }
 
 #[test]
+fn an_early_write_that_the_present_has_passed_waits_for_its_margin_only_until_its_deadline() -> Script {
+    let mut mix = mix();
+    mix.tuning.answer_margin = millis(10_000);
+    let mut cluster = start_on(mix)?;
+    let began = cluster.now();
+    cluster.commit(members(TOP)[0], place(&cluster, "berths", TOP), ROOMY)?;
+    assert!(cluster.now() - began < millis(2100), "{:?}", cluster.now() - began);
+    Ok(())
+}
+
+#[test]
 fn an_exact_read_takes_a_turn_and_other_bookings_stay_local() -> Script {
     for site in PORTS {
         let mut cluster = start()?;
