@@ -55,6 +55,8 @@ struct Long {
     stage: Stage,
     /// How many of its latest runs took longer than it could have the site.
     overlong_runs: u32,
+    /// Whether it has run out of time while it had the site.
+    has_failed_alone: bool,
     /// How long all its runs have taken.
     time_spent: Duration,
     is_cancelled: Arc<AtomicBool>,
@@ -184,7 +186,6 @@ impl LongRuns {
                 None => long.stage = Stage::Conflicted,
             }
         }
-        let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0;
         // One that is crowded out must wait for others as long as itself, which takes more than a wait for a peer may.
         let allowance = (tuning.background_time_max / 2).saturating_sub(long.time_waited);
         let waited = long.waiting_since.take().map_or(Duration::ZERO, |since| now.since(since).min(allowance));
@@ -194,6 +195,10 @@ impl LongRuns {
         if now >= transaction.deadline || long.overlong_runs >= OVERLONG_RUNS_MAX && !may_try_on {
             return Next::Refuse(Refusal::TimedOut);
         }
+        // The rest after a turn is longer than this only if that turn was prolonged, by its staging or by a fault.
+        let is_site_far_off = self.alone_from.since(now) > 4 * tuning.exclusive_time_max;
+        let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
+        let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
         let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
         let is_too_soon = is_alone && now < self.alone_from;
         if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
@@ -255,6 +260,10 @@ impl LongRuns {
         }
         if is_crowded_out {
             (long.stage, long.is_crowded_out) = (Stage::New, true);
+            return None;
+        }
+        if was_alone && ran.result == Err(Stop::OutOfTime) && transaction.has_timeout && !long.has_failed_alone {
+            long.has_failed_alone = true;
             return None;
         }
         if was_alone || ran.result == Err(Stop::OutOfTime) {

@@ -3,7 +3,7 @@
 use tidemark_core::{Outcome, Refusal};
 use tidemark_simulator::{Fault, Op, Place, Simulation, Terms, Violation};
 
-use crate::cluster::{LOW, Script, TOP, Words, keys, millis, mix, start, start_with};
+use crate::cluster::{LOW, Script, TOP, Words, keys, members, millis, mix, start, start_with};
 
 #[test]
 fn a_run_that_has_the_site_to_itself_loses_it_when_its_time_is_up() -> Script {
@@ -37,6 +37,38 @@ fn a_run_that_is_too_long_to_have_the_site_tries_again_while_its_own_timeout_all
     }
     assert_eq!(cluster.await_outcome(ordinary)?, Outcome::Refused(Refusal::TimedOut));
     assert!(matches!(cluster.await_outcome(patient)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_patient_transaction_that_runs_out_of_time_with_the_site_tries_again_without_it() -> Script {
+    let mut cluster = start()?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    // Its first run is quick, and misses row 1. The others find that row, and are slow.
+    let stall = Op::StallIfFound(notes, 1, millis(1200));
+    let ops = vec![stall, Op::Compute(50_000), Op::Stall(millis(300)), Op::put(notes, 0)];
+    let long = cluster.submit_with(leader, ops, Terms::within(millis(15_000)))?;
+    cluster.run_for(millis(100))?;
+    cluster.commit(leader, notes, 1)?;
+    assert!(matches!(cluster.await_outcome(long)?, Outcome::Finished(_)));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_patient_transaction_does_not_wait_long_for_the_site_after_slow_disks_have_prolonged_anothers_turn() -> Script {
+    let mut mix = mix();
+    mix.tuning.piece_bytes = 300;
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    for (key, delay) in [(1, 300), (2, 0)] {
+        members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SlowDisk(node, millis(delay))))?;
+        let mut ops = vec![Op::Get(notes, key), Op::Compute(50_000), Op::Stall(millis(300))];
+        ops.extend((10..26).map(|key| Op::Put { place: notes, key, padding: 300 }));
+        let long = cluster.submit_with(leader, ops, Terms::within(millis(15_000)))?;
+        cluster.run_for(millis(100))?;
+        cluster.commit(leader, notes, key)?;
+        assert!(matches!(cluster.await_outcome(long)?, Outcome::Finished(_)), "with disks {delay} ms slow");
+    }
     cluster.finish().map(drop)
 }
 
