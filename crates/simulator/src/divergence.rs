@@ -79,7 +79,6 @@ impl Simulation {
 
     /// The end of a run. One site's copies must be found to agree, and then a changed row must be found.
     pub(crate) fn exercise_comparison(&mut self) -> Result<(), Violation> {
-        self.eventually(|simulation| Ok(simulation.has_open_readers().then(|| "a reader has not finished".into())))?;
         let node = self.dice.pick(&self.nodes());
         let report = self.check_all_copies(node.site)?;
         ensure!(self.has_changed_rows || report.mismatches.is_empty(), Comparison, "a false alarm: {report:?}");

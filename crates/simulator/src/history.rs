@@ -1,6 +1,6 @@
 //! All that clients sent and got back, in true time, and the receipts that the disks were given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{NodeId, Position, SiteId};
@@ -15,6 +15,8 @@ pub struct History {
     pub reads: Vec<Read>,
     /// By the program's id: the ground truth of what committed.
     pub receipts: BTreeMap<u64, Receipt>,
+    /// The transactions that have had a background run turned away for lack of memory, and so have had to queue for it.
+    pub refused_memory: BTreeSet<u64>,
     /// The highest position that each site has acknowledged.
     pub acknowledged: BTreeMap<SiteId, Position>,
 }

@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::coverage::Path;
 use crate::disk::Disk;
 use crate::fault::{Fault, Return};
-use crate::program::STALLED;
+use crate::program::{REFUSED_MEMORY, STALLED};
 use crate::readers::Reader;
 use crate::simulation::{Event, Simulation};
 use crate::sql::{Address, SessionTask};
@@ -150,10 +150,13 @@ impl Simulation {
                 let (step, took) =
                     (Duration::from_millis(self.dice.pick(&[0, 1, 1, 3, 20])), Cell::new(Duration::ZERO));
                 STALLED.take();
+                REFUSED_MEMORY.take();
+                let is_brief = job.is_brief();
                 let result = job.run(&|| {
                     took.set(took.get() + STALLED.take());
                     began + took.replace(took.get() + step)
                 });
+                self.history.refused_memory.extend(REFUSED_MEMORY.take().filter(|_| !is_brief));
                 self.assign(node, took.get(), Task::Input(Input::BackgroundFinished(result)));
                 Ok(())
             }

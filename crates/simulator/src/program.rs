@@ -22,6 +22,8 @@ pub const RECEIPTS: TableId = TableId { layout: LayoutId::REQUESTS, serial: 0 };
 thread_local! {
     /// The time that [`Op::Stall`] has taken since this was last reset.
     pub(crate) static STALLED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The last program that was refused memory since this was last reset.
+    pub(crate) static REFUSED_MEMORY: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 pub const COUNTER_START: u8 = b'T';
@@ -257,11 +259,11 @@ pub struct Interpreter;
 impl Executor for Interpreter {
     fn run(&self, program: &[u8], access: &mut dyn Access) -> Result<Verdict, Stop> {
         let program: Program = decode(program);
-        let answer = encode(&program.run(access)?);
-        if program.leaves_receipt() {
-            access.put(receipt_key(access.placement().owner_of(access.site()), program.id), answer.clone())?;
+        let verdict = program.run_with_receipt(access);
+        if verdict == Err(Stop::OutOfMemory) {
+            REFUSED_MEMORY.set(Some(program.id));
         }
-        Ok(Verdict { commit: !program.fails(), answer })
+        verdict
     }
 
     fn summarize(&self, value: &Bytes, summary: &Summary) -> Bytes {
@@ -274,6 +276,14 @@ impl Program {
         let mut run = Run { id: self.id, access, transcript: Vec::new(), digest: self.id };
         self.ops.iter().try_for_each(|op| run.step(op))?;
         Ok(run.transcript)
+    }
+
+    fn run_with_receipt(&self, access: &mut dyn Access) -> Result<Verdict, Stop> {
+        let answer = encode(&self.run(access)?);
+        if self.leaves_receipt() {
+            access.put(receipt_key(access.placement().owner_of(access.site()), self.id), answer.clone())?;
+        }
+        Ok(Verdict { commit: !self.fails(), answer })
     }
 
     pub fn leaves_receipt(&self) -> bool {

@@ -81,9 +81,7 @@ impl Simulation {
 
     pub(crate) fn recover(&mut self) -> Result<(), Violation> {
         self.heal()?;
-        for id in self.history.submissions.keys().copied().collect::<Vec<_>>() {
-            self.await_outcome(id)?;
-        }
+        self.await_outcomes()?;
         let sites = std::mem::take(&mut self.majority_at_fault);
         self.attend(sites)?;
         if self.mix.has_sql {
@@ -92,6 +90,9 @@ impl Simulation {
         self.settle()?;
         self.write_everywhere()?;
         self.contend()?;
+        // A block that began before the heal may only now come to its COMMIT.
+        self.eventually(|simulation| Ok(simulation.has_open_readers().then(|| "a reader has not finished".into())))?;
+        self.await_outcomes()?;
         for node in self.nodes() {
             self.eventually(|simulation| Ok(simulation.read_everything(node)))?;
         }
@@ -100,6 +101,11 @@ impl Simulation {
         self.check_pieces_are_deleted()?;
         self.check_receipts_are_kept()?;
         self.exercise_comparison()
+    }
+
+    fn await_outcomes(&mut self) -> Result<(), Violation> {
+        let ids: Vec<_> = self.history.submissions.keys().copied().collect();
+        ids.into_iter().try_for_each(|id| self.await_outcome(id).map(drop))
     }
 
     /// Memory that a run never gave back would only make readers wait, which nothing else would notice.

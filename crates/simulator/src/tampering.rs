@@ -145,7 +145,9 @@ impl Simulation {
     /// Whether some member has been a voter since before the faults, and has a sound disk with all that any other holds.
     pub(crate) fn has_sound_survivor(&self, site: SiteId) -> bool {
         let members = &self.machines[self.rank_of(site)];
-        let latest = members.iter().map(|machine| evidence(machine).mendable).max().unwrap_or_default();
+        // A log counts even if no store on its own disk reaches it, since its last entries may have been acknowledged.
+        let logs = members.iter().flat_map(|machine| machine.disk.mendable_logs());
+        let latest = logs.map(|log| state_of(log).last).max().unwrap_or_default();
         self.placement().nodes(site).any(|node| {
             let machine = self.machine(node);
             !machine.is_at_fault() && evidence(machine).sound >= latest && self.status(node).is_some_and(|it| it.voter)

@@ -65,14 +65,31 @@ impl Simulation {
             || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))
             || self.mix.weather.loss + self.mix.weather.straggling > 0.0;
         let took = self.now - *began;
+        // Without a timeout of its own it may queue for memory for longer, but only while that queue is moving.
+        let is_in_moving_queue = || {
+            timeout.is_none()
+                && self.history.refused_memory.contains(&program.id)
+                && took <= limit + self.mix.tuning.background_time_max / 2
+                && self.longest_standstill_of_memory_queue(submission) <= limit
+        };
         ensure!(
-            took <= limit || is_excused,
+            took <= limit || is_excused || is_in_moving_queue(),
             Availability,
             "T{}, sent to {} at {began:?} with timeout {timeout:?}, took {took:?} to end with {outcome:?}",
             program.id,
             self.name(*node)
         );
         Ok(())
+    }
+
+    /// The longest time, since `submission` began, in which no transaction of its site that had queued for memory ended.
+    fn longest_standstill_of_memory_queue(&self, submission: &Submission) -> Duration {
+        let queued = self.history.refused_memory.iter().filter_map(|id| self.history.submissions.get(id));
+        let ends = queued.filter(|it| it.node.site == submission.node.site).filter_map(|it| Some(it.ended.as_ref()?.0));
+        let mut times: Vec<_> =
+            ends.filter(|&end| end > submission.began).chain([submission.began, self.now]).collect();
+        times.sort();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 }
 

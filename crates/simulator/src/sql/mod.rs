@@ -80,9 +80,15 @@ impl Simulation {
             let is_reader = self.sql().clients.len() >= sites.len() && self.dice.chance(0.2);
             self.sql().clients.push(Client { site, is_reader, connection: None, sending: None, next: None });
         }
+        // Its fences must reach every site, and some seeds allow a write less time than a healthy plan takes for that.
+        let timeout = Some(Duration::from_secs(10));
         let number = self.insist(
             0,
-            Request { request_id: Some(usize::MAX), ..Request::new(sites[0], vec![Statement::MakeSchema], false) },
+            Request {
+                request_id: Some(usize::MAX),
+                timeout,
+                ..Request::new(sites[0], vec![Statement::MakeSchema], false)
+            },
             None,
         )?;
         let sql = self.sql();
