@@ -74,7 +74,9 @@ impl Node {
         }
         // A wrong wall clock can take an early clock far ahead, and be gone before any other clock has followed. Positions
         // cannot go back, so the time must go forward, or early writes would wait for it.
-        if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(|&time| time > self.time.at(now)) {
+        // A small excess is left alone: the early clock follows the time, so each could go on pushing the other.
+        let is_far = |time: &Tick| time.since(self.time.at(now)) > self.context.tuning.lead_max;
+        if let Some(time) = self.leader.as_ref().map(Leader::earliest_time).filter(is_far) {
             self.time.lead(now, time);
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
