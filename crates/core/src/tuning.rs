@@ -40,7 +40,8 @@ pub struct Tuning {
     pub place_max: Duration,
     /// ...and for how much of that time it has a lease, which keeps others from changing what it has read.
     pub lease_max: Duration,
-    /// The lease of a block that has lost to a conflict, and has all its statements still to send.
+    /// The lease of a block that has lost to a conflict, and has all its statements still to send. Also that of one in the
+    /// late lane that has read other sites' rows.
     pub retry_lease_max: Duration,
     /// A clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,

@@ -66,13 +66,16 @@ impl Leases {
         // Only a short run lists these among its reads.
         rows.iter().for_each(|key| reads.push(Read::whole(Keys::One(key))));
         let tuning = &self.context.tuning;
+        let depends_on_clock = reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read));
+        // A COMMIT that has missed its turn keeps its rows until the next, which costs the queue far more than a long lease.
+        let is_long = join.is_retry || join.lane == Lane::Late && depends_on_clock;
         let lease = Lease {
             lane: join.lane,
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
-            stops_clock: join.is_retry && reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read)),
+            stops_clock: join.is_retry && depends_on_clock,
             is_awaited: false,
-            until: now + if join.is_retry { tuning.retry_lease_max } else { tuning.lease_max },
+            until: now + if is_long { tuning.retry_lease_max } else { tuning.lease_max },
             rows,
             reads,
         };
