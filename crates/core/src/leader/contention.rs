@@ -38,8 +38,10 @@ impl Contention {
     }
 
     /// Counts one transaction. A collision counts for all its fragments, since it must wait for them all together.
-    pub fn note(&mut self, now: Moment, keys: &[Bytes], fragments: &[Fragment]) {
-        let mut collides = false;
+    ///
+    /// Those that queue for a row come here one at a time, and the slower that queue is, the less they would seem to collide.
+    pub fn note(&mut self, now: Moment, keys: &[Bytes], fragments: &[Fragment], has_queued: bool) {
+        let mut collides = has_queued;
         for key in keys.iter().take(SLOTS / 64) {
             let hash = FxBuildHasher.hash_one(key);
             let (known, at) = std::mem::replace(&mut self.recent[hash as usize % SLOTS], (hash, now));

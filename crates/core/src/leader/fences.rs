@@ -52,6 +52,8 @@ pub(super) struct Claim {
     /// The fragments whose standing fences its last run relied on.
     shared: SmallVec<[Fragment; 4]>,
     is_counted: bool,
+    /// Whether its transaction has waited in the queue for a row, and so has collided with another.
+    pub has_queued: bool,
     wrong_guesses: u8,
 }
 
@@ -131,7 +133,7 @@ impl Fences {
         let policy = self.context.plan.settings.fences;
         let may_share = policy == FencePolicy::Adaptive && !needs.changes_schema();
         if may_share && !std::mem::replace(&mut claim.is_counted, true) {
-            self.contention.note(now, &needs.keys, &needs.fragments);
+            self.contention.note(now, &needs.keys, &needs.fragments, claim.has_queued);
         }
         if let Some(fence) = claim.own {
             if self.asked[&fence].covers(needs) {

@@ -416,6 +416,7 @@ impl Scheduler {
         // It holds no fence while others are ahead of it.
         self.early.fences.release(&mut it.claim, env.pending, waiting);
         self.late.fences.release(&mut it.late_claim, env.pending, waiting);
+        it.claim.has_queued = true;
         if it.turn.is_some() {
             self.leases.note_awaited();
         }
