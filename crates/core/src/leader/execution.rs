@@ -56,7 +56,7 @@ impl Execution {
         limit: Option<Limit>,
     ) -> Result<Next, DiskError> {
         if self.long.contains(id) {
-            return Ok(self.long.next(now, view, pending, id, transaction));
+            return Ok(self.long.next(now, view, pending, (id, transaction), limit));
         }
         let ran = self.run_here(now, view, pending, transaction, limit)?;
         self.spent += ran.spent;

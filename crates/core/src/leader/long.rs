@@ -6,6 +6,10 @@
 //! finish in that time does not get the site, since it would hold up every other write only to fail. It is refused, unless
 //! its client's own timeout leaves time for more optimistic runs.
 //!
+//! In the late lane, a run that had the site to itself usually finds that it needs a turn or a fence. The late clock does not
+//! stand at a turn for a transaction that may not run yet, so that one gets the site once more, as soon as it has all that it
+//! lacked. The site's other transactions are then left alone for that much longer.
+//!
 //! A run stops at its deadline only between steps, and one step, such as a sort, can take seconds. So the leader does not
 //! wait for a run that is well overdue: it refuses the transaction, takes the site back, and discards the result.
 //!
@@ -25,6 +29,7 @@ use super::waiting::TransactionId;
 use crate::background::{Job, LongJob, LongResult};
 use crate::context::Context;
 use crate::run::{Ran, ReadIndex};
+use crate::site::Limit;
 use crate::{BackgroundJob, Refusal, Term, View};
 
 const RUNNING_MAX: usize = 4;
@@ -67,6 +72,18 @@ struct Long {
     time_waited: Duration,
     /// While it runs: when to stop waiting for the result.
     abandon_at: Option<Moment>,
+    rerun: Rerun,
+}
+
+/// Whether a transaction may have the site to itself again before `alone_from`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Rerun {
+    #[default]
+    NotDue,
+    /// Once, after a run in the late lane that took this long.
+    Due(Duration),
+    /// The same, while it has the site again.
+    Running(Duration),
 }
 
 #[derive(Default)]
@@ -145,7 +162,7 @@ impl LongRuns {
     /// Counts the time for which a run has had the site so far, in case it is cancelled or abandoned and never finishes.
     pub fn note_time(&mut self, now: Moment) {
         if self.has_site() && self.alone_staging.is_none() {
-            self.alone_from = now + 4 * now.since(self.alone_since);
+            self.alone_from = self.alone_from.max(now + 4 * now.since(self.alone_since));
         }
     }
 
@@ -165,13 +182,14 @@ impl LongRuns {
         }
     }
 
+    /// `limit` is what the read rule now says of the transaction's last run.
     pub fn next(
         &mut self,
         now: Moment,
         view: &Arc<View>,
         pending: &mut Pending,
-        id: TransactionId,
-        transaction: &mut Transaction,
+        (id, transaction): (TransactionId, &mut Transaction),
+        limit: Option<Limit>,
     ) -> Next {
         self.follow_writes(pending);
         let (long, tuning) = (self.transactions.get_mut(&id).expect("it has been adopted"), &self.context.tuning);
@@ -200,7 +218,11 @@ impl LongRuns {
         let does_without_site = may_try_on && (is_site_far_off || long.has_failed_alone);
         let is_alone = matches!(long.stage, Stage::Conflicted) && long.overlong_runs == 0 && !does_without_site;
         let lacks_memory = long.is_crowded_out && !self.context.memory.write.is_mostly_free();
-        let is_too_soon = is_alone && now < self.alone_from;
+        let first_run = match long.rerun {
+            Rerun::Due(took) if is_alone && limit.is_none() => Some(took),
+            _ => None,
+        };
+        let is_too_soon = is_alone && now < self.alone_from && first_run.is_none();
         if lacks_memory || is_too_soon || self.running >= RUNNING_MAX || self.alone.is_some() {
             if long.is_crowded_out {
                 (long.waiting_since, transaction.may_wait_for_room_until) = (Some(now), now + (allowance - waited));
@@ -210,6 +232,7 @@ impl LongRuns {
         let client_deadline = transaction.has_timeout.then_some(transaction.deadline);
         let deadline = if is_alone {
             (self.alone, self.alone_since, self.alone_oldest) = (Some(id), now, pending.overlay.oldest());
+            long.rerun = first_run.map_or(Rerun::NotDue, Rerun::Running);
             client_deadline.unwrap_or(Moment::MAX).min(now + tuning.exclusive_time_max)
         } else {
             let (keys, large_updates) =
@@ -256,7 +279,10 @@ impl LongRuns {
         }
         let was_alone = self.alone.take_if(|alone| *alone == id).is_some();
         if was_alone {
-            self.alone_from = now + 4 * took;
+            let earlier = if let Rerun::Running(earlier) = long.rerun { Some(earlier) } else { None };
+            self.alone_from = now + 4 * (took + earlier.unwrap_or_default());
+            let is_due = earlier.is_none() && transaction.lane == Lane::Late;
+            long.rerun = if is_due { Rerun::Due(took) } else { Rerun::NotDue };
         }
         if is_crowded_out {
             (long.stage, long.is_crowded_out) = (Stage::New, true);

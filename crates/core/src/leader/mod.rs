@@ -384,7 +384,7 @@ impl Leader {
             None => {}
         }
         let period = self.clocks.tides.timetable.period(self.pending.frontier.clock(Lane::Early));
-        if let Some((late, candidates)) = self.decider.poll(host.now, &self.pending.frontier.choice, period) {
+        if let Some((late, candidates)) = self.decider.poll(host.now, &self.pending.frontier, period) {
             self.make_choice(host, late, candidates);
         }
     }

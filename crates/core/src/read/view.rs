@@ -30,8 +30,11 @@ pub struct View {
 pub struct SchemaVersion(Weak<dyn Send + Sync>);
 
 impl View {
-    pub fn schema_version(&self) -> SchemaVersion {
-        SchemaVersion(Arc::downgrade(&self.frontier.schema) as Weak<_>)
+    /// `None` if a read `at` that position does not see all that the node has of the schema. A change can arrive well ahead of
+    /// the site's present, and the version stays the same when the present passes it.
+    pub fn schema_version(&self, at: Position) -> Option<SchemaVersion> {
+        let sees_all = self.frontier.newest_schema_change <= at;
+        sees_all.then(|| SchemaVersion(Arc::downgrade(&self.frontier.schema) as Weak<_>))
     }
 
     /// The schema is copied on write, and a weak reference keeps its address from being used again.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Holding, Keys, Lane, Operation, Placement, Position, Rank, SiteId, TableId, Tick, adapter,
+    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, TableId, Tick, adapter,
 };
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
@@ -48,6 +48,9 @@ pub(crate) struct Frontier {
     /// Every version of every row of the schema, oldest first. The store has them too.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
+    /// The position of the newest of those versions.
+    #[cbor(skip)]
+    pub newest_schema_change: Position,
 }
 
 /// Why a copy is not complete at some position.
@@ -76,6 +79,7 @@ impl Frontier {
             fencing_schema: Vec::new(),
             deleted: Arc::default(),
             schema: Arc::default(),
+            newest_schema_change: Position::MIN,
         }
     }
 
@@ -169,9 +173,7 @@ impl Frontier {
 
     /// Whether `table` is known to have been dropped, at any position.
     pub fn is_dropped(&self, table: TableId) -> bool {
-        let mut dropped = self.schema.range(Fragment::DROPPED.span().start..).map(|(key, _)| key);
-        dropped
-            .any(|key| key.get(Fragment::BYTES..2 * Fragment::BYTES).is_some_and(|id| Fragment::of(id).table == table))
+        self.schema.contains_key(&Fragment::DROPPED.key(&Fragment { table, owner: OwnerId(0) }.prefix()))
     }
 
     /// Whether a reseed has left a gap at `at` in any copy.
@@ -219,6 +221,7 @@ impl Frontier {
     }
 
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
+        self.newest_schema_change = self.newest_schema_change.max(version.position);
         let versions = Arc::make_mut(&mut self.schema).entry(key).or_default();
         if let Err(place) = versions.binary_search_by_key(&version.position, |other| other.position) {
             versions.insert(place, version);

@@ -77,10 +77,8 @@ impl Transaction {
         let has_written = may_leave && self.has_written();
         let result = match found.can_write.map(|can_write| can_write || has_written) {
             Ok(true) if rights >= Rights::Writer => {
-                // A look that an undecided change has moved back has not seen all of this schema.
-                let has_seen_all = receipt.is_some_and(|receipt| receipt.position == attempt.view.position());
-                if let Some(known) = known_write.filter(|_| has_seen_all) {
-                    *known.lock() = Some(attempt.view.schema_version());
+                if let Some((known, receipt)) = known_write.zip(receipt) {
+                    *known.lock() = attempt.view.schema_version(receipt.position);
                 }
                 LocalResult::NeedsLeader
             }

@@ -626,6 +626,43 @@ struct Sent {
     at: Duration,
 }
 
+#[test]
+fn a_long_transaction_that_reads_a_partners_busy_row_exactly_commits_at_its_turn() -> Script {
+    for site in [TOP, LOW] {
+        let mut cluster = start()?;
+        let busy_row = Op::Get(place(&cluster, "slots", partner_of(site)), ROOMY);
+        let ops = vec![busy_row, Op::Compute(50_000), Op::Stall(millis(100)), add(&cluster, site, 2, 0)];
+        let id = cluster.submit(members(site)[0], ops)?;
+        keep_booking(&mut cluster, millis(4000))?;
+        finished(&mut cluster, id)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dropped_table_leaves_the_choice_of_lanes() -> Script {
+    let mut cluster = start_with(mix_with(Settings::default()))?;
+    stock(&mut cluster)?;
+    let create_or_drop = Op::CreateOrDrop { name: 9, layout: cluster.placement().layout("slots") };
+    let scratch = Place::Named { name: 9, owner: cluster.placement().owner_of(TOP) };
+    let id = cluster.submit(members(TOP)[0], vec![create_or_drop.clone()])?;
+    finished(&mut cluster, id)?;
+    for _ in 0..120 {
+        cluster.submit(members(TOP)[0], [booking(&cluster, TOP), vec![Op::put(scratch, 0)]].concat())?;
+        keep_booking(&mut cluster, millis(100))?;
+    }
+    assert_eq!(lanes(&cluster, TOP).late_tables.len(), 2);
+    let id = cluster.submit(members(LOW)[0], vec![create_or_drop])?;
+    finished(&mut cluster, id)?;
+    for _ in 0..5 {
+        keep_booking(&mut cluster, millis(2000))?;
+        let late = lanes(&cluster, TOP).late_tables;
+        assert!(matches!(&late[..], [slots] if slots.has_summary), "{late:?}");
+    }
+    cluster.finish().map(drop)
+}
+
 /// The scripts choose the lanes, so the chooser never takes a second look.
 fn mix() -> Mix {
     let mut mix = mix_with(Settings::default());

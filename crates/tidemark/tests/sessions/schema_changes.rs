@@ -87,3 +87,26 @@ fn a_prepared_call_of_a_function_that_no_longer_writes_runs_as_a_read() {
     cluster.await_rows("B", &define("SELECT count(*) FROM notes"), "");
     eventually(call, |replies| replies == "bound; [0]; SELECT 1; idle");
 }
+
+#[test]
+fn a_function_that_no_longer_writes_runs_as_a_read_although_the_change_arrived_ahead_of_the_sites_present() {
+    let file = "[sites]\nA = 1\nB = 1\nC = 1\n[links]\nA = { B = 2, C = 2 }\nB = { C = 2 }\n\
+                [copies.notes]\nC = [\"B\"]\n[report_copies.notes]\nA = [\"B\"]\n";
+    let cluster = Cluster::start(file, NOTES);
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let define = |body| format!("CREATE OR REPLACE FUNCTION f() RETURNS bigint LANGUAGE sql AS $$ {body} $$");
+    cluster.await_rows("B", &define("DELETE FROM notes WHERE owner = 'B'; SELECT 1::bigint"), "");
+    wire.check("SET client_min_messages = error", "SET; idle");
+    wire.parse("f", "SELECT f()").check_sync("parsed; idle");
+    let mut call = || wire.bind("", "f", &[], false).execute("", 0).message(b'S', &[]).replies();
+    // B's clock follows C's marks, so it passes A's change well after that has arrived. The early lane has the same effect.
+    cluster.run("fault slow C 300");
+    std::thread::scope(|scope| {
+        let change = scope.spawn(|| cluster.await_rows("A", &define("SELECT count(*) FROM notes"), ""));
+        while !change.is_finished() {
+            call();
+        }
+    });
+    // The leader would refuse this, as it reads a report copy.
+    eventually(call, |replies| replies == "bound; [0]; SELECT 1; idle");
+}

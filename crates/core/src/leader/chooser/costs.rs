@@ -47,6 +47,12 @@ impl Workload {
         self.shapes.values().sum()
     }
 
+    /// Forgets the kinds of transaction that write such tables, and those tables' candidates.
+    pub fn forget_tables(&mut self, is_gone: impl Fn(TableId) -> bool) {
+        self.shapes.retain(|shape, _| !shape.writes.iter().copied().any(&is_gone));
+        self.candidates.retain(|&(table, _), _| !is_gone(table));
+    }
+
     /// Whether it is known how often each candidate changes, for every table that is written.
     pub fn is_measured(&self) -> bool {
         let is_known = |(&(table, _), summary): (&(TableId, Summary), &Summary)| {

@@ -12,6 +12,7 @@ use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 use super::costs::{Delays, Workload};
 use super::sampler::LISTED_MAX;
 use crate::context::Context;
+use crate::site::Frontier;
 
 /// What is left of the counts after each look at them.
 const FADING: f64 = 0.7;
@@ -71,7 +72,7 @@ impl Decider {
     pub fn poll(
         &mut self,
         now: Moment,
-        current: &LaneChoice,
+        frontier: &Frontier,
         period: Duration,
     ) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
         if now < self.look_at {
@@ -79,9 +80,15 @@ impl Decider {
         }
         self.look_at = now + self.context.tuning.choice_interval;
         self.since_switch = self.since_switch.saturating_add(1);
-        let change = (self.workload.writers() >= WRITERS_MIN).then(|| self.look(current, period)).flatten();
+        // A dropped table leaves at once, however little traffic there is. Reports may name it for a while yet.
+        let mut current = frontier.choice.clone();
+        Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));
+        Arc::make_mut(&mut current.candidates).retain(|&(table, _)| !frontier.is_dropped(table));
+        self.workload.forget_tables(|table| frontier.is_dropped(table));
+        let change = (self.workload.writers() >= WRITERS_MIN).then(|| self.look(&current, period)).flatten();
         self.fade();
-        change
+        let has_lost_table = current != frontier.choice;
+        change.or_else(|| has_lost_table.then(|| (LateTables::clone(&current.late), current.candidates.to_vec())))
     }
 
     fn look(&mut self, current: &LaneChoice, period: Duration) -> Option<(LateTables, Vec<(TableId, Summary)>)> {
