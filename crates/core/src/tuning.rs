@@ -68,8 +68,8 @@ pub struct Tuning {
     pub promised_rows: usize,
     /// The memory that large statements share. The oldest in each pool may overdraw it...
     pub memory_pool_bytes: PerWorkload<usize>,
-    /// ...but no statement may hold more than this in rows, values and plans. The limit for writes lets one statement of
-    /// `VALUES` have the promised number of rows, with ten literals in each.
+    /// ...but no statement may hold more than this in rows, values and plans. The limit for writes lets one
+    /// `INSERT ... VALUES` have the promised number of rows, with ten literals in each.
     pub statement_memory_max: PerWorkload<usize>,
     /// Beyond this many open requests, a node sheds new ones.
     pub requests_max: usize,
@@ -153,7 +153,7 @@ impl Default for Tuning {
             transaction_memory_max: 576 << 20,
             promised_rows: 101_000,
             memory_pool_bytes: PerWorkload { read: 128 << 20, write: 128 << 20 },
-            statement_memory_max: PerWorkload { read: 256 << 20, write: 1400 << 20 },
+            statement_memory_max: PerWorkload { read: 256 << 20, write: 384 << 20 },
             requests_max: 20_000,
             waiting_work_max: Duration::from_millis(200),
             shed_from: 500,

@@ -48,9 +48,10 @@ impl MemoryBudget {
     pub fn limit_core(self, tuning: &mut Tuning) {
         let pool_bytes = (2 * self.sixteenth).max(32 * MIB);
         tuning.memory_pool_bytes = PerWorkload { read: pool_bytes, write: pool_bytes };
-        tuning.statement_memory_max = tuning.statement_memory_max.map(|floor| floor.max(4 * self.sixteenth));
         // All but the store's share, for as long as it takes to commit.
         tuning.transaction_memory_max = (9 * self.sixteenth).max(384 * MIB);
+        let read = tuning.statement_memory_max.read.max(4 * self.sixteenth);
+        tuning.statement_memory_max = PerWorkload { read, write: tuning.transaction_memory_max };
         // For the rest, more than the defaults would only lengthen queues.
         // An entry takes several times its size once it is decoded.
         tuning.backlog_bytes_max = tuning.backlog_bytes_max.min((self.sixteenth / 4).max(2 * MIB) as u64);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Snapshot, Step};
 use tidemark_executor::{End, Guard, Program, Statement, catch_panic, rights_of};
-use tidemark_sql::{Command, Description, Error, spend_on_parsing, split_paying};
+use tidemark_sql::{Command, Description, Error, spend_on_statement, split_paying};
 use tidemark_value::Result;
 
 use crate::job::{Attempt, Job, Progress, done};
@@ -46,7 +46,7 @@ impl Split {
             let start = statement.text.as_ptr().addr() - query.as_ptr().addr();
             (start..start + statement.text.len(), statement.command)
         };
-        let pay = |text: &str| access.as_deref_mut().map_or(Ok(()), |access| spend_on_parsing(text, access));
+        let pay = |text: &str| access.as_deref_mut().map_or(Ok(()), |access| spend_on_statement(text, access));
         let statements = Error::apart(catch_panic(|| split_paying(query, pay)))?;
         Ok(statements.map(|statements| statements.into_iter().map(locate).collect()))
     }

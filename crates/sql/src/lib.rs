@@ -33,7 +33,7 @@ mod validation;
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::summarize;
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
-pub use compile::spend_on_parsing;
+pub use compile::spend_on_statement;
 pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;

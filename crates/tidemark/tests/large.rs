@@ -114,6 +114,25 @@ fn a_transaction_that_would_outgrow_the_memory_budget_is_refused() {
 }
 
 #[test]
+fn the_promised_rows_fit_in_one_statement_of_values_within_a_small_nodes_memory() {
+    let columns: String = (2..10).map(|column| format!(", c{column} text")).collect();
+    let schema = format!("CREATE TABLE wide (owner text, id integer{columns}, PRIMARY KEY (owner, id));\n{NOTES}");
+    let cluster = Cluster::start("[sites]\nA = 1\n", &schema);
+    cluster.await_notes("A", "A", &[]);
+    let rows: Vec<_> = (0..100_000).map(|id| format!("('A', {id}{})", ", 'text'".repeat(8))).collect();
+    let (patiently, rows) = ("SET statement_timeout = '100s'", rows.join(", "));
+    assert_eq!(cluster.try_sql("A", &format!("{patiently}; INSERT INTO wide VALUES {rows}")), Ok("".into()));
+    cluster.await_rows("A", "SELECT count(c9) FROM wide", "100000");
+    // This form is parsed whole, which would take a gibibyte.
+    let whole = cluster.try_sql("A", &format!("{patiently}; INSERT INTO wide SELECT * FROM (VALUES {rows}) v"));
+    assert!(whole.as_ref().is_err_and(|error| error.contains("54000")), "{whole:?}");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("A-1")["pid"])).unwrap();
+    let peak_kib: u64 = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap();
+    println!("peak {} MiB", peak_kib >> 10);
+    assert!(peak_kib >> 10 < 512, "it took {} MiB", peak_kib >> 10);
+}
+
+#[test]
 fn large_statements_take_turns_with_the_memory_and_all_finish() {
     let cluster = Cluster::start("[sites]\nA = 1\n", NOTES);
     cluster.await_notes("A", "A", &[]);

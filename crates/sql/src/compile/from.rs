@@ -79,6 +79,15 @@ impl Compiler<'_> {
                 columns.extend(ordinality.then(|| Column::new("ordinality", Type::Int8)));
                 (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
             }
+            tree::Source::ListedFunction { name, arguments } => {
+                let arguments = self.exprs(arguments)?;
+                let (mut generator, arguments, columns) =
+                    self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
+                if let Generator::Routine { is_listed, .. } = &mut generator {
+                    *is_listed = true;
+                }
+                (Source::Function { generator, arguments, ordinality: false }, self.relation(&name.name, columns))
+            }
             tree::Source::Select(select) => {
                 let (select, columns) = self.select(select, &[])?;
                 (Source::Select(Box::new(select)), self.relation("", columns))
@@ -134,7 +143,7 @@ impl Compiler<'_> {
             Resolved::User(Invocation { function, callee, arguments }) => {
                 let columns =
                     function.results.iter().map(|(name, of)| Column::new(name.as_deref().unwrap_or(label), *of));
-                return Ok((Generator::Routine(callee), arguments, columns.collect()));
+                return Ok((Generator::Routine { callee, is_listed: false }, arguments, columns.collect()));
             }
         };
         let types = types_of(&arguments);

@@ -51,6 +51,7 @@ use crate::error::{Error, Result, fail, sqlstate, too_complex};
 use crate::plan::{Action, Data, Expr, Slot, Unit};
 use crate::run::{evaluate_constant, pay};
 use crate::stack;
+use crate::syntax::LongInsert;
 use crate::syntax::scan::{self, Piece};
 use crate::syntax::tree::{self, InsertRows, Statement};
 use crate::{Column, Description, syntax};
@@ -98,6 +99,8 @@ struct Compiler<'run> {
     /// In a `CHECK` or a `DEFAULT`.
     refuses_subqueries: bool,
     in_argument_default: bool,
+    /// Whether the latest statement of a SQL function is a query that calls users' functions.
+    ends_in_query_with_calls: bool,
     nodes: usize,
     /// As the syntax counts it, but through the queries that `WITH` puts in.
     depth: usize,
@@ -129,7 +132,7 @@ struct Typed {
 }
 
 pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Compiled> {
-    spend_on_parsing(text, access)?;
+    spend_on_statement(text, access)?;
     if declared.is_empty()
         && let Some(compiled) = crate::introspect::compile(text)
     {
@@ -194,6 +197,7 @@ impl<'run> Compiler<'run> {
             memos: None,
             refuses_subqueries: false,
             in_argument_default: false,
+            ends_in_query_with_calls: false,
             nodes: 0,
             depth: 0,
             in_named_query: false,
@@ -345,11 +349,23 @@ impl Typed {
 }
 
 /// Parsing cannot be interrupted, so its time and memory are paid for first: a long text then leaves the site's serial thread in time.
-pub fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
+fn spend_on_parsing(text: &str, access: &mut dyn Access) -> Result {
+    let bytes = spend_time_on_parsing(text, access)?;
+    Ok(access.hold(bytes)?)
+}
+
+/// The same for a text that is one statement, of which the parser may hold only a part at once.
+pub fn spend_on_statement(text: &str, access: &mut dyn Access) -> Result {
+    let bytes = spend_time_on_parsing(text, access)?;
+    Ok(access.hold(LongInsert::of(text).map_or(bytes, |insert| insert.bytes_to_compile()))?)
+}
+
+/// Returns the memory that parsing all of `text` fills.
+fn spend_time_on_parsing(text: &str, access: &mut dyn Access) -> Result<usize> {
     access.spend(u32::try_from(text.len() / 2).unwrap_or(u32::MAX))?;
     let bytes = syntax::bytes_to_compile(text);
     access.spend(u32::try_from(bytes / PARSED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
-    Ok(access.hold(bytes)?)
+    Ok(bytes)
 }
 
 fn types_of(all: &[Typed]) -> Vec<Type> {

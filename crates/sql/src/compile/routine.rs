@@ -8,7 +8,7 @@ use super::variable::{Kind, Place};
 use super::{Compiler, spend_on_parsing};
 use crate::catalog::{Dependency, Function, Language, signature};
 use crate::error::{Error, Result, fail, sqlstate, unsupported};
-use crate::plan::{Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
+use crate::plan::{Data, Expr, Head, Routine, Rows, RowsAllowed, Step, Target, Unit};
 use crate::syntax::tree::Statement;
 use crate::syntax::{parse_block, parse_statement, scan};
 
@@ -27,6 +27,7 @@ pub fn compile_function(
     dependencies.sort_unstable();
     dependencies.dedup();
     let (results, body) = compiled?;
+    let calls_lazily = compiler.ends_in_query_with_calls;
     let unit = Unit { dependencies: dependencies.clone(), ..compiler.finish(&function.body) };
     if !function.volatile && (unit.writes || unit.locks_rows) {
         return Err(unsupported("a write in a function that is not VOLATILE", "Leave out STABLE and IMMUTABLE.").into());
@@ -37,6 +38,7 @@ pub fn compile_function(
         strict: function.strict,
         volatile: function.volatile,
         returns_set: function.returns_set,
+        calls_lazily,
         results,
         body,
         unit,
@@ -51,6 +53,7 @@ pub fn failing_routine(function: &Function, error: SqlError, dependencies: Vec<D
         strict: false,
         volatile: true,
         returns_set: true,
+        calls_lazily: false,
         results: vec![],
         body: vec![Step::Fail(error)],
         unit,
@@ -117,7 +120,9 @@ impl Compiler<'_> {
             let Statement::Data(data) = parse_statement(text)? else {
                 return Err(unsupported("DDL or DO in a function", "Run it as a statement of its own.").into());
             };
+            let calls = self.uses.calls;
             let (statement, columns) = self.data(&data, if index + 1 == texts.len() { &types } else { &[] })?;
+            self.ends_in_query_with_calls = matches!(statement, Data::Select(_)) && self.uses.calls > calls;
             all.push(Rows { statement, targets: vec![], shape: None, found: unused, row_count: unused });
             last_columns = columns;
         }

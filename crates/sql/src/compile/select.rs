@@ -205,11 +205,8 @@ impl Compiler<'_> {
             if self.returns_set(expr)? {
                 let hidden = "(set)".to_owned();
                 let mut moved = written.clone();
-                let source = tree::Source::Function {
-                    name: call.name.clone(),
-                    arguments: call.arguments.clone(),
-                    ordinality: false,
-                };
+                let source =
+                    tree::Source::ListedFunction { name: call.name.clone(), arguments: call.arguments.clone() };
                 moved.from =
                     Some(tree::From { source, alias: Some(hidden.clone()), column_aliases: vec![hidden.clone()] });
                 let alias = alias.clone().or_else(|| default_name(expr));

@@ -116,8 +116,11 @@ pub enum Generator {
     Tables,
     Columns,
     BuildIndex,
-    /// A user's function, by its index among the callees.
-    Routine(usize),
+    /// A user's function, by its index among the callees. `is_listed` if it was written in the select list.
+    Routine {
+        callee: usize,
+        is_listed: bool,
+    },
 }
 
 /// Reads rows of a table in the order of its primary key or of an index, which is then what "key" means below.

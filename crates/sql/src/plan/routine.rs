@@ -13,6 +13,9 @@ pub struct Routine {
     /// Whether its statements see what was written since the calling statement began.
     pub volatile: bool,
     pub returns_set: bool,
+    /// Whether it is a SQL function whose result is that of a query that calls functions. In a select list, PostgreSQL runs
+    /// that query only for as long as rows are wanted.
+    pub calls_lazily: bool,
     /// Where the result is when it returns, unless that is a set.
     pub results: Vec<Slot>,
     pub body: Vec<Step>,

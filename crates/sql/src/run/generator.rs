@@ -7,7 +7,7 @@ use super::Machine;
 use super::expr::Values;
 use super::views::{describe_columns, describe_table};
 use crate::catalog::Catalog;
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator};
 use crate::syntax::tree::Name;
 
@@ -16,14 +16,8 @@ pub type Offer<'offer, 'run> = &'offer mut dyn FnMut(&mut Machine<'run>, &mut [V
 
 impl<'run> Machine<'run> {
     pub fn generate(&mut self, generator: &Generator, arguments: &[Expr], offer: Offer<'_, 'run>) -> Result {
-        if let Generator::Routine(callee) = generator {
-            let mut result = self.call_for_rows(*callee, arguments)?;
-            for row in &mut result.rows {
-                if !offer(self, row)? {
-                    break;
-                }
-            }
-            return Ok(());
+        if let Generator::Routine { callee, is_listed } = *generator {
+            return self.rows_of_routine(callee, is_listed, arguments, offer);
         }
         let mut values = Values::new();
         self.values(arguments, &mut values)?;
@@ -50,6 +44,34 @@ impl<'run> Machine<'run> {
             }
             _ => Err(fail(sqlstate::INTERNAL_ERROR, "a function in FROM got arguments of the wrong types").into()),
         }
+    }
+
+    /// A function always runs to its end. Where PostgreSQL would stop it early, that must not have written more.
+    fn rows_of_routine(
+        &mut self,
+        callee: usize,
+        is_listed: bool,
+        arguments: &[Expr],
+        offer: Offer<'_, 'run>,
+    ) -> Result {
+        let writes_before = self.writes_begun;
+        let mut result = self.call_for_rows(callee, arguments)?;
+        let (routine, _) = &self.plan.routines[self.links[callee]];
+        let needs_all_rows = is_listed && routine.calls_lazily && self.writes_begun > writes_before;
+        for row in &mut result.rows {
+            let wants_more = offer(self, row);
+            let has_stopped = matches!(wants_more, Ok(false)) || wants_more.is_err() && self.is_ending_query;
+            if needs_all_rows && (has_stopped || self.rows_left == Some(0)) {
+                let what = "stopping early in a SQL function that writes as it returns a set";
+                let hint =
+                    "Nothing was written. Put the LIMIT inside the function, or call it in FROM to run it to its end.";
+                return Err(unsupported(what, hint).into());
+            }
+            if !wants_more? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn series(

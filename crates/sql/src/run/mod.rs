@@ -92,6 +92,10 @@ struct Machine<'run> {
     compared: Option<RowVersion>,
     /// How many more rows of the result the client is sure to fetch, if it has set a limit.
     rows_left: Option<u32>,
+    /// How many INSERT, UPDATE and DELETE statements have begun.
+    writes_begun: u64,
+    /// Set while the error with which [`Self::while_wanted`] ends a query is on its way up.
+    is_ending_query: bool,
 }
 
 /// Runs `plan` once for each set of parameters.
@@ -179,6 +183,8 @@ impl<'run> Machine<'run> {
             unvalidated: Vec::new(),
             compared: None,
             rows_left: None,
+            writes_begun: 0,
+            is_ending_query: false,
         }
     }
 
@@ -229,7 +235,10 @@ impl<'run> Machine<'run> {
         }
         let mut run = |machine: &mut Self| match data {
             Data::Select(select) => machine.select(select, wanted, sink),
-            Data::Write(write) => machine.write(write, sink),
+            Data::Write(write) => {
+                machine.writes_begun += 1;
+                machine.write(write, sink)
+            }
         };
         if data.keeps_snapshot() { self.with_snapshot(run) } else { run(self) }
     }

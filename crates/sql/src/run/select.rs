@@ -14,7 +14,7 @@ use super::expr::Values;
 use super::generator::Offer;
 use super::scan::Reading;
 use super::{ALL, Buffer, Follow, Held, Machine, Sink, Visit, effort};
-use crate::error::{Result, fail, sqlstate};
+use crate::error::{Error, Result, fail, sqlstate};
 use crate::plan::{Expr, LateOutputs, Select, Slot, SortKey, Source};
 
 impl<'run> Machine<'run> {
@@ -214,10 +214,17 @@ impl<'run> Machine<'run> {
         let mut wants_more = true;
         let outcome = query(self, &mut |machine, row| {
             wants_more = offer(machine, row)?;
-            // Only an error ends a query from its sink. This one goes no further than the next line.
+            machine.is_ending_query = !wants_more;
+            // Only an error ends a query from its sink. This one goes no further than the end of this function.
             if wants_more { Ok(()) } else { Err(Stop::OutOfTime.into()) }
         });
-        if wants_more { outcome } else { Ok(()) }
+        match outcome {
+            Err(Error::Stop(Stop::OutOfTime)) if !wants_more => {
+                self.is_ending_query = false;
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 }
 

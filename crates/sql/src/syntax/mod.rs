@@ -5,6 +5,7 @@
 //! tokens by hand. Every tree that leaves this module is at most [`DEPTH_MAX`] deep, so later passes may recurse.
 //!
 //! - Reading: `scan` finds where statements and quotes end, `tokens` mends the tokens, and `cursor` steps over them.
+//!   `long_insert` cuts a long list of rows into batches first.
 //! - By hand: `session`, `setting_call` and `copy` for the session; `ddl` and `alter`; `procedure` for PL/pgSQL.
 //! - Lowered: `statement`, `query`, `join`, `expression`, `call` and `names`. `refused` has hints for what is lacking.
 //! - The results: [`tree`], [`schema_tree`] and [`procedure_tree`].
@@ -16,6 +17,7 @@ mod cursor;
 mod ddl;
 mod expression;
 mod join;
+mod long_insert;
 mod names;
 mod procedure;
 pub mod procedure_tree;
@@ -31,6 +33,7 @@ pub mod tree;
 
 pub use cursor::Cursor;
 pub use ddl::COLUMNS_MAX;
+pub use long_insert::LongInsert;
 pub use names::NAME_BYTES_MAX;
 pub use procedure::parse_block;
 pub use session::{split, split_paying};

@@ -14,6 +14,10 @@ use super::{alter, copy, ddl, refused};
 use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
 
 pub fn parse_statement(text: &str) -> Checked<Statement> {
+    super::LongInsert::of(text).map_or_else(|| parse_whole(text), |insert| insert.parse())
+}
+
+pub(super) fn parse_whole(text: &str) -> Checked<Statement> {
     Cursor::read(text, |cursor| {
         if let Some(statement) = crate::role::parse(cursor)? {
             Ok(Statement::Role(statement))

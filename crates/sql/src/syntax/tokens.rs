@@ -13,7 +13,7 @@ use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupport
 /// Stands for PL/pgSQL's `..`, which the tokenizer would take for parts of the numbers in `1..9`.
 pub const RANGE: Token = Token::Backslash;
 
-/// Enough for 100,000 rows of ten literals. A token takes 88 bytes, and a literal about 400 more.
+/// A token takes 88 bytes, and a literal about 400 more.
 const TOKENS_MAX: usize = 4_000_000;
 pub const NESTING_MAX: usize = 100;
 /// The most tokens on any path from the root of a tree to a leaf.
@@ -24,15 +24,19 @@ const JOIN_PATH: usize = 32;
 /// Roughly the most memory that `source` takes on its way to a plan. The figures are measured. The parser's nodes are large:
 /// an expression takes over 300 bytes, a query several thousand, and a list has room for four at first.
 pub fn bytes_to_compile(source: &str) -> usize {
+    let bytes = |(piece, range): (Piece, Range<usize>)| bytes_for_piece(piece, &source[range]);
+    scan::pieces(source).take(TOKENS_MAX).map(bytes).sum::<usize>() + 6 * source.len()
+}
+
+pub fn bytes_for_piece(piece: Piece, text: &str) -> usize {
     const QUERIES: [&str; 9] = ["select", "perform", "values", "table", "with", "insert", "update", "delete", "join"];
-    let bytes = |(piece, range): (Piece, Range<usize>)| match piece {
-        Piece::Atom if QUERIES.iter().any(|word| word.eq_ignore_ascii_case(&source[range.clone()])) => 20_000,
+    match piece {
+        Piece::Atom if QUERIES.iter().any(|word| word.eq_ignore_ascii_case(text)) => 20_000,
         Piece::Atom => 800,
         Piece::Symbol(b'(' | b'[') => 2000,
         Piece::Symbol(_) => 150,
         Piece::Blank => 100,
-    };
-    scan::pieces(source).take(TOKENS_MAX).map(bytes).sum::<usize>() + 6 * source.len()
+    }
 }
 
 /// The tokens, and the text that their spans refer to, which means the same as `source`.

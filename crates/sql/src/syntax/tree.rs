@@ -112,7 +112,16 @@ pub enum Matching {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Table(Name),
-    Function { name: Name, arguments: Vec<Expr>, ordinality: bool },
+    Function {
+        name: Name,
+        arguments: Vec<Expr>,
+        ordinality: bool,
+    },
+    /// A function that was written in the select list of a query with no `FROM`.
+    ListedFunction {
+        name: Name,
+        arguments: Vec<Expr>,
+    },
     Select(Box<Select>),
     Values(Vec<Vec<Expr>>),
     Combination(Combination),

@@ -211,3 +211,20 @@ fn damaged_statements_never_panic() {
         prop_assert!(database.run(&text).err().is_none_or(|error| error.code != "XX000"));
     });
 }
+
+#[test]
+fn a_long_list_of_values_means_the_same_although_it_is_parsed_in_batches() {
+    let mut database =
+        Database::new("CREATE TABLE t (port text, id int, note text DEFAULT 'd', PRIMARY KEY (port, id))");
+    let rows: String = (1..5000).map(|id| format!("('SGSIN', ({id}), '),(') /* ), */, -- (\n")).collect();
+    let mut insert = |last: &str| database.answer(&format!("INSERT INTO t AS n (port, id, note) VALUES {rows} {last}"));
+    assert_eq!(
+        [insert("('SGSIN', 0)"), insert(""), insert("('SGSIN', 0, ''"), insert("('SGSIN', 0, '') 1")],
+        ["42601"; 4]
+    );
+    assert_eq!(insert("('SGSIN', 1, '')"), "23505");
+    insert("('SGSIN', 0, '') LIMIT 2");
+    let returned = insert("('SGSIN', 0, DEFAULT) ON CONFLICT DO NOTHING RETURNING n.id");
+    assert!(returned.starts_with('3') && returned.ends_with('0'), "{returned:.60}");
+    assert_eq!(database.answer("SELECT count(*) FROM t WHERE note = '),(' OR id = 0 AND note = 'd'"), "5000");
+}

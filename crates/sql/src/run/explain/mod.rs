@@ -86,7 +86,7 @@ impl Explainer<'_, '_, '_> {
                 Source::Table(scan) => this.scan(scan, filter)?,
                 Source::Select(select) => this.select(select)?,
                 Source::Values(rows) => this.exprs(rows.iter().flatten())?,
-                Source::Function { generator: Generator::Routine(callee), arguments, .. } => {
+                Source::Function { generator: Generator::Routine { callee, .. }, arguments, .. } => {
                     this.call(*callee, arguments)?
                 }
                 Source::Function { arguments, .. } => this.exprs(arguments)?,
