@@ -126,9 +126,7 @@ With four fixes undone in one build, it caught these:
 
 ## Left as it is
 
-- A writer's single statement may take 1,400 MiB to compile, on any budget. That is what 100,000 rows of ten literals need, and
-  users are promised those. We measured 886 MiB for them. Parsing `VALUES` a row at a time would remove it. The hostile
-  test sends no statement of that size, and would report one.
+- A writer's single statement could take 1,400 MiB to compile, on any budget. That was [mended later](review-of-the-lanes.md).
 - Clients whose roles may write share their pools. A hostile one can make the others' messages of over 16 KiB fail with `53200`, and
   their long transactions wait. It cannot affect a smaller transaction.
 - Readers and writers share the caches of rows and of plans, so a reader can make writes slower, though not fail.
