@@ -4,6 +4,13 @@ We read the compiler's summaries, the runs, the late lane and the sessions for a
 neither. We also ran bulk writes, DDL, backups, comparisons and faults on four sites with lanes on, beside steady bookings.
 The machine was busy, so the times here are rough.
 
+## The time ran away when the lead was at its longest
+
+Two changes were each right alone. A leader moves the sites' time forward if its early clock is further ahead than the longest
+lead, since only a wrong wall clock could have put it there. And a free early clock goes to the end of each step as the step
+begins. With the lead at its cap, as beside a slow site, every step then pushed the time, and the time pushed the next step.
+Three of CI's seeds showed it as overstated lag; in a script the time gained an hour in eight seconds. The bound now allows for a step.
+
 ## A long transaction never got its turn
 
 `INSERT ... SELECT sum(free) FROM sailings`, over 60,000 rows of three sites, got `57014` every time. One that also wrote
