@@ -91,9 +91,6 @@ pub struct TimetableNews {
     /// By epoch: the longest lead that any site needs.
     #[n(1)]
     pub leads: BTreeMap<u64, Duration>,
-    /// Until when some early clock may be waiting for a late one. A longer lead would only make it wait longer.
-    #[n(2)]
-    pub lead_capped_until: Tick,
     /// Until when some write may be waiting for a clock between tides, so that clocks should take small steps.
     #[n(3)]
     pub fine_steps_until: Tick,

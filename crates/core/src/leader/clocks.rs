@@ -74,9 +74,7 @@ impl Clocks {
         let (early_time, timetable) = (time + self.lead.current(), &mut self.tides.timetable);
         if let Some(late) = &mut self.late {
             late.watch(now, time, frontier, contacts);
-            if timetable.is_lead_capped(early_time) {
-                self.lead.forget_measurements();
-            } else if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
+            if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
                 let needed =
                     self.lead.measure(now, late.lead_needed(early_time, frontier), timetable.period(early_time));
                 timetable.note_lead(early_time, needed);

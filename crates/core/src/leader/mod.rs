@@ -442,9 +442,6 @@ impl Leader {
         let Clocks { early, tides, .. } = &mut self.clocks;
         let is_starving = tides.is_starving(now);
         if self.scheduler.holds_tide(|site| is_starving && !self.contacts.is_too_slow(site)) && tides.may_hold(now) {
-            if self.scheduler.waits_for_late_fence() {
-                tides.timetable.cap_lead(time);
-            }
             return None;
         }
         let skipped = tides.skip_after_hold(now, time, &self.pending.frontier);

@@ -131,7 +131,9 @@ impl Leader {
                 }
             }
             Notice::Postpone { fence: id, .. } | Notice::Lift(id) if !self.contacts.is_too_slow(writer) => {
-                if let Some(fence) = self.pending.frontier.promises(writer).fence(*id) {
+                if let Some(fence) =
+                    self.pending.frontier.promises(writer).fence(*id).filter(|it| it.kind != FenceKind::Late)
+                {
                     self.clocks.tides.note_turn_taken(now, fence.start.tick);
                 }
             }

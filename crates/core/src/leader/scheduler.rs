@@ -305,10 +305,6 @@ impl Scheduler {
         self.transactions.waiting.first_late_tick()
     }
 
-    pub fn waits_for_late_fence(&self) -> bool {
-        self.transactions.waiting.fencing_late().next().is_some()
-    }
-
     /// Whether the early clock may move toward `target`, with the next tide at `tide`.
     pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
         let is_at_tide = frontier.clock(Lane::Early) == tide;

@@ -30,8 +30,7 @@ impl TideDemand {
     }
 
     /// Whether the tide, which the clock has reached, should not turn yet. It waits for the transactions that could run
-    /// now, and for those that wait on a late fence, or on any fence of a site below this one, if `is_awaited` holds for its
-    /// writer.
+    /// now, and for those that wait on an early fence of a site below this one, if `is_awaited` holds for that site.
     pub fn holds(
         &mut self,
         transactions: &Transactions,
@@ -40,9 +39,8 @@ impl TideDemand {
     ) -> bool {
         // Latecomers are not waited for, or a busy site would never move on.
         let latecomers = *self.latecomers.get_or_insert(transactions.next_id());
-        let from_below = transactions.waiting.fencing().filter(|&site| context.is_above(site));
-        let mut fencing = from_below.chain(transactions.waiting.fencing_late());
-        transactions.has_runnable(latecomers) || fencing.any(is_awaited)
+        let mut from_below = transactions.waiting.fencing().filter(|&site| context.is_above(site));
+        transactions.has_runnable(latecomers) || from_below.any(is_awaited)
     }
 
     /// A transaction that has been here for `waited` must wait for another site's fence.

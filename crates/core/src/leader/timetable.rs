@@ -63,10 +63,8 @@ impl Timetable {
                 expect(known, epoch, span);
             }
         }
-        let plausible = |until: Tick| if until <= time + self.fine_steps_max { until } else { Tick(0) };
-        let (capped_until, fine_steps_until) = (plausible(news.lead_capped_until), plausible(news.fine_steps_until));
-        self.news.lead_capped_until = self.news.lead_capped_until.max(capped_until);
-        self.use_fine_steps(time, fine_steps_until)
+        let is_plausible = news.fine_steps_until <= time + self.fine_steps_max;
+        is_plausible && self.use_fine_steps(time, news.fine_steps_until)
     }
 
     /// Returns whether clocks did not move in fine steps before.
@@ -84,16 +82,6 @@ impl Timetable {
     /// This site would need a lead of `needed`.
     pub fn note_lead(&mut self, time: Tick, needed: Duration) {
         expect(&mut self.news.leads, time.0 / self.epoch + 1, needed);
-    }
-
-    /// This site's early clock is being held for a late fence. That lasts until the present reaches the fence, so the clock
-    /// seems to need more lead however much it has. For a while, no site measures what it needs.
-    pub fn cap_lead(&mut self, time: Tick) {
-        self.news.lead_capped_until = self.news.lead_capped_until.max(time + self.fine_steps_max / 4);
-    }
-
-    pub fn is_lead_capped(&self, time: Tick) -> bool {
-        time < self.news.lead_capped_until
     }
 
     /// The longest lead that any site has needed in the last epoch or in this one.

@@ -98,12 +98,6 @@ impl Waiting {
         }
     }
 
-    /// The sites whose late fences any early transaction is waiting on.
-    pub fn fencing_late(&self) -> impl Iterator<Item = SiteId> {
-        let waiters = self.blocked.range((Blocker::LateLift(SiteId(0)), TransactionId(0))..);
-        waiters.map_while(|(blocker, _)| if let Blocker::LateLift(writer) = blocker { Some(*writer) } else { None })
-    }
-
     pub fn wake_lifts(&mut self, writer: SiteId) {
         self.wake(Blocker::LateLift(writer));
         let fence = |serial| FenceId { term: crate::Term(serial), serial };

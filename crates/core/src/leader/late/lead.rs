@@ -66,11 +66,6 @@ impl Lead {
         self.needed
     }
 
-    pub fn forget_measurements(&mut self) {
-        self.peaks.clear();
-        self.needed = Duration::ZERO;
-    }
-
     /// Moves toward what the sites have `measured`, or toward zero if they want only one lane.
     ///
     /// It falls gradually, since an early clock that stood would look stalled. It rises by whole periods at once, which only
