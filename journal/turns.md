@@ -40,4 +40,4 @@ From the simulator with free CPU, as in [lanes](lanes.md). Bookings' p50 / p99 i
 | three partners read exactly, dense | 176 / 373 | | one lane |
 
 A transaction whose partners are on both sides of it in the order has no good phase. It holds the clock for a chain of sites, and other turns wait
-behind it. That is why the chooser counts such reads as three periods, and keeps one lane when they are common.
+behind it. That is why the chooser counts such reads as twelve periods, and keeps one lane when they are common.

@@ -99,11 +99,8 @@ impl EarlyLane {
         limit: Limit,
         waiting: &mut Waiting,
     ) -> Decision {
-        // A late fence stays until the present reaches it, so no tide is held for one. A transaction that meets a second
-        // could meet them for ever, and takes its turn in the late lane instead.
-        if let Some(fence) = limit.fence.filter(|_| limit.lane == Lane::Late && env.pending.frontier.has_late_lane())
-            && (*it.met_late_fence.get_or_insert((limit.writer, fence)) != (limit.writer, fence))
-        {
+        // A late fence stays until the present reaches it. Holding a tide for that would hold up the present in turn.
+        if limit.lane == Lane::Late && env.pending.frontier.has_late_lane() {
             return self.move_to_late(env, it, waiting);
         }
         if self.must_give_way(limit) {

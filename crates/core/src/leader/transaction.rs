@@ -15,7 +15,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Lane, Moment, Position, SiteId, Tick};
 use tidemark_wire::message::{Forwarded, Origin};
-use tidemark_wire::promises::{FenceId, Sites};
+use tidemark_wire::promises::Sites;
 
 use super::fences::Claim;
 use super::last_run::LastRun;
@@ -48,8 +48,6 @@ pub(super) struct Transaction {
     pub lane: Lane,
     /// Whether it has had to leave the early lane, so that it must not go back.
     pub has_left_early: bool,
-    /// The first late fence that it had to wait for in the early lane.
-    pub met_late_fence: Option<(SiteId, FenceId)>,
     /// Whether its reads have been counted as interest in other sites' early rows.
     pub has_shown_interest: bool,
     pub claim: Claim,
@@ -99,7 +97,6 @@ impl Transaction {
             queueing: request.queueing,
             lane: Lane::Late,
             has_left_early: false,
-            met_late_fence: None,
             has_shown_interest: false,
             claim: Claim::default(),
             late_claim: LateClaim::default(),

@@ -16,7 +16,8 @@ const MAJOR_SHARE: f64 = 0.25;
 /// What a transaction costs, in periods, if it writes only early rows: it waits for a tide, and its answer for the lead.
 const EARLY_PERIODS: f64 = 2.0;
 /// The same if it needs exact rows from several sites. It holds the late clock for a chain of them, and others' turns wait.
-const CHAIN_PERIODS: f64 = 3.0;
+/// Many of them overload the late lane, so this is the dearest of all.
+const CHAIN_PERIODS: f64 = 12.0;
 /// The same if it writes early rows from the late lane, or holds early rows `FOR UPDATE`. All their readers wait with it.
 const SPANNING_PERIODS: f64 = 10.0;
 
