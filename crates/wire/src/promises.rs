@@ -84,6 +84,9 @@ pub enum FenceKind {
     /// For transactions in the late lane.
     #[n(2)]
     Late,
+    /// The same, for one that has moved there only because another's late fence was in its way.
+    #[n(3)]
+    Displaced,
 }
 
 /// Unique among one writer's fences, across failovers too.
@@ -113,7 +116,7 @@ impl Marks {
 
 impl FenceKind {
     pub fn lane(self) -> Lane {
-        if self == Self::Late { Lane::Late } else { Lane::Early }
+        if matches!(self, Self::Late | Self::Displaced) { Lane::Late } else { Lane::Early }
     }
 }
 

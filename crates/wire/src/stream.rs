@@ -124,6 +124,9 @@ pub enum Notice {
         spans: Arc<[Span]>,
         #[n(2)]
         start: Tick,
+        /// Whether its kind is [`FenceKind::Displaced`], and not [`FenceKind::Late`].
+        #[n(3)]
+        is_displaced: bool,
     },
     /// The answer to `Ask` or `MoveToLate`, in the holder's own stream.
     #[n(2)]

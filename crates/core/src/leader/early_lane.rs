@@ -99,23 +99,23 @@ impl EarlyLane {
         limit: Limit,
         waiting: &mut Waiting,
     ) -> Decision {
-        // A late fence stays until the present reaches it. Holding a tide for that would hold up the present in turn.
-        if limit.lane == Lane::Late && env.pending.frontier.has_late_lane() {
+        // A late fence stays until the present reaches it, and a tide that was held for it would hold up the present in turn.
+        // So the transaction goes behind it in the late lane. Its own fence there displaces nobody, or one such fence on a hot
+        // row would keep all of that row's writers in the late lane for ever.
+        let kind =
+            limit.fence.and_then(|fence| env.pending.frontier.promises(limit.writer).fence(fence)).map(|it| it.kind);
+        if kind == Some(FenceKind::Late) && env.pending.frontier.has_late_lane() {
+            it.late_claim.is_displaced = true;
             return self.move_to_late(env, it, waiting);
         }
         if self.must_give_way(limit) {
             self.fences.release(&mut it.claim, env.pending, waiting);
         }
         self.fences.postpone_past(&it.claim, limit.through, env.pending);
-        if let Some(fence) = limit.fence {
+        if limit.fence.is_some() {
             // However long it waits, the fence's writer must go on hearing that someone is waiting.
             env.contacts.note_read(env.now, limit.fragment);
-            let is_standing = env
-                .pending
-                .frontier
-                .promises(limit.writer)
-                .fence(fence)
-                .is_some_and(|it| it.kind == FenceKind::Standing);
+            let is_standing = kind == Some(FenceKind::Standing);
             self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
         }
         it.note_limit(limit);

@@ -115,7 +115,7 @@ impl Leader {
         let (now, time) = (host.now, self.clocks.early_time(host.time).at(host.now));
         match notice {
             // The late clock can reach a start only once the early clock has passed it, so that must not be at a tide.
-            Notice::Ask { wanted, kind: FenceKind::Late, .. } => {
+            Notice::Ask { wanted, kind: FenceKind::Late | FenceKind::Displaced, .. } => {
                 *wanted = self.pending.frontier.clock(Lane::Early).next().max(*wanted);
             }
             _ if self.context.is_below(writer) => {}
@@ -132,7 +132,7 @@ impl Leader {
             }
             Notice::Postpone { fence: id, .. } | Notice::Lift(id) if !self.contacts.is_too_slow(writer) => {
                 if let Some(fence) =
-                    self.pending.frontier.promises(writer).fence(*id).filter(|it| it.kind != FenceKind::Late)
+                    self.pending.frontier.promises(writer).fence(*id).filter(|it| it.kind.lane() == Lane::Early)
                 {
                     self.clocks.tides.note_turn_taken(now, fence.start.tick);
                 }

@@ -114,9 +114,10 @@ pub(super) fn take_grant(own: &mut Promises, holder: SiteId, id: FenceId, start:
 fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
     let place_of = |id| promises.fences.iter().position(|fence| fence.id == id);
     match notice {
-        Notice::Announce { fence, spans, start } => {
+        Notice::Announce { fence, spans, start, is_displaced } => {
+            let kind = if *is_displaced { FenceKind::Displaced } else { FenceKind::Late };
             let start = Position::start_of(*start, writer);
-            let fence = Fence { id: *fence, start, spans: spans.clone(), kind: FenceKind::Late };
+            let fence = Fence { id: *fence, start, spans: spans.clone(), kind };
             Arc::make_mut(&mut promises.fences).push(fence);
         }
         Notice::Postpone { fence, until } => {

@@ -38,6 +38,8 @@ struct Open {
 pub(in crate::leader) struct LateClaim {
     fence: Option<FenceId>,
     wrong_guesses: u8,
+    /// Whether its fences are [`FenceKind::Displaced`].
+    pub is_displaced: bool,
 }
 
 impl LateClaim {
@@ -97,7 +99,7 @@ impl LateFences {
                 open.users += 1;
                 fence
             }
-            None => self.announce(needs.fenced.spans(claim.wrong_guesses).into(), start, needs, pending),
+            None => self.announce(claim, start, needs, pending),
         });
     }
 
@@ -160,12 +162,15 @@ impl LateFences {
         }
     }
 
-    fn announce(&mut self, spans: Arc<[Span]>, start: Tick, needs: &LateNeeds, pending: &mut Pending) -> FenceId {
+    fn announce(&mut self, claim: &LateClaim, start: Tick, needs: &LateNeeds, pending: &mut Pending) -> FenceId {
+        let (spans, is_displaced): (Arc<[Span]>, _) =
+            (needs.fenced.spans(claim.wrong_guesses).into(), claim.is_displaced);
         let (fence, peers) = (pending.new_fence_id(), needs.fenced.peers.clone());
         let others = needs.holders.iter().copied().filter(|holder| !peers.contains(holder)).collect();
-        pending.give_notice(others, Notice::Announce { fence, spans: spans.clone(), start });
+        pending.give_notice(others, Notice::Announce { fence, spans: spans.clone(), start, is_displaced });
         if !peers.is_empty() {
-            let ask = Notice::Ask { fence, spans: spans.clone(), wanted: start, kind: FenceKind::Late };
+            let kind = if is_displaced { FenceKind::Displaced } else { FenceKind::Late };
+            let ask = Notice::Ask { fence, spans: spans.clone(), wanted: start, kind };
             pending.give_notice(peers.clone(), ask);
         }
         let start = Position::start_of(start, self.context.rank());
