@@ -51,8 +51,10 @@ use tidemark_base::Reservation;
 
 /// As many as the leader will queue for.
 const QUEUED_ROWS_MAX: usize = 64;
-/// The retry of a block whose client took longer than this would outlast its lease, and hold others up for nothing.
-const LEASED_CLIENT_TIME_MAX: Duration = Duration::from_millis(150);
+/// The retry of a block whose client took longer than this would outlast its place in the queues, and hold others up
+/// for nothing. One that only outlasts its lease still queues: on a busy node all clients seem slow, and retries that did not
+/// wait their turn would make it busier.
+const LEASED_CLIENT_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A transaction that has at least one call, and has not ended.
 pub struct Transaction {
