@@ -119,6 +119,8 @@ pub struct Consensus {
     advised: (Option<String>, Option<Moment>),
     /// Since when the other members have been saying that this log is another group's.
     foreign_since: Option<Moment>,
+    /// Since when a census has been showing that committed entries may be lost.
+    loss_suspected_at: Option<Moment>,
     stop: Option<Stop>,
     syncs: Syncs,
     tick_at: Moment,
@@ -170,6 +172,7 @@ impl Consensus {
             recovery: Recovery::new(log.state()?.recovery),
             advised: (None, None),
             foreign_since: None,
+            loss_suspected_at: None,
             stop: None,
             random,
             syncs,

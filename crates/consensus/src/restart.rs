@@ -207,7 +207,7 @@ impl Consensus {
     }
 
     fn take_census(&mut self, now: Moment) {
-        let reports = self.reports();
+        let (reports, suspected_at) = (self.reports(), self.loss_suspected_at.take());
         let expected = 1 + self.members.others().filter(|member| !self.config.lost_members.contains(member)).count();
         let voters = reports.iter().filter(|(_, report)| report.is_voter).count();
         if reports.len() < expected || voters >= self.members.majority() {
@@ -215,12 +215,16 @@ impl Consensus {
         }
         let Ok(resumption) = census::decide(&reports, self.members.size()) else { return };
         if resumption.may_have_lost_entries {
-            // An old report may be of a disk that has since caught up, and this verdict is recorded for good.
-            let is_old =
-                |&(member, _): &(u8, Report)| member != self.config.member && !self.members.is_reachable(now, member);
+            // An old report may be of a disk that has since caught up, and this verdict is recorded for good. So it needs
+            // reports that were all made after it was first reached.
+            let since = *self.loss_suspected_at.insert(suspected_at.unwrap_or(now));
+            let is_old = |&(member, _): &(u8, Report)| {
+                member != self.config.member && !self.members.has_heard_since(member, since)
+            };
             if reports.iter().any(is_old) {
                 return;
             }
+            self.loss_suspected_at = None;
             tracing::warn!(
                 last_entry = resumption.best.index.0,
                 "most of this site's disks have lost their data. It goes on from the best log that is left, and any \

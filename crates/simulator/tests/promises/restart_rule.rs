@@ -85,6 +85,13 @@ fn a_half_filled_disk_is_a_witness_to_what_it_lacks() -> Script {
     Ok(())
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn that_script_catches_a_site_that_goes_on_from_a_half_filled_log() {
+    let run = || std::panic::catch_unwind(a_half_filled_disk_is_a_witness_to_what_it_lacks);
+    assert!(!matches!(tidemark_core::Mistake::TrustHalfFilledLog.plant(run), Ok(Ok(()))));
+}
+
 #[test]
 fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
     for size in [3, 5] {
@@ -104,6 +111,11 @@ fn a_member_that_stayed_up_with_every_write_heals_its_site() -> Script {
 
 #[test]
 fn a_node_that_was_cut_off_does_not_conclude_from_old_reports_that_data_was_lost() -> Script {
+    // Reports that are only a moment old still count as those of members within reach.
+    [0, 3000].into_iter().try_for_each(hear_old_reports)
+}
+
+fn hear_old_reports(age_ms: u64) -> Script {
     let (mut cluster, nodes) = start_with_size(5)?;
     let [leader, emptied, cut_off] = [nodes[0], nodes[1], nodes[2]];
     // One damaged node hears that another is empty, and then hears nothing while that one catches up.
@@ -114,7 +126,8 @@ fn a_node_that_was_cut_off_does_not_conclude_from_old_reports_that_data_was_lost
     cluster.separate(vec![cut_off], vec![emptied, nodes[3], nodes[4]])?;
     cluster.inject(Fault::Mend(vec![leader], vec![emptied]))?;
     cluster.inject(Fault::Mend(vec![emptied], vec![leader]))?;
-    assert!(can_write(&mut cluster, emptied)?);
+    assert!(cluster.run_until(millis(3000), |cluster| cluster.log_state(emptied).recovery.is_complete)?);
+    cluster.run_for(millis(age_ms))?;
 
     // Two disks of five are now bad, and never more.
     restart(&mut cluster, &[leader], Return::Unreadable)?;
