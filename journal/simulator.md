@@ -116,6 +116,48 @@ The first guess at the wrong answers was the validation of long runs, since both
 overlay for longer. Each fix was checked on the commit that failed, with the seed that failed. The real store collects only after a flush,
 so the window there is far narrower, but it was open.
 
+## Sweeps after the late lane, pieces and disk faults
+
+These features landed on one day, each with a few thousand green seeds. Larger sweeps on 96 cores then found about one failure in
+3,000 seeds. None was a read out of the serial order, a lost write or a panic. Each script below was seen to fail without its fix.
+
+| what went wrong | cause and fix | script in |
+| --- | --- | --- |
+| **A damaged store was deleted too soon.** | It had come as a snapshot, whose rows are further on than the entry that it goes on from. The node now waits until it has all that a majority had when the damage was found. | `disks.rs` |
+| **Lag was understated.** | In the poll that joined the lanes, the only clock still followed the early marks from upstream, which are ahead of the time. | `lanes.rs` |
+| Early writes were refused for an hour. | A wrong wall clock took the early clock ahead, and was gone before the time had followed. The leader now moves the time forward. | `lanes.rs` |
+| A deadlock, for 15 s | A transaction waited for memory and kept its fences, while those that had the memory waited behind them. It now lifts them. | `long_runs.rs` |
+| A write waited 6 s for other sites. | One refusal of memory added 15 s to its deadline. Now only the time that it spends in that queue is added. | `long_runs.rs` |
+| `57014` long before the client's own timeout | A long transaction was refused after two slow runs, or one slow run with the site; or it waited out a rest of 18 s that slow disks had earned another. It now runs optimistically again, for up to 30 s of computing. | `long_runs.rs` |
+| A reseed never ended. | One step of the scan filled the window, the stream was trimmed meanwhile, and the reseed began again. It now reads the stream even then. | `reseeds.rs` |
+| A leader spun, and a site asked to be recognized twice. | Its late clock had never moved, so a new leader took the site for new. | `lanes.rs` |
+| An outcome came seconds late. | The follower heard its leader, but was far behind its log. At 1.5 s behind it now takes no writes. | `within_a_site.rs` |
+| An answer waited 2.6 s for its margin of 2 ms. | The clock stood between the two. The margin now ends at the deadline. | `lanes.rs` |
+| A site with two bad disks of five said that it had lost data. | Its census used an old report of a disk that had since caught up. That verdict now needs a later report from every member. | `restart_rule.rs` |
+| A site never healed. | Its only sound store had last been saved before the site had an id, so no member would take its snapshot. | `disks.rs` |
+| No election for 2 s | Repeated heartbeats kept coming from a leader that had stepped down. | `within_a_site.rs` |
+| A log entry passed its bound. | Hundreds of refusals came at once, or of marks while the leader could not propose. | `within_a_site.rs` |
+| A copy could never be compared. | Its writer's clock trailed, as planned, by more than a question may wait. | `comparing.rs` |
+
+Three things went wrong in the mending.
+
+- The first guess at the reseed was that lost chunks are resent too slowly. But that seed fails after the heal, when nothing is lost.
+- The fix for the early clock moved the time as soon as that clock was past the longest lead. A change that landed a minute later let a
+  free clock step ahead, and at the longest lead the two pushed each other forward without end. The time now moves only for a large excess.
+- The first fix for the census asked only that every member be within reach. One that died 70 ms ago still is.
+
+One seed reported an acknowledged write that no node had applied. The run had ended early at another failure, and the write was a large
+update, whose receipt is seen only once it is installed.
+
+Four checks were themselves wrong, and were changed:
+
+| check | why | now |
+| --- | --- | --- |
+| Every write ends within its limit. | A write may queue for memory for 15 s more, by design. | Allowed only if a run of it was refused memory, and the queue never stood for longer than the usual limit. |
+| A sound member that stayed up must heal its site. | It overlooked a longer set-aside log whose own store was too old. | Every mendable log counts. |
+| A rebuilt member has the rows from before. | A block from before the heal could commit in between. | Readers and their COMMITs end before the copies are read. |
+| A SQL run can make its schema. | Some seeds allow a write 700 ms on a plan that takes 850. | That request has a timeout of 10 s, like the other seeds' last writes. |
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but
