@@ -7,7 +7,6 @@ use tidemark_core::{Freshness, Node, Outcome, Refusal, Status, Store};
 
 use crate::check::{Concern, Violation, ensure};
 use crate::clients::Terms;
-use crate::coverage::Path;
 use crate::fault::{Fault, Return};
 use crate::history::Submission;
 use crate::machine::POLL_DELAY_MAX;
@@ -49,13 +48,13 @@ impl Simulation {
     /// Runs until every node serves and votes, every copy is fresh, and nothing is left over from a fault.
     pub fn settle(&mut self) -> Result<(), Violation> {
         self.eventually(|simulation| {
-            let complaint = |node| match simulation.status(node) {
+            let complaint = |node: NodeId| match simulation.status(node) {
                 Some(status) => {
                     let (machine, kept) = (simulation.machine(node), &simulation.machine(node).disk.set_aside);
                     // Another cluster's data is left for the operator, and with it whatever was set aside beside it.
                     // So is a log that may have held more than the one that its site went on from.
                     let is_abandoned = machine.disk.log_state().recovery.abandoned.is_some()
-                        && simulation.coverage.count(Path::MajorityOfDisksAtFault) > 0;
+                        && simulation.majority_was_at_fault.contains(&node.site);
                     let is_left = is_abandoned || kept.iter().any(|it| it.is_foreign);
                     let has_damage = machine.is_at_fault() || !kept.is_empty() && !is_left;
                     unrest(&status).or(has_damage.then(|| "has damage left".into()))

@@ -41,6 +41,8 @@ pub struct Simulation {
     pub(crate) wall_error_max: Duration,
     /// The sites in which more than a minority of the disks has been at fault at once, since all were last well.
     pub(crate) majority_at_fault: BTreeSet<SiteId>,
+    /// The sites in which that has ever been so.
+    pub(crate) majority_was_at_fault: BTreeSet<SiteId>,
     /// The machines of a cluster that was made from the same file, once a foreign disk has been wanted.
     pub(crate) earlier_cluster: Option<Vec<Vec<Machine>>>,
     events: BTreeMap<(Duration, u64), Box<Event>>,
@@ -111,6 +113,7 @@ impl Simulation {
             has_changed_rows: false,
             wall_error_max: Duration::ZERO,
             majority_at_fault: BTreeSet::new(),
+            majority_was_at_fault: BTreeSet::new(),
             earlier_cluster: None,
             events: BTreeMap::new(),
             events_made: 0,

@@ -64,6 +64,12 @@ impl Simulation {
         machine.damage = Some(Return::Old);
     }
 
+    /// Gives a stopped node an empty store, and leaves its log as it is.
+    pub fn empty_store(&mut self, node: NodeId) {
+        let disk = &mut self.machine_mut(node).disk;
+        disk.replace(disk.image().0, MemoryStore::default());
+    }
+
     /// Restarts all of a site's nodes with empty disks. A run cannot be finished after this.
     pub fn lose_every_disk(&mut self, site: SiteId) -> Result<(), Violation> {
         let nodes: Vec<_> = self.placement().nodes(site).collect();
@@ -138,6 +144,7 @@ impl Simulation {
         let is_allowed = self.mix.faults.may_exceed_minority && members.len() > 1 && is_promised;
         if is_allowed && self.majority_at_fault.insert(node.site) {
             self.coverage.reach(Path::MajorityOfDisksAtFault);
+            self.majority_was_at_fault.insert(node.site);
         }
         is_allowed
     }

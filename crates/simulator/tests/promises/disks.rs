@@ -1,7 +1,9 @@
 //! What is promised when disks are damaged, hung or full. Where a script is for a defect that once was there, it is also
 //! run with that defect planted, and must then fail.
 
-use tidemark_base::NodeId;
+use std::sync::Arc;
+
+use tidemark_base::{NodeId, Placement, Plan};
 use tidemark_core::{Outcome, Refusal, Status, WriteKind};
 use tidemark_simulator::{Fault, Harm, Mix, Op, Path, Return, Simulation};
 
@@ -126,6 +128,32 @@ fn a_snapshot_names_its_cluster_even_if_the_log_was_trimmed_before_the_state_was
     followers.into_iter().try_for_each(|node| cluster.inject(Fault::Kill(node)))?;
     followers.into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Empty)))?;
     cluster.finish().map(drop)
+}
+
+#[test]
+fn a_store_that_is_older_than_the_start_of_the_log_is_rebuilt_or_else_stops_its_node() -> Script {
+    for size in [3, 1] {
+        let mut spec = plan().placement.spec().clone();
+        spec.sites[0].1 = size;
+        let plan = Arc::new(Plan { placement: Placement::new(spec), ..plan() });
+        let mut mix = short_logs();
+        mix.plan = plan;
+        let mut cluster = start_with(mix)?;
+        let (notes, node) = (cluster.place("notes", "TOP"), members(TOP)[0]);
+        cluster.commit(node, notes, 7)?;
+        cluster.run_for(millis(2500))?;
+        assert!(cluster.shows(node, |status| status.log_first > 1));
+        cluster.inject(Fault::Kill(node))?;
+        cluster.empty_store(node);
+        let restarted = cluster.inject(Fault::Start(node, Return::Intact)).and_then(|()| cluster.settle());
+        if size == 1 {
+            assert!(restarted.is_err_and(|stop| stop.to_string().contains("older than the start of the log")));
+        } else {
+            restarted?;
+            assert_eq!(keys(&cluster.scan(node, notes)), [7]);
+        }
+    }
+    Ok(())
 }
 
 #[test]
