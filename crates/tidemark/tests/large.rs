@@ -89,6 +89,12 @@ fn notices_and_long_numbers_count_as_answers() {
     ] {
         check_too_large(&cluster, &format!("INSERT INTO notes VALUES ('A', 1, ''); {large}"));
     }
+    // An error cannot be too large, because each of its texts is cut off.
+    let long = "repeat('x', 30000000)";
+    let raise = format!("DO $$ BEGIN RAISE USING MESSAGE = {long}, DETAIL = {long}, HINT = {long}; END $$");
+    let write = format!("SET statement_timeout = '100s'; INSERT INTO notes VALUES ('A', 1, ''); {raise}");
+    let error = cluster.try_sql("A", &write).unwrap_err();
+    assert!(error.starts_with("P0001") && error.len() < 30_000, "{} bytes: {error:.100}", error.len());
     cluster.await_notes("A", "A", &[0]);
 }
 
