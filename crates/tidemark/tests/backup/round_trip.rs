@@ -74,6 +74,7 @@ const TYPES: [(&str, &[&str]); 19] = [
 fn random_schemas_and_rows_come_back_as_they_were() {
     let seeds = std::env::var("BACKUP_SEEDS").unwrap_or("0..1".into());
     let (first, end) = seeds.split_once("..").expect("BACKUP_SEEDS is a range such as 0..50");
+    let (mut all_accepted, mut all_steps) = (0, 0);
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
         let (old, mut maker) =
             (Cluster::start(TWO_SITES, ""), Maker { random: ChaCha8Rng::seed_from_u64(seed), tables: vec![] });
@@ -91,7 +92,9 @@ fn random_schemas_and_rows_come_back_as_they_were() {
             require_same(&old, &new, &["A", "B"], &maker.tables.iter().map(|table| &*table.name).collect::<Vec<_>>());
         println!("seed {seed}: {accepted} of {STEPS} statements were accepted, and {rows} lines of rows compared");
         assert!(accepted > STEPS / 5 && rows > 20, "too little was made to show anything");
+        (all_accepted, all_steps) = (all_accepted + accepted, all_steps + STEPS);
     }
+    assert!(all_accepted > all_steps / 3, "too little was made to show anything");
 }
 
 #[test]
