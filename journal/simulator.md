@@ -133,6 +133,8 @@ These features landed on one day, each with a few thousand green seeds. Larger s
 | A leader spun, and a site asked to be recognized twice. | Its late clock had never moved, so a new leader took the site for new. | `lanes.rs` |
 | An outcome came seconds late. | The follower heard its leader, but was far behind its log. At 1.5 s behind it now takes no writes. | `within_a_site.rs` |
 | An answer waited 2.6 s for its margin of 2 ms. | The clock stood between the two. The margin now ends at the deadline. | `lanes.rs` |
+| An answer was ahead of its node's view. | The fix above counted the view of a snapshot that had been loaded, but not yet published. | `lanes.rs` |
+| Writes to a group's rows starved at one site. | A wrong wall clock had dated the other site's choice of lanes an hour ahead, so it was never adopted. It is now dated again. | `lanes.rs` |
 | A site with two bad disks of five said that it had lost data. | Its census used an old report of a disk that had since caught up. That verdict now needs a later report from every member. | `restart_rule.rs` |
 | A site never healed. | Its only sound store had last been saved before the site had an id, so no member would take its snapshot. | `disks.rs` |
 | No election for 2 s | Repeated heartbeats kept coming from a leader that had stepped down. | `within_a_site.rs` |

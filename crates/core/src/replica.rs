@@ -19,6 +19,8 @@ pub(crate) struct Replica {
     /// The newest view whose batch is known to be in the store, and its index.
     pub view: Arc<View>,
     pub stored: LogIndex,
+    /// That view's present, once a batch has been written. The view of a store that has only been loaded is never published.
+    pub published: Position,
     /// The entry as of which the state was last saved in the store. A restart from this store, or from a snapshot of it,
     /// replays the log from there, although the rows may be further on.
     pub saved: LogIndex,
@@ -60,6 +62,7 @@ impl Replica {
             state,
             view: Arc::new(view),
             stored,
+            published: Position::MIN,
             unstored: VecDeque::new(),
             retention,
             saved: stored,
@@ -124,6 +127,7 @@ impl Replica {
         let oldest = self.unstored.pop_front().expect("each batch is reported once");
         assert_eq!(oldest.applied, index, "batches are written in order");
         (self.stored, self.saved, self.view) = (oldest.applied, oldest.saved, oldest.view);
+        self.published = self.view.position();
     }
 
     /// The index of the batch that the store is working on.

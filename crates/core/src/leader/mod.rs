@@ -374,6 +374,13 @@ impl Leader {
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.
     fn review_lanes(&mut self, host: &mut Host) {
+        // A choice that a wrong wall clock dated far ahead is taken by no other site, so it gets a new date.
+        let (time, choice) = (host.time.at(host.now), &self.pending.frontier.choice);
+        if choice.made.tick > time + self.context.tuning.window {
+            let made = Position::start_of(time, self.context.rank());
+            self.pending.record(Event::Choose(LaneChoice { made, ..choice.clone() }));
+            self.contacts.ping_all_soon(host.now);
+        }
         let chooser = self.context.placement().sites().next().expect("there is a site");
         match self.scheduler.sampler.take_report(host.now, &self.pending.frontier.choice) {
             Some(traffic) if chooser == self.context.site => self.handle_traffic(host.now, chooser, traffic),

@@ -271,7 +271,7 @@ impl Node {
             has_majority: (self.consensus.reaches_quorum(now) || now < self.grace_until) && !is_stuck,
             is_disk_full: self.consensus.is_disk_full,
             is_store_blocked: self.is_store_blocked(),
-            published: self.replica.view.position(),
+            published: self.replica.published,
         }
     }
 

@@ -195,6 +195,47 @@ fn an_early_write_that_the_present_has_passed_waits_for_its_margin_only_until_it
 }
 
 #[test]
+fn a_choice_that_a_wrong_wall_clock_dated_an_hour_ahead_still_reaches_every_site() -> Script {
+    let mut cluster = start_with(mix())?;
+    let restart_low = |cluster: &mut Simulation, error| {
+        cluster.nodes().into_iter().try_for_each(|node| cluster.inject(Fault::Crash(node)))?;
+        cluster.run_for(millis(200))?;
+        let wall = EPOCH + cluster.now() + error;
+        members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::SetWallClock(node, wall)))?;
+        members(LOW).into_iter().try_for_each(|node| cluster.inject(Fault::Start(node, Return::Intact)))
+    };
+    restart_low(&mut cluster, Duration::from_secs(3600))?;
+    let is_leading = |it: &Simulation| it.leader(LOW).is_some_and(|node| it.status(node).unwrap().tides.period_ms > 0);
+    assert!(cluster.run_until(millis(3000), is_leading)?);
+    cluster.choose_lanes(LOW, [(table(&cluster, "slots"), None)].into());
+    cluster.run_for(millis(130))?;
+    restart_low(&mut cluster, Duration::ZERO)?;
+    cluster.heal()?;
+    cluster.run_for(millis(5000))?;
+    assert!(PORTS.iter().all(|&site| lanes(&cluster, site).has_late_lane));
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_answer_is_not_given_on_the_strength_of_a_snapshot_that_has_yet_to_be_published() -> Script {
+    let mut mix = mix();
+    (mix.tuning.flush_bytes, mix.tuning.log_bytes_max, mix.tuning.wait_max) = (1000, 1000, millis(10_000));
+    let mut cluster = start_on(mix)?;
+    let [leader, follower, other] = cluster.roles(TOP);
+    let id = cluster.submit(follower, vec![Op::put(place(&cluster, "berths", TOP), ROOMY)])?;
+    cluster.run_for(millis(30))?;
+    cluster.withhold_entries_after(follower, 0);
+    cluster.inject(Fault::Cut(vec![leader, other], vec![follower]))?;
+    cluster.run_for(millis(4000))?;
+    cluster.heal()?;
+    assert!(cluster.run_until(millis(3000), |it| it.coverage().count(Path::StoreCopied) > 0)?);
+    cluster.inject(Fault::Cut(vec![leader, other], vec![follower]))?;
+    assert_eq!(cluster.await_outcome(id)?, Outcome::Unknown);
+    cluster.tap(|_, _, _| {});
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn an_exact_read_takes_a_turn_and_other_bookings_stay_local() -> Script {
     for site in PORTS {
         let mut cluster = start()?;
