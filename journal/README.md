@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A booking's second run, taken off the critical path](second-runs.md)
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
 - [One group row, written from four ports](hot-group-rows.md)
+- [Making the retry of a block win](retries.md)
 - [Two lanes make bookings local](lanes.md)
 - [Exact reads take turns](turns.md)
 - [How far ahead the early lane runs](lead.md)

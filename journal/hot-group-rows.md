@@ -17,6 +17,8 @@ In one piece, all who wait commit at the next tide, so the rate is the number of
 
 ## FOR UPDATE
 
+[Retries](retries.md) has what changed since, with newer figures.
+
 It waits in a first-come queue at its site's leader, then reads again on a newer snapshot. 64 clients at one port got no
 `40001` in 927 transactions. Across ports, a queue alone is not enough. With 8 clients at each:
 
