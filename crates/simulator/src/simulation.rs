@@ -169,6 +169,10 @@ impl Simulation {
     pub fn finish(mut self) -> Result<Report, Violation> {
         // A wrong answer matters more than the standstill that may have followed it.
         let recovery = self.recover();
+        if recovery.is_err() {
+            // The receipt of a large update is seen only once that is installed, which is after its client has the answer.
+            let _ = self.run_for(Duration::from_secs(2));
+        }
         match self.mix.has_sql {
             true => self.check_sql()?,
             false => check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?,
