@@ -148,15 +148,16 @@ Three things went wrong in the mending.
   free clock step ahead, and at the longest lead the two pushed each other forward without end. The time now moves only for a large excess.
 - The first fix for the census asked only that every member be within reach. One that died 70 ms ago still is.
 
-One seed reported an acknowledged write that no node had applied. The run had ended early at another failure, and the write was a large
-update, whose receipt is seen only once it is installed.
+Two seeds reported an acknowledged write that no node had applied. Each run had ended early at another failure, in the instant between a large
+update's answer and its installation. A failed run now goes on for 2 s before it is judged; in the seed that was run again, the write came 15 ms later.
 
-Four checks were themselves wrong, and were changed:
+Five checks were themselves wrong, and were changed:
 
 | check | why | now |
 | --- | --- | --- |
 | Every write ends within its limit. | A write may queue for memory for 15 s more, by design. | Allowed only if a run of it was refused memory, and the queue never stood for longer than the usual limit. |
 | A sound member that stayed up must heal its site. | It overlooked a longer set-aside log whose own store was too old. | Every mendable log counts. |
+| Two bad disks of five lose nothing. | A member that has never voted counts as a third. That was allowed for only if the damaged log came last. | It is allowed for in either order. |
 | A rebuilt member has the rows from before. | A block from before the heal could commit in between. | Readers and their COMMITs end before the copies are read. |
 | A SQL run can make its schema. | Some seeds allow a write 700 ms on a plan that takes 850. | That request has a timeout of 10 s, like the other seeds' last writes. |
 

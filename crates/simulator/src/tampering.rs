@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tidemark_base::{NodeId, SiteId};
-use tidemark_core::{EntryId, LogState, MemoryLog, MemoryStore};
+use tidemark_core::{EntryId, LogState, MemoryLog, MemoryStore, Part};
 
 use crate::check::Violation;
 use crate::clock::EPOCH;
@@ -120,11 +120,12 @@ impl Simulation {
         // matters beside a damaged log if it has never voted, and beside a foreign disk if it has not learnt the site's id.
         let has_foreign = |disk: &Disk| disk.is_foreign || disk.set_aside.iter().any(|kept| kept.is_foreign);
         let is_mixed = loss == Loss::Foreign || others().any(|machine| has_foreign(&machine.disk));
+        let has_lost_log = |disk: &Disk| disk.set_aside.iter().any(|kept| kept.part() == Part::Everything);
+        let is_beside_damaged_log =
+            matches!(loss, Loss::Log | Loss::Unreadable) || others().any(|machine| has_lost_log(&machine.disk));
         let is_suspect = |machine: &&Machine| {
             let state = machine.disk.log_state().recovery;
-            machine.is_at_fault()
-                || matches!(loss, Loss::Log | Loss::Unreadable) && !state.is_complete
-                || is_mixed && state.log_id.is_none()
+            machine.is_at_fault() || is_beside_damaged_log && !state.is_complete || is_mixed && state.log_id.is_none()
         };
         let is_minority = others().filter(is_suspect).count() < members.len() / 2;
         if is_minority && !self.majority_at_fault.contains(&node.site) {
