@@ -17,6 +17,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Exact reads take turns](turns.md)
 - [How far ahead the early lane runs](lead.md)
 - [Learning the lanes from the traffic](choosing-lanes.md)
+- [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
 
 **A node**
