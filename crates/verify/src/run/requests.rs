@@ -120,8 +120,12 @@ impl Requests {
     /// A good write together with a step that this site may not take, if there is any such.
     pub fn trespass(&mut self) -> Option<Request> {
         let (site, key) = (self.site, self.key());
-        let fragment =
-            *self.run.layout.fragments_where(|fragment| !fragment.writers.contains(&site)).choose(&mut self.random)?;
+        let mut foreign = self.run.layout.fragments_where(|fragment| !fragment.writers.contains(&site));
+        if self.keeps_off_fences() {
+            // An append reads its row before it is refused, and that would close the fence as any writer's read does.
+            foreign.retain(|fragment| self.unfenced.contains(fragment) || !self.readable.contains(fragment));
+        }
+        let fragment = *foreign.choose(&mut self.random)?;
         let read = !self.readable.contains(&fragment) && self.random.random_bool(0.5);
         let action = if read { Action::Read { from: key, to: key, for_update: false } } else { Action::Append { key } };
         let mut request = Request { purpose: Purpose::Trespass, ..self.local_write() };
@@ -147,8 +151,7 @@ impl Requests {
     }
 
     fn read_step(&mut self, read_only: bool) -> Step {
-        let keeps_off = self.run.opens_fences && !READING_SECONDS.contains(&(self.run.now() / SECOND % CYCLE_SECONDS));
-        let for_writers = if keeps_off { &self.unfenced } else { &self.readable };
+        let for_writers = if self.keeps_off_fences() { &self.unfenced } else { &self.readable };
         let fragments = if read_only { &self.reportable } else { for_writers };
         let (fragment, key) = (*fragments.choose(&mut self.random).expect("a site has its own rows"), self.key());
         let (from, to) = match self.random.random_bool(0.4) {
@@ -157,6 +160,10 @@ impl Requests {
             false => (key, key),
         };
         Step { fragment, action: Action::Read { from, to, for_update: false } }
+    }
+
+    fn keeps_off_fences(&self) -> bool {
+        self.run.opens_fences && !READING_SECONDS.contains(&(self.run.now() / SECOND % CYCLE_SECONDS))
     }
 
     fn key(&mut self) -> i32 {
