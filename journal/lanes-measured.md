@@ -44,7 +44,8 @@ Today prefetching starts at 500 waiting transactions, a number chosen for tides.
 In `mixed`, one booking in 28 also replans. The simulator, at 3,000 writers a second, gave those a p99 of 557. With 13,750 real ones, the
 lead first ran up to its cap of 1,200. Once that was stopped, the period ran up to 603 instead. Copies grew 3 s old, and thousands of writes were refused with `55T02`,
 also when the sites chose for themselves. The invariants held. Early transactions were holding the tides for late fences; [lead.md](lead.md) has the change
-that followed. The lesson is to simulate the real rate, since collisions on hot rows grow faster than it does.
+that followed. After it, at `cdad8e2`, there was no collapse, but the targets are still missed: plain bookings had a p99 of 142 with the lanes pinned on, and 152
+when the sites chose, with 3 writes refused. One lane gives the `function` style 136 here, so the chooser probably does better to keep one for this mix.
 
 ## One lane on dense is slower than it was
 
