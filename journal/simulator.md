@@ -119,10 +119,11 @@ so the window there is far narrower, but it was open.
 ## Sweeps after the late lane, pieces and disk faults
 
 These features landed on one day, each with a few thousand green seeds. Larger sweeps on 96 cores then found about one failure in
-3,000 seeds. None was a read out of the serial order, a lost write or a panic. Each script below was seen to fail without its fix.
+3,000 seeds. One, in about 400,000 seeds, was a read out of the serial order. None was a lost write or a panic. Each script below was seen to fail without its fix.
 
 | what went wrong | cause and fix | script in |
 | --- | --- | --- |
+| **A summary read missed a row.** | Two sites wrote a group's row. A reseed by one left out its version, which the other's update hid. The holder, cut off from the other, went by that one's summary mark, and had neither version. It now uses that mark only once the writer's late mark has passed the reseed's gap. | `lanes.rs` |
 | **A damaged store was deleted too soon.** | It had come as a snapshot, whose rows are further on than the entry that it goes on from. The node now waits until it has all that a majority had when the damage was found. | `disks.rs` |
 | **Lag was understated.** | In the poll that joined the lanes, the only clock still followed the early marks from upstream, which are ahead of the time. | `lanes.rs` |
 | Early writes were refused for an hour. | A wrong wall clock took the early clock ahead, and was gone before the time had followed. The leader now moves the time forward. | `lanes.rs` |

@@ -153,12 +153,23 @@ impl Frontier {
             // The schema's history is never collected, so a reseed brings all of it.
             let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at && !fragment.is_schema());
             let gap = gap.map(|through| Obstacle { through, fence: None, lane: Lane::Early });
+            let summary = read.summary.filter(|_| self.may_rely_on_summaries_of(writer, writers));
+            let read = Read { summary, ..read };
             let obstacle = read_rule(self.promises(writer), holding.marked_writers.contains(&writer), read, at);
             #[cfg(debug_assertions)]
             let obstacle = obstacle.filter(|it| it.fence.is_none() || !crate::Mistake::IgnoreFence.is_planted());
             let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
             gap.into_iter().chain(obstacle).map(limit)
         })
+    }
+
+    /// Whether each row that `writer` has updated is here in that version, or in the one that the update replaced. A read of
+    /// a summary relies on that. But a reseed by another of a group's `writers` leaves out its versions that were hidden by
+    /// then, so it holds only once all of `writer`'s updates up to the end of that reseed's gap have come.
+    fn may_rely_on_summaries_of(&self, writer: SiteId, writers: &[SiteId]) -> bool {
+        let has_all_through = |end: Position| end.tick <= self.promises(writer).marks.late;
+        let mut others = writers.iter().filter(|&&other| other != writer).map(|&other| self.inbox(other));
+        others.all(|inbox| has_all_through(inbox.gap.map_or(inbox.floor, |(_, to)| to.max(inbox.floor))))
     }
 
     /// The newest position, up to the present, through which all of `fragment` is complete.

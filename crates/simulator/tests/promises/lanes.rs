@@ -6,9 +6,10 @@
 mod ports;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{FencePolicy, Fragment, LayoutId, NodeId, Settings, TableId};
+use tidemark_base::{FencePolicy, Fragment, LayoutId, NodeId, Placement, PlacementSpec, Plan, Settings, TableId};
 use tidemark_core::{Freshness, LateTable, LateTables, LockerId, Mistake, Outcome, Queueing, Refusal};
 use tidemark_simulator::{
     Concern, EPOCH, Fault, Mix, Observation, Op, Path, Place, Return, Simulation, Terms, counter_up_to, transcript_of,
@@ -233,6 +234,46 @@ fn an_answer_is_not_given_on_the_strength_of_a_snapshot_that_has_yet_to_be_publi
     assert_eq!(cluster.await_outcome(id)?, Outcome::Unknown);
     cluster.tap(|_, _, _| {});
     cluster.finish().map(drop)
+}
+
+/// The run's end checks every read against the serial order.
+#[test]
+fn a_summary_of_a_groups_row_is_right_after_a_reseed_has_left_out_a_version_that_another_writer_hid() -> Script {
+    // The reseed must end while TOP's horizon is between MIDDLE's update and its last summary mark.
+    for (pause, delay) in [(0, 400), (30, 400), (60, 300), (60, 400), (60, 500), (90, 500), (90, 600)] {
+        let mut mix = mix();
+        let spec = PlacementSpec {
+            sites: ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into(),
+            groups: [("BOTH".into(), ["TOP".into(), "MIDDLE".into()].into())].into(),
+            copies: [("slots".into(), [("BOTH".into(), ["LOW".into()].into())].into())].into(),
+            ..PlacementSpec::default()
+        };
+        mix.plan = Arc::new(Plan { placement: Placement::new(spec), relays: BTreeMap::new(), ..plan() });
+        (mix.tuning.stream_bytes_max, mix.tuning.window) = (300, millis(600));
+        let mut cluster = start_with(mix)?;
+        let (slots, [top, middle, low]) = (cluster.place("slots", "BOTH"), [TOP, MIDDLE, LOW].map(|it| members(it)[0]));
+        cluster.choose_lanes(TOP, [(table(&cluster, "slots"), Some(counter_up_to(1)))].into());
+        cluster.run_for(millis(2000))?;
+        [top, middle].into_iter().try_for_each(|node| cluster.commit(node, slots, 1).map(drop))?;
+        cluster.run_for(millis(1000))?;
+
+        // LOW misses the insert, and later an update by the other writer that leaves the summary as it is.
+        cluster.inject(Fault::Cut(members(TOP), members(LOW)))?;
+        (2..10).try_for_each(|key| cluster.write(top, vec![Op::Put { place: slots, key, padding: 100 }]).map(drop))?;
+        cluster.run_for(millis(1000))?;
+        cluster.run_for(millis(pause))?;
+        cluster.commit(middle, slots, 2)?;
+        cluster.inject(Fault::Cut(members(MIDDLE), members(LOW)))?;
+        cluster.run_for(millis(delay))?;
+        cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
+        for _ in 0..40 {
+            cluster.run_for(millis(25))?;
+            let summarize = Op::Summarize { place: slots, key: Some(2), summary: counter_up_to(1) };
+            cluster.read(low, vec![summarize], Freshness::default()).expect("reads go on");
+        }
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
