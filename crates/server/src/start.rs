@@ -120,12 +120,16 @@ impl Parts {
             started: Instant::now(),
             monitor: Monitor::new(config.plan.clone(), config.node, front_config.tally.clone(), hot_rows),
         };
+        // Before the admin port, since whoever hears there that the node serves may connect as a client at once.
+        let listener = {
+            let _runtime = clients.enter();
+            listeners.client.listen()?
+        };
         tokio::spawn(admin.serve(listeners.admin.listen()?));
 
         let backend = Arc::new(NodeBackend::new(mailbox.clone(), views));
         let front = clients.spawn(async move {
             let shutdown = async move { drop(told_to_stop.changed().await) };
-            let listener = listeners.client.listen()?;
             tidemark_front::serve(listener, backend, executor, front_config, shutdown).await
         });
 
