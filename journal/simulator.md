@@ -162,6 +162,22 @@ Five checks were themselves wrong, and were changed:
 | A rebuilt member has the rows from before. | A block from before the heal could commit in between. | Readers and their COMMITs end before the copies are read. |
 | A SQL run can make its schema. | Some seeds allow a write 700 ms on a plan that takes 850. | That request has a timeout of 10 s, like the other seeds' last writes. |
 
+| commit | seeds | failures |
+| --- | --- | --- |
+| 85233b7 | 132,000 | 36 |
+| e1bd260 | 96,000 | 34 |
+| e69713f | 120,000 | 11 |
+| 21a9946 | 54,000 | 2, one of them the summary read |
+| be1d517 | 71,500 | 4 |
+| 31edc17 | 18,700 | none |
+
+These kinds are not mended, and come about once in 20,000 seeds together:
+
+- A log entry passes its bound. In the case that was examined, many waiting transactions ended at once, and lifted their fences and discarded their pieces.
+- A write ends up to 1.6 s after the check's limit. The causes are not known.
+- A read waits for ever for a position from a site that shares no rows with its own, and whose clock is ahead. Such sites exchange no time.
+- An early write's outcome is unknown, shortly after the heal.
+
 ## What it cannot see
 
 The server, RocksDB, SQL and request ids are outside it. Readers come between a batch and its view and use old views, but
