@@ -165,11 +165,11 @@ Five checks were themselves wrong, and were changed:
 | commit | seeds | failures |
 | --- | --- | --- |
 | 85233b7 | 132,000 | 36 |
-| e1bd260 | 96,000 | 34 |
+| e1bd260 | 96,000 | 36 |
 | e69713f | 120,000 | 11 |
 | 21a9946 | 54,000 | 2, one of them the summary read |
-| be1d517 | 71,500 | 4 |
-| 31edc17 | 18,700 | none |
+| be1d517 | 78,000 | 4 |
+| 31edc17 | 20,400 | none |
 
 These kinds are not mended, and come about once in 20,000 seeds together:
 
