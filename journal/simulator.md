@@ -165,7 +165,7 @@ Five checks were themselves wrong, and were changed:
 | commit | seeds | failures |
 | --- | --- | --- |
 | 85233b7 | 132,000 | 36 |
-| e1bd260 | 96,000 | 36 |
+| e1bd260 | 96,000 | 34 |
 | e69713f | 120,000 | 11 |
 | 21a9946 | 54,000 | 2, one of them the summary read |
 | be1d517 | 78,000 | 4 |
