@@ -47,7 +47,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_silent_crowd_discapacity_only_its_own() {
+    async fn a_silent_crowd_displaces_only_its_own() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve(listener, "test", 4, async |mut stream, _| {
