@@ -20,13 +20,14 @@
 //! | --- | --- |
 //! | `recovery`, `census`, `restart` | The rule's state; its decision after a majority has restarted; its effect on Raft. |
 //! | `members`, `reachability` | Which incarnation of each member is running, and what those within reach could do. |
-//! | `wire`, `receive` | The messages, and which of them may reach Raft. |
+//! | `wire`, `receive`, `early_appends` | The messages, which of them may reach Raft, and those that came out of order. |
 //! | `elections` | When to stand for election, and when to hand over. |
 //! | `log`, `log_window`, `ready` | The log on disk; the part that is in memory; what must wait for a sync. |
 //! | `catching_up`, `trail` | Members that are too far behind for the log; how far behind a follower is. |
 
 mod catching_up;
 mod census;
+mod early_appends;
 mod elections;
 mod log;
 mod log_window;
@@ -53,6 +54,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::Moment;
 
 pub use self::catching_up::StoreCondition;
+use self::early_appends::{APPENDS_IN_FLIGHT, EarlyAppends};
 pub use self::log::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Term,
 };
@@ -129,6 +131,7 @@ pub struct Consensus {
     /// Where the leader's log started, when it last said that this node was behind that.
     leader_base: Option<EntryId>,
     trail: Trail,
+    early_appends: EarlyAppends,
     /// It is about to stop, so it hands over and does not stand for election.
     is_leaving: bool,
     /// The caller keeps these two current.
@@ -156,7 +159,7 @@ impl Consensus {
             heartbeat_tick: 1,
             applied: window.committed_at_start().0,
             max_size_per_msg: config.message_bytes as u64,
-            max_inflight_msgs: 128,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
             max_committed_size_per_ready: 1 << 20,
             check_quorum: true,
             pre_vote: true,
@@ -180,6 +183,7 @@ impl Consensus {
             campaign_at: None,
             leader_base: None,
             trail: Trail::default(),
+            early_appends: EarlyAppends::default(),
             is_leaving: false,
             is_disk_full: false,
             store: StoreCondition::default(),

@@ -4,6 +4,7 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 use tidemark_base::Moment;
 
+use crate::early_appends::APPENDS_IN_FLIGHT;
 use crate::members::{Condition, Hello};
 use crate::wire::{Message, RaftMessage};
 use crate::{Consensus, EntryId, Envelope, Incarnation, LogId, LogIndex, Term, raft_id};
@@ -29,7 +30,7 @@ impl Consensus {
             Message::Admitted { log_id: Some(log_id), .. } if self.reports_other_log(member, log_id) => {}
             Message::Admitted { log_id, entry } => self.handle_admitted(log_id, entry),
             Message::Raft(message) if is_congested && !message.entries.is_empty() => {}
-            Message::Raft(message) => self.handle_raft(member, message),
+            Message::Raft(message) => self.handle_raft_in_order(member, message),
             Message::Committed(entry) if self.recovery.has_joined() => {
                 self.learn_committed(entry);
                 self.trail.note(now, entry.index, LogIndex(self.raft.raft.raft_log.committed), self.config.heartbeat);
@@ -78,11 +79,23 @@ impl Consensus {
         self.recovery.learn_from(hello.condition.report.state);
         if !was_known {
             self.forget_progress(member);
+            // Nothing from a member's earlier run may reach Raft from now on.
+            self.early_appends = Default::default();
             self.recovery.member_restarted();
             self.send_hello(now, member, None);
         }
         let may_admit = hello.has_joined || self.members.has_announced(member);
         (hello.wants_admission && may_admit).then_some(envelope.from)
+    }
+
+    fn handle_raft_in_order(&mut self, member: u8, message: RaftMessage) {
+        let last = |this: &Self| LogIndex(this.raft.raft.raft_log.last_index());
+        let bytes_max = self.config.recent_bytes.max(APPENDS_IN_FLIGHT * 1024);
+        self.early_appends.keep_if_early(member, &message, last(self), bytes_max);
+        self.handle_raft(member, message);
+        while let Some((member, message)) = self.early_appends.take_due(self.term(), last(self)) {
+            self.handle_raft(member, message);
+        }
     }
 
     pub(crate) fn handle_raft(&mut self, member: u8, message: RaftMessage) {

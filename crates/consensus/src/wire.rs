@@ -41,11 +41,11 @@ pub(crate) struct RaftMessage {
     #[n(0)]
     kind: u8,
     #[n(1)]
-    term: u64,
+    pub term: u64,
     #[n(2)]
     log_term: u64,
     #[n(3)]
-    index: u64,
+    pub index: u64,
     #[n(4)]
     pub entries: Vec<LogEntry>,
     #[n(5)]

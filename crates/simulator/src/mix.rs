@@ -26,8 +26,8 @@ pub struct Mix {
     /// Whether the nodes run SQL, for clients with sessions.
     pub(crate) has_sql: bool,
     pub(crate) faults: Faults,
-    pub(crate) weather: Weather,
-    pub(crate) sync_time: Duration,
+    pub weather: Weather,
+    pub sync_time: Duration,
     pub(crate) apply_time: Duration,
     /// The chance that an input waits for others before the node is polled.
     pub batching: f64,
