@@ -15,7 +15,7 @@ use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
 use crate::site::{Frontier, SiteState, StageChange, Stages};
-use crate::{LogIndex, Tuning};
+use crate::{LogIndex, Outcome, Tuning};
 
 pub(super) struct Pending {
     pub frontier: Frontier,
@@ -26,11 +26,17 @@ pub(super) struct Pending {
     context: Arc<Context>,
     stages: Stages,
     next_fence: FenceId,
+    /// Entries that filled up within one poll, and are waiting to be proposed.
+    closed: VecDeque<Vec<Event>>,
     events: Vec<Event>,
+    /// Whether the entry has a commit whose outcome is still to be recorded. The two must be in one entry.
+    awaits_outcome: bool,
     bytes: usize,
     /// Whether anyone is waiting on one of the events.
     is_urgent: bool,
     sealed_at: Moment,
+    /// Of the last entry that was proposed, and of the last that was closed.
+    last_proposed: LogIndex,
     last_index: LogIndex,
     proposed: VecDeque<(LogIndex, Vec<Event>)>,
     /// What each entry put in the overlay.
@@ -59,10 +65,13 @@ impl Pending {
             stages: state.stages.clone(),
             next_fence: FenceId { term: state.applied.term, serial: 0 },
             large_entries: VecDeque::new(),
+            closed: VecDeque::new(),
             events: Vec::new(),
+            awaits_outcome: false,
             bytes: 0,
             is_urgent: false,
             sealed_at: Moment(0),
+            last_proposed: state.applied.index,
             last_index: state.applied.index,
             proposed: VecDeque::new(),
             overlaid: VecDeque::new(),
@@ -77,10 +86,14 @@ impl Pending {
     }
 
     pub fn is_full(&self, tuning: &Tuning) -> bool {
-        self.bytes >= tuning.entry_bytes
+        self.bytes >= tuning.entry_bytes || !self.closed.is_empty()
     }
 
     pub fn record(&mut self, event: Event) {
+        if self.bytes >= self.context.tuning.entry_bytes && !self.awaits_outcome && may_come_in_bulk(&event) {
+            self.close();
+        }
+        self.awaits_outcome &= !matches!(event, Event::Conclude { .. });
         self.changed.note(&event, &self.frontier);
         // The grants that matter are those made when the entry is committed. They will be the same.
         let mut grants = Vec::new();
@@ -104,6 +117,7 @@ impl Pending {
     /// Commits one transaction's writes, at the position for which the write rule has been checked.
     pub fn commit(&mut self, covered: Covered, writes: Vec<Write>, manifest: Option<Box<Manifest>>) {
         self.record(Event::Publish(Item::Update(Update { position: covered.position(), writes, manifest })));
+        self.awaits_outcome = true;
     }
 
     /// Discards the pieces that earlier leaders logged and did not commit.
@@ -138,26 +152,26 @@ impl Pending {
 
     pub fn seal_at(&self, tuning: &Tuning) -> Moment {
         match () {
-            () if self.events.is_empty() => Moment::MAX,
             () if self.is_full(tuning) => Moment(0),
+            () if self.events.is_empty() => Moment::MAX,
             () if self.is_urgent => self.sealed_at + tuning.entry_interval,
             () => self.sealed_at + 2 * tuning.idle_mark_interval,
         }
     }
 
-    /// Closes the entry, if it is due. [`Self::note_proposed`] must follow.
+    /// The next entry, if one is due. [`Self::note_proposed`] must follow.
     pub fn seal(&mut self, now: Moment, tuning: &Tuning) -> Option<Vec<Event>> {
-        (now >= self.seal_at(tuning)).then(|| {
-            (self.sealed_at, self.bytes, self.is_urgent) = (now, 0, false);
-            std::mem::take(&mut self.events)
-        })
+        if self.closed.is_empty() && now >= self.seal_at(tuning) {
+            self.close();
+            self.sealed_at = now;
+        }
+        self.closed.pop_front()
     }
 
     pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
-        assert_eq!(index, self.next_index(), "nothing but the leader's own entries enters its log");
-        self.last_index = index;
+        assert_eq!(index.0, self.last_proposed.0 + 1, "nothing but the leader's own entries enters its log");
+        self.last_proposed = index;
         self.proposed.push_back((index, events));
-        self.overlaid.push_back((index, std::mem::take(&mut self.overlaid_now)));
     }
 
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
@@ -174,6 +188,13 @@ impl Pending {
         }
     }
 
+    fn close(&mut self) {
+        assert!(!self.awaits_outcome, "a commit and its outcome are in one entry");
+        (self.last_index, self.bytes, self.is_urgent) = (self.next_index(), 0, false);
+        self.closed.push_back(std::mem::take(&mut self.events));
+        self.overlaid.push_back((self.last_index, std::mem::take(&mut self.overlaid_now)));
+    }
+
     fn note_stages(&mut self, event: &Event) {
         let mut changes = Vec::new();
         self.stages.apply(self.frontier.site(), event, &mut changes);
@@ -185,5 +206,15 @@ impl Pending {
                 self.large_entries.push_back(self.next_index());
             }
         }
+    }
+}
+
+/// Whether any number of such events can come at once, as when a cut ends every waiting transaction. They only take things
+/// back, so an entry may end before any of them. All other work stops while the entry is full.
+fn may_come_in_bulk(event: &Event) -> bool {
+    match event {
+        Event::Publish(Item::Notice { notice, .. }) => matches!(notice, Notice::Lift(_) | Notice::Postpone { .. }),
+        Event::Publish(Item::Discard { .. }) | Event::Conclude { outcome: Outcome::Refused(_), .. } => true,
+        _ => false,
     }
 }

@@ -5,7 +5,6 @@
 //!
 //! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_base::{Lane, Moment, Position, SiteId, Span, Stop, Tick};
@@ -57,8 +56,6 @@ pub(super) struct Scheduler {
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
-    /// Refusals that did not fit in their entry. They can wait, since a refused transaction has had no effect.
-    unlogged_refusals: VecDeque<Event>,
     sweep_at: Moment,
 }
 
@@ -77,7 +74,6 @@ impl Scheduler {
             spreading: Spreading::new(context.clone()),
             row_queues: RowQueues::new(context.clone()),
             leases: Leases::new(context.clone()),
-            unlogged_refusals: VecDeque::new(),
             sweep_at: Moment(0),
             context,
         }
@@ -95,9 +91,6 @@ impl Scheduler {
     }
 
     pub fn wake_at(&self) -> Moment {
-        if !self.unlogged_refusals.is_empty() {
-            return Moment(0);
-        }
         self.leases.wake_at().min(if self.transactions.is_empty() { Moment::MAX } else { self.sweep_at })
     }
 
@@ -227,9 +220,6 @@ impl Scheduler {
 
     pub fn begin_poll(&mut self, env: &mut Environment) {
         self.admission.note_poll(env.now);
-        while let Some(refusal) = self.unlogged_refusals.pop_front_if(|_| !env.pending.is_full(&self.context.tuning)) {
-            env.pending.record(refusal);
-        }
         env.outputs.extend(self.prefetch.start_jobs(env.view).map(Output::RunInBackground));
         self.execution.begin_poll(env.pending);
         self.end_leases(env.now, env.pending);
@@ -563,9 +553,7 @@ impl Scheduler {
 
     fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, is_spreading: bool) {
         let origin = self.forget(pending, taken);
-        let must_wait = matches!(outcome, Outcome::Refused(_)) && pending.is_full(&self.context.tuning);
-        let event = Event::Conclude { origin, outcome, is_spreading };
-        if must_wait { self.unlogged_refusals.push_back(event) } else { pending.record(event) }
+        pending.record(Event::Conclude { origin, outcome, is_spreading });
     }
 
     fn forget(&mut self, pending: &mut Pending, Taken { id, mut transaction, blocker }: Taken) -> Origin {

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tidemark_base::FencePolicy;
 use tidemark_core::{Outcome, Refusal};
-use tidemark_simulator::{Fault, Op, Path, Return};
+use tidemark_simulator::{Fault, Mix, Op, Path, Return};
 
 use crate::cluster::*;
 
@@ -94,6 +95,39 @@ fn no_entry_overflows_with_refusals_or_with_marks() -> Script {
     // A leader that wakes from a pause can propose nothing until its members have answered.
     cluster.inject(Fault::Pause(leader))?;
     cluster.run_for(millis(15_000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn no_entry_overflows_with_the_lifts_of_transactions_that_end_together() -> Script {
+    let mut plan = plan();
+    plan.settings.fences = FencePolicy::Own;
+    let mut mix = Mix::quiet(plan);
+    (mix.tuning.entry_bytes, mix.tuning.packet_bytes, mix.tuning.piece_bytes) = (100, 100, 300);
+    let mut cluster = start_with(mix)?;
+    let (slots, [leader, ..]) = (cluster.place("slots", "LOW"), cluster.roles(LOW));
+    cluster.separate(members(TOP), members(LOW))?;
+    (0..250).try_for_each(|key| cluster.submit(leader, vec![Op::put(slots, key)]).map(drop))?;
+    cluster.run_for(millis(1000))?;
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_follower_catches_up_quickly_on_a_link_that_reorders() -> Script {
+    let mut mix = mix();
+    (mix.tuning.packet_bytes, mix.sync_time) = (20, millis(15));
+    (mix.weather.reorders, mix.weather.jitter) = (true, millis(8));
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, ahead, behind]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    cluster.separate(vec![behind], vec![leader, ahead])?;
+    (0..250).try_for_each(|key| cluster.commit(leader, notes, key).map(drop))?;
+    cluster.inject(Fault::Mend(vec![behind], vec![leader, ahead]))?;
+    cluster.inject(Fault::Mend(vec![leader, ahead], vec![behind]))?;
+    cluster.run_for(millis(200))?;
+    cluster.inject(Fault::Kill(ahead))?;
+    let began = cluster.now();
+    cluster.commit(leader, notes, 0)?;
+    assert!(cluster.now() - began < millis(1000), "the site could not commit for {:?}", cluster.now() - began);
     cluster.finish().map(drop)
 }
 
