@@ -30,7 +30,10 @@ struct Held {
     /// What the present must reach.
     awaited: Position,
     is_spreading: bool,
+    /// When it stops waiting for the holders and for the margin.
     deadline: Moment,
+    /// The request's own deadline, before which its outcome is not given up as unknown.
+    due: Moment,
 }
 
 impl Answers {
@@ -50,7 +53,7 @@ impl Answers {
         // One that commits at the last moment still gets the time that an election takes, but not a whole second wait.
         let latest = now + self.wait_max;
         let deadline = if is_spreading { latest } else { due.clamp(now + self.wait_max / 2, latest) };
-        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading, deadline });
+        self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading, deadline, due });
     }
 
     pub fn note_spread(&mut self, position: Position) {
@@ -77,7 +80,8 @@ impl Answers {
         let is_overdue = |held: &mut Held| {
             let is_stranded = !reach.has_majority || reach.leader.is_none() || reach.is_disk_full;
             let is_over = if is_early(held) { is_stranded } else { held.position <= reach.published };
-            now >= held.deadline && (is_over || reach.is_store_blocked)
+            let limit = if is_early(held) { held.deadline.max(held.due) } else { held.deadline };
+            now >= limit && (is_over || reach.is_store_blocked)
         };
         // Success would promise that the site's later transactions come after it, and this node cannot know that.
         let answer = |held: Held| if is_early(&held) { (held.ticket, Outcome::Unknown) } else { held.answer() };

@@ -196,6 +196,18 @@ fn an_early_write_that_the_present_has_passed_waits_for_its_margin_only_until_it
 }
 
 #[test]
+fn an_early_write_is_not_given_up_as_unknown_before_its_own_timeout() -> Script {
+    let mut cluster = start()?;
+    let [leader, follower, other] = cluster.roles(TOP);
+    let id = commit_unanswered(&mut cluster, follower, Vec::new(), Terms::within(millis(15_000)))?;
+    cluster.separate(vec![follower], vec![leader, other])?;
+    cluster.run_for(millis(3000))?;
+    cluster.heal()?;
+    finished(&mut cluster, id)?;
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_choice_that_a_wrong_wall_clock_dated_an_hour_ahead_still_reaches_every_site() -> Script {
     let mut cluster = start_with(mix())?;
     let restart_low = |cluster: &mut Simulation, error| {
