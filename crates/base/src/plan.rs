@@ -29,8 +29,23 @@ impl Plan {
         self.relays.get(&(writer, holder)).map_or(&[], Vec::as_slice)
     }
 
-    /// The other sites that `site` always has business with: its holders, its writers, and the next hops of what it relays.
+    /// The other sites that `site` always keeps in touch with.
+    ///
+    /// A site that has business with none above it in the order is also paired with the one just above it. So every site is
+    /// joined to the first, and all keep one time even if some share no rows. A client may bring a position from any of them.
     pub fn neighbours(&self, site: SiteId) -> BTreeSet<SiteId> {
+        let mut neighbours = self.partners(site);
+        let order: Vec<_> = self.placement.sites().collect();
+        for pair in order.windows(2).filter(|pair| pair.contains(&site)) {
+            if !self.partners(pair[1]).iter().any(|&partner| self.placement.is_above(partner, pair[1])) {
+                neighbours.extend(pair.iter().filter(|&&other| other != site));
+            }
+        }
+        neighbours
+    }
+
+    /// The other sites that `site` always has business with: its holders, its writers, and the next hops of what it relays.
+    fn partners(&self, site: SiteId) -> BTreeSet<SiteId> {
         let mut neighbours = self.placement.audience(site);
         neighbours.extend(self.placement.holdings(site).flat_map(|(_, owner, _)| self.placement.writers(owner)));
         for (&(writer, holder), relays) in &self.relays {

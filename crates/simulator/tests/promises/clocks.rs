@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidemark_base::{NodeId, SiteId, Tick};
-use tidemark_simulator::{EPOCH, Fault, Op, Return, Simulation, Violation};
+use tidemark_base::{NodeId, Placement, PlacementSpec, Plan, SiteId, Tick};
+use tidemark_core::Freshness;
+use tidemark_simulator::{EPOCH, Fault, Mix, Op, Return, Simulation, Violation};
 
 use crate::cluster::*;
 
@@ -105,5 +106,22 @@ fn lags_are_true_again_two_seconds_after_a_fast_clock_is_set_right() -> Script {
         assert!(lag >= millis(75), "the lag is given as {lag:?}, less than the journey from TOP");
     }
     assert_eq!([TOP, LOW].map(|site| offsets(&cluster, site)), [[0, 0], [0, 0]]);
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn a_position_from_a_site_that_shares_no_rows_can_be_read_after_although_its_clock_ran_ahead() -> Script {
+    let sites = ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into();
+    let placement = Placement::new(PlacementSpec { sites, ..PlacementSpec::default() });
+    let mut cluster = start_with(Mix::quiet(Plan { placement, relays: Default::default(), ..plan() }))?;
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    restart_at(&mut cluster, &members(LOW), EPOCH + YEAR)?;
+    cluster.run_for(millis(6000))?;
+    cluster.heal()?;
+    cluster.run_for(millis(2000))?;
+    let after = Some(cluster.commit(members(LOW)[0], cluster.place("notes", "LOW"), 0)?);
+    cluster.run_for(millis(500))?;
+    let ops = vec![Op::scan_all(cluster.place("notes", "TOP"))];
+    cluster.read(members(TOP)[0], ops, Freshness { max_lag: None, after }).expect("the sites keep one time");
     cluster.finish().map(drop)
 }
