@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::{Fragment, Mode, OwnerId, Placement, Position, SiteId, Span, Summary, TableId};
+use crate::{Fragment, Mode, OwnerId, Placement, Position, Scratch, SiteId, Span, Summary, TableId};
 
 /// The reads and writes of one run. It sees its own writes.
 pub trait Access {
@@ -72,6 +72,20 @@ pub trait Access {
     fn put(&mut self, key: Bytes, value: Bytes) -> Result<u64, Stop>;
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop>;
+
+    /// What the transaction remembers between its statements, besides its writes.
+    fn scratch(&mut self) -> &mut Scratch;
+
+    /// The writes that follow belong to this step, and can be undone. Steps must rise. With `None` they cannot be undone,
+    /// and no earlier ones can any more.
+    fn begin_step(&mut self, _step: Option<usize>) {
+        unreachable!("this access keeps no undo log")
+    }
+
+    /// Takes back the writes of the steps from `first` on. What those steps read still counts as read.
+    fn undo_from(&mut self, _first: usize) {
+        unreachable!("this access keeps no undo log")
+    }
 
     /// Lets every site reclaim the rows of a table that no later transaction can name. This is a write to the schema.
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {

@@ -12,6 +12,7 @@ mod names;
 mod placement;
 mod plan;
 mod position;
+mod scratch;
 mod summary;
 mod time;
 
@@ -24,5 +25,6 @@ pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{Holding, Mode, Placement, PlacementSpec};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
 pub use position::{Lane, Position};
+pub use scratch::Scratch;
 pub use summary::{Detail, Summary};
 pub use time::{Moment, Tick};

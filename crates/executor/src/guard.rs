@@ -8,8 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SiteId, Span,
-    Stop, Summary, TableId, adapter,
+    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, Scratch,
+    SiteId, Span, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -183,6 +183,10 @@ impl Access for Guard<'_> {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         in_storage(|| self.writable(Fragment::of(&key).is_schema())?.delete(key))
+    }
+
+    fn scratch(&mut self) -> &mut Scratch {
+        self.inner.scratch()
     }
 
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {

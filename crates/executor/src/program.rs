@@ -58,6 +58,19 @@ pub struct Call {
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
+    /// Set if it was made under a savepoint.
+    #[n(8)]
+    pub nesting: Option<Nesting>,
+}
+
+/// How a call stands to the savepoints before it.
+///
+/// A call that is rolled back stays in its program, because its client has seen what it read. Only its writes go.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct Nesting {
+    /// How many calls the ROLLBACK TO that follows it undoes, itself included. It is 0 if none follows.
+    #[n(0)]
+    pub calls_undone: usize,
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -216,6 +229,7 @@ impl Call {
             allows_other_columns: false,
             seen: None,
             won: None,
+            nesting: None,
         }
     }
 
@@ -253,6 +267,11 @@ impl Answer {
     pub fn digest(&self) -> Digest {
         digest(self)
     }
+}
+
+/// What stands for the answer of a call that failed, if its transaction goes on from a savepoint.
+pub fn error_digest(error: &SqlError) -> Digest {
+    digest(&("error", error))
 }
 
 pub fn footprint(rows: &[Vec<Value>]) -> usize {

@@ -5,7 +5,7 @@ use tidemark_sql::{Engine, Error, Rights, Tag};
 use tidemark_value::{Context, SqlError, Timestamp};
 
 use super::guard::{Guard, Notes};
-use super::{Answer, Call, End, Input, Program, Report, rights};
+use super::{Answer, Call, End, Input, Program, Report, error_digest, rights};
 use crate::panics::catch_panic;
 use crate::{CopyReader, errors};
 
@@ -28,6 +28,8 @@ impl Run<'_> {
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
         for (index, call) in program.calls.iter().enumerate().skip(from) {
+            roll_back_after(&program.calls[..index], access);
+            access.begin_step(call.nesting.map(|_| index));
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
@@ -50,6 +52,7 @@ impl Run<'_> {
                     End::NeedsValidation { call: index, indexes }
                 }
                 (Ok(answer), Some(seen)) if answer.digest() == seen => continue,
+                (Err(error), Some(seen)) if error_digest(&error) == seen => continue,
                 (_, Some(_)) => End::Changed { call: index, reads: guard.into_notes().reads },
                 _ if answer_bytes > self.answer_bytes_max => {
                     End::Failed(errors::too_large("the answers of this transaction", self.answer_bytes_max))
@@ -62,6 +65,7 @@ impl Run<'_> {
             };
             return Ok(Report { answers, end });
         }
+        roll_back_after(&program.calls, access);
         Ok(Report { answers, end: End::Done })
     }
 
@@ -114,6 +118,13 @@ impl Run<'_> {
                 Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated })
             }
         }
+    }
+}
+
+/// Carries out any ROLLBACK TO that follows the last of `calls`. Doing so twice does no harm, so a run may begin anywhere.
+fn roll_back_after(calls: &[Call], access: &mut dyn Access) {
+    if let Some(nesting) = calls.last().and_then(|last| last.nesting).filter(|nesting| nesting.calls_undone > 0) {
+        access.undo_from(calls.len().saturating_sub(nesting.calls_undone));
     }
 }
 

@@ -6,6 +6,7 @@ use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::errors;
 use crate::memory::Reserve;
+use crate::savepoints::Savepoints;
 use crate::transaction::Transaction;
 use tidemark_base::Reservation;
 
@@ -13,8 +14,11 @@ pub struct Block {
     pub status: BlockStatus,
     /// Set at the first query. It is away from here while its calls are being executed.
     pub transaction: Option<Box<Transaction>>,
+    pub savepoints: Savepoints,
+    /// See [`Transaction::update_spare`]. Only a block with savepoints has one.
+    pub spare: Option<Box<Transaction>>,
     /// The transaction's own READ ONLY or READ WRITE. Its first query fixes it, if nothing has before.
-    read_only: Option<bool>,
+    pub read_only: Option<bool>,
     /// For the messages, parameters and replies that are kept until the transaction ends.
     memory: Reservation,
     bytes_max: usize,
@@ -26,13 +30,21 @@ pub enum BlockStatus {
     /// Several statements in one query string, without BEGIN.
     Implicit,
     Explicit,
-    /// After an error inside BEGIN. Nothing is accepted but COMMIT and ROLLBACK, which both roll back.
+    /// After an error inside BEGIN. Nothing is accepted but ROLLBACK TO, and COMMIT and ROLLBACK, which both roll back.
     Failed,
 }
 
 impl Block {
     pub fn new(memory: Reservation, bytes_max: usize) -> Self {
-        Self { status: BlockStatus::None, transaction: None, read_only: None, memory, bytes_max }
+        Self {
+            status: BlockStatus::None,
+            transaction: None,
+            savepoints: Savepoints::default(),
+            spare: None,
+            read_only: None,
+            memory,
+            bytes_max,
+        }
     }
 
     /// Whether the client has sent BEGIN, and so must end the transaction itself.
@@ -41,7 +53,8 @@ impl Block {
     }
 
     pub fn check_accepts(&self, command: &Command) -> Result<()> {
-        let accepts = self.status != BlockStatus::Failed || matches!(command, Command::Commit | Command::Rollback);
+        let accepts = self.status != BlockStatus::Failed
+            || matches!(command, Command::Commit | Command::Rollback | Command::RollbackTo(_));
         accepts.then_some(()).ok_or_else(errors::in_failed_transaction)
     }
 
@@ -56,7 +69,10 @@ impl Block {
     }
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
-        if modes.read_only == Some(false) && self.read_only == Some(true) && self.transaction.is_some() {
+        if modes.read_only == Some(false)
+            && self.read_only == Some(true)
+            && (self.transaction.is_some() || self.savepoints.innermost().is_some())
+        {
             let message = "transaction read-write mode must be set before any query";
             return Err(SqlError::new(sqlstate::ACTIVE_SQL_TRANSACTION, message));
         }
@@ -75,6 +91,7 @@ impl Block {
     /// Forgets the transaction.
     pub fn reset(&mut self, status: BlockStatus) {
         (self.status, self.transaction, self.read_only) = (status, None, None);
+        (self.savepoints, self.spare) = (Savepoints::default(), None);
         self.memory.force(0);
     }
 

@@ -13,7 +13,7 @@
 //! | `Statements`, `Portals` | Prepared statements, and those that have been bound to parameters. |
 //! | `ScopedSettings` | The settings, and what COMMIT or ROLLBACK will make of them. |
 //! | `Replies` | The output, with a gap for each answer that is not known yet. |
-//! | `Block` | Whether the client is inside BEGIN...COMMIT, and its `Transaction`. |
+//! | `Block` | Whether the client is inside BEGIN...COMMIT, with its `Savepoints` and its `Transaction`. |
 //! | `Transaction` | The calls, and the state machine that decides where they run and what came of them. |
 //! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
@@ -31,6 +31,7 @@ mod portals;
 pub mod protocol;
 mod replies;
 mod runner;
+mod savepoints;
 mod scoped_settings;
 mod session;
 pub mod settings;

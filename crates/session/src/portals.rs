@@ -16,6 +16,8 @@ pub struct Portals {
     by_name: FxHashMap<String, Portal>,
     /// The names of queries that have been bound since the transaction's last write, and may not have been executed.
     bound_queries: Vec<String>,
+    /// How many have ever been bound.
+    bound: u64,
     count_max: usize,
 }
 
@@ -23,6 +25,8 @@ pub struct Portal {
     pub prepared: Arc<Prepared>,
     pub formats: Formats,
     pub progress: PortalProgress,
+    /// How many were bound before it.
+    pub number: u64,
 }
 
 pub enum PortalProgress {
@@ -44,7 +48,7 @@ pub struct EarlyCall {
 
 impl Portals {
     pub fn new(count_max: usize) -> Self {
-        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), count_max }
+        Self { by_name: FxHashMap::default(), bound_queries: Vec::new(), bound: 0, count_max }
     }
 
     pub fn get_mut(&mut self, name: &str) -> Result<&mut Portal> {
@@ -63,16 +67,18 @@ impl Portals {
         if matches!(&prepared.kind, Kind::Query(statement, it) if it.columns.is_some() && !statement.is_write()) {
             self.bound_queries.push(name.clone());
         }
-        self.by_name.insert(name, Portal { prepared, formats, progress: PortalProgress::Bound(values) });
+        self.by_name
+            .insert(name, Portal { prepared, formats, progress: PortalProgress::Bound(values), number: self.bound });
+        self.bound += 1;
         Ok(())
     }
 
     /// For an Execute. It leaves the portal [`PortalProgress::Done`], and returns what it was.
     pub fn start(&mut self, name: &str) -> Result<Portal> {
         self.bound_queries.pop_if(|bound| bound == name);
-        let Portal { prepared, formats, progress } = self.get_mut(name)?;
+        let Portal { prepared, formats, progress, number } = self.get_mut(name)?;
         let progress = std::mem::replace(progress, PortalProgress::Done);
-        Ok(Portal { prepared: prepared.clone(), formats: formats.clone(), progress })
+        Ok(Portal { prepared: prepared.clone(), formats: formats.clone(), progress, number: *number })
     }
 
     /// Whether [`Self::start_before_write`] may have anything to do.
@@ -111,6 +117,21 @@ impl Portals {
 
     pub fn remove(&mut self, name: &str) {
         self.by_name.remove(name);
+    }
+
+    /// How many have ever been bound.
+    pub fn count(&self) -> u64 {
+        self.bound
+    }
+
+    /// Closes all but the first `count` that were ever bound.
+    pub fn close_after(&mut self, count: u64) {
+        self.by_name.retain(|_, portal| portal.number < count);
+    }
+
+    /// Closes those whose calls have failed or never ran.
+    pub fn close_unanswered(&mut self) {
+        self.by_name.retain(|_, it| !matches!(&it.progress, PortalProgress::Fetching(rows) if rows.lock().is_none()));
     }
 
     pub fn clear(&mut self) {

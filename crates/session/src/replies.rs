@@ -21,6 +21,7 @@ use crate::Host;
 use crate::block::BlockStatus;
 use crate::protocol::reply::{self, Formats, Severity};
 use crate::protocol::{CopyWriter, Hangup};
+use crate::savepoints::Innermost;
 use crate::settings::{self, NoticeLevel};
 use crate::statements::Savepoint;
 use tidemark_base::{MemoryPool, Reservation};
@@ -55,6 +56,7 @@ pub struct AnswerGap {
 #[derive(Clone, Copy)]
 pub struct Checkpoint {
     pub block: BlockStatus,
+    pub savepoints: Innermost,
     pub statements: Savepoint,
 }
 

@@ -18,6 +18,12 @@ pub struct ScopedSettings {
     unreported: Option<Arc<Settings>>,
 }
 
+/// The settings as they were at a savepoint.
+pub struct SavedSettings {
+    current: Arc<Settings>,
+    on_commit: Option<Arc<Settings>>,
+}
+
 impl ScopedSettings {
     pub fn new(settings: Settings) -> Self {
         let current = Arc::new(settings);
@@ -59,6 +65,22 @@ impl ScopedSettings {
             let replaced = std::mem::replace(&mut self.current, restored);
             self.unreported.get_or_insert(replaced);
         }
+    }
+
+    pub fn save(&self) -> SavedSettings {
+        SavedSettings { current: self.current.clone(), on_commit: self.on_commit.clone() }
+    }
+
+    /// The request id stays as it is, so that one which has been taken does not come back.
+    pub fn restore(&mut self, saved: &SavedSettings) {
+        let replaced = std::mem::replace(&mut self.current, saved.current.clone());
+        self.on_commit.clone_from(&saved.on_commit);
+        for settings in self.on_commit.iter_mut().chain([&mut self.current]) {
+            if settings.request_id.is_some() && settings.request_id != replaced.request_id {
+                Arc::make_mut(settings).request_id = None;
+            }
+        }
+        self.unreported.get_or_insert(replaced);
     }
 
     pub fn take_unreported(&mut self) -> Option<Arc<Settings>> {

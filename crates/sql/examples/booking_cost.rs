@@ -103,6 +103,10 @@ impl Access for Rows {
         Ok(())
     }
 
+    fn scratch(&mut self) -> &mut tidemark_base::Scratch {
+        unreachable!("bookings and quotes defer nothing")
+    }
+
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         unreachable!("bookings and quotes read no feed")
     }

@@ -24,6 +24,9 @@ pub enum Command {
     Commit,
     /// `ROLLBACK` or `ABORT`.
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// The name is always in lower case. No value means `DEFAULT`; a list is joined with `", "`.
     Set {
         name: String,

@@ -41,7 +41,8 @@ fn a_node_gives_the_answers_that_postgres_gives() {
     let cluster = Cluster::start("[sites]\nSGSIN = 1\n", "");
     let connect = || std::future::ready(Client::connect(&cluster.dsn("SGSIN"), NoTls).map(Connection));
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql");
-    let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths = [folder.join("sessions"), folder].into_iter().flat_map(|folder| folder.read_dir().unwrap());
+    let paths = paths.map(|entry| entry.unwrap().path());
     let paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|extension| extension == "slt")).collect();
     assert!(!paths.is_empty());
     let mut failures = Vec::new();

@@ -91,6 +91,11 @@ impl Snapshot {
         self.usage = Usage::Undecided;
     }
 
+    /// Empties it for a replay, and keeps its position.
+    pub fn forget_writes(&mut self) {
+        (self.writes, self.usage) = (WriteSet::default(), Usage::Undecided);
+    }
+
     /// Runs one statement, on the newest view. After anything but [`Step::Done`] the snapshot is empty.
     pub fn run<T>(
         &mut self,

@@ -1,11 +1,12 @@
 //! What a run has read and what it would write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use tidemark_base::{
-    Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, SiteId, Span, Summary,
+    Direction, Fragment, Holding, Keys, Lane, Mode, Operation, Position, Reservation, Row, Scratch, SiteId, Span,
+    Summary,
 };
 use tidemark_wire::stream::Write;
 
@@ -18,6 +19,8 @@ use crate::site::{Frontier, Limit};
 
 /// What a written row takes in a [`WriteSet`] beyond its own bytes, as measured.
 const PENDING_ROW_BYTES: usize = 240;
+
+const UNDO_ENTRY_BYTES: usize = 160;
 
 /// How many different summaries one run's reads may name.
 const SUMMARIES_MAX: usize = 32;
@@ -239,6 +242,21 @@ pub(crate) struct WriteSet {
     pub reservation: Option<Box<Reservation>>,
     /// The last key read and its `_version`. Most writes follow a read of their key, and need not repeat it.
     last_read: (Vec<u8>, Option<u64>),
+    /// Most transactions have none.
+    revocable: Option<Box<Revocable>>,
+}
+
+/// What a rollback to a savepoint needs, and the rest of what it takes back.
+#[derive(Default)]
+struct Revocable {
+    /// The step that writes belong to, while they can be undone.
+    step: Option<usize>,
+    /// Each write's step and key, with what it replaced.
+    undo_log: Vec<(usize, Bytes, Option<Pending>)>,
+    undo_bytes: usize,
+    /// The keys that the current step has logged. Only its first write to each need be.
+    logged: BTreeSet<Bytes>,
+    scratch: Scratch,
 }
 
 struct Pending {
@@ -267,7 +285,39 @@ impl WriteSet {
     }
 
     pub fn memory(&self) -> usize {
-        self.len() * PENDING_ROW_BYTES + self.bytes
+        let revocable = self.revocable.as_ref().map_or(0, |it| it.undo_bytes + it.scratch.memory());
+        self.len() * PENDING_ROW_BYTES + self.bytes + revocable
+    }
+
+    pub(super) fn scratch(&mut self) -> &mut Scratch {
+        &mut self.revocable.get_or_insert_default().scratch
+    }
+
+    /// See [`tidemark_base::Access::begin_step`].
+    pub(super) fn begin_step(&mut self, step: Option<usize>) {
+        if step.is_none() && self.revocable.is_none() {
+            return;
+        }
+        let revocable = self.revocable.get_or_insert_default();
+        revocable.step = step;
+        revocable.logged.clear();
+        revocable.scratch.begin_step(step);
+        if step.is_none() {
+            revocable.undo_log.clear();
+            revocable.undo_bytes = 0;
+        }
+    }
+
+    /// See [`tidemark_base::Access::undo_from`].
+    pub(super) fn undo_from(&mut self, first: usize) {
+        let Some(mut revocable) = self.revocable.take() else { return };
+        while let Some((_, key, replaced)) = revocable.undo_log.pop_if(|(step, ..)| *step >= first) {
+            revocable.undo_bytes -= undo_bytes(replaced.as_ref());
+            self.replace(key, replaced);
+        }
+        revocable.logged.clear();
+        revocable.scratch.undo_from(first);
+        self.revocable = Some(revocable);
     }
 
     /// Rising.
@@ -317,20 +367,36 @@ impl WriteSet {
     }
 
     pub(super) fn insert(&mut self, key: Bytes, before: Option<u64>, number: u64, value: Option<Bytes>) {
+        // Deleting a row that nobody else ever saw changes nothing.
+        let pending = (before.is_some() || value.is_some()).then_some(Pending { before, number, value });
+        let Some(step) = self.revocable.as_ref().and_then(|revocable| revocable.step) else {
+            self.replace(key, pending);
+            return;
+        };
+        let replaced = self.replace(key.clone(), pending);
+        let revocable = self.revocable.as_mut().expect("it has a step");
+        if revocable.logged.insert(key.clone()) {
+            revocable.undo_bytes += undo_bytes(replaced.as_ref());
+            revocable.undo_log.push((step, key, replaced));
+        }
+    }
+
+    #[inline]
+    fn replace(&mut self, key: Bytes, pending: Option<Pending>) -> Option<Pending> {
         let (key_bytes, is_entry, rows_before) = (key.len(), Fragment::of(&key).table.is_index(), self.len());
         let size = |pending: &Pending| key_bytes + pending.value.as_ref().map_or(0, Bytes::len);
-        // Deleting a row that nobody else ever saw changes nothing.
-        let replaced = if before.is_none() && value.is_none() {
-            self.rows.remove(&key)
-        } else {
-            let pending = Pending { before, number, value };
-            self.bytes += size(&pending);
-            self.rows.insert(key, pending)
+        let replaced = match pending {
+            None => self.rows.remove(&key),
+            Some(pending) => {
+                self.bytes += size(&pending);
+                self.rows.insert(key, pending)
+            }
         };
         self.bytes -= replaced.as_ref().map_or(0, size);
         if is_entry {
             self.index_entries = self.index_entries + self.len() - rows_before;
         }
+        replaced
     }
 
     /// The rows of `span` as this transaction sees them, given all its `committed` ones.
@@ -345,6 +411,11 @@ impl WriteSet {
         let committed = committed.into_iter().map(|(key, row)| (key, Some(row)));
         merge_by_key(committed, own, direction, |_, own| own).filter_map(|(key, row)| Some((key, row?)))
     }
+}
+
+/// What an entry of the undo log takes. Its key shares its bytes with the write's.
+fn undo_bytes(replaced: Option<&Pending>) -> usize {
+    UNDO_ENTRY_BYTES + replaced.and_then(|pending| pending.value.as_ref()).map_or(0, Bytes::len)
 }
 
 impl Pending {

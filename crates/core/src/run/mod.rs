@@ -16,7 +16,7 @@ mod summary_changes;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
-    Placement, Position, Row, SiteId, Span, Stop, Summary, TableId, Workload,
+    Placement, Position, Row, Scratch, SiteId, Span, Stop, Summary, TableId, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -437,6 +437,18 @@ impl Access for Run<'_> {
 
     fn delete(&mut self, key: Bytes) -> Result<(), Stop> {
         self.write(key, None).map(drop)
+    }
+
+    fn scratch(&mut self) -> &mut Scratch {
+        self.writes.scratch()
+    }
+
+    fn begin_step(&mut self, step: Option<usize>) {
+        self.writes.begin_step(step);
+    }
+
+    fn undo_from(&mut self, first: usize) {
+        self.writes.undo_from(first);
     }
 
     /// Any write to the fragment adds to its feed, so this counts as a read of all its keys. The read rule then makes the

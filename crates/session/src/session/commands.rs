@@ -10,8 +10,12 @@ use crate::block::BlockStatus;
 use crate::history::RECEIPT_SETTINGS;
 use crate::protocol::reply::{self, Formats};
 use crate::replies::Style;
+use crate::savepoints::Savepoint;
 use crate::settings::{self, KNOWN, Settings};
 use crate::transaction::Ending;
+
+/// What keeping a savepoint costs, with settings of its own.
+const SAVEPOINT_BYTES: usize = 512;
 
 /// How a statement came. In the extended protocol, its columns are described by a message of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,18 @@ impl<H: Host> Session<H> {
                 self.end_block(Ending::Commit).await.map(|()| "COMMIT")?
             }
             Command::Commit | Command::Rollback => self.end_block(Ending::Rollback).await.map(|()| "ROLLBACK")?,
+            Command::Savepoint(name) => self.savepoint(name).map(|()| "SAVEPOINT")?,
+            Command::Release(name) => {
+                self.require_block("RELEASE SAVEPOINT")?;
+                self.block.savepoints.release(name).map(|()| "RELEASE")?
+            }
+            Command::RollbackTo(name) => {
+                self.require_block("ROLLBACK TO SAVEPOINT")?;
+                self.block.savepoints.release_above(name)?;
+                self.roll_back_to_savepoint();
+                self.block.status = BlockStatus::Explicit;
+                "ROLLBACK"
+            }
             Command::Set { name, value, local } => {
                 if *local {
                     self.warn_outside_block("SET LOCAL");
@@ -107,6 +123,36 @@ impl<H: Host> Session<H> {
             self.warn(&SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
         }
         self.end_transaction(ending).await
+    }
+
+    fn savepoint(&mut self, name: &str) -> Result<()> {
+        self.require_block("SAVEPOINT")?;
+        self.block.reserve(SAVEPOINT_BYTES)?;
+        self.block.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            calls: self.block.transaction.as_ref().map_or(0, |transaction| transaction.call_count()),
+            portals: self.portals.count(),
+            settings: self.settings.save(),
+            read_only: self.block.read_only,
+        });
+        Ok(())
+    }
+
+    /// Undoes all that has happened since the innermost savepoint.
+    pub(super) fn roll_back_to_savepoint(&mut self) {
+        let savepoint = self.block.savepoints.innermost().expect("the caller has seen one");
+        self.block.transaction.iter_mut().for_each(|transaction| transaction.roll_back_to(savepoint.calls));
+        self.portals.close_after(savepoint.portals);
+        self.settings.restore(&savepoint.settings);
+        self.block.read_only = savepoint.read_only;
+    }
+
+    fn require_block(&self, what: &str) -> Result<()> {
+        let message = || format!("{what} can only be used in transaction blocks");
+        self.block
+            .has_begun()
+            .then_some(())
+            .ok_or_else(|| SqlError::new(sqlstate::NO_ACTIVE_SQL_TRANSACTION, message()))
     }
 
     fn discard(&mut self, discard: Discard) -> Result<&'static str> {

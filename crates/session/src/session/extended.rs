@@ -140,7 +140,10 @@ impl<H: Host> Session<H> {
         let name = name.unwrap_or_default();
         let rows_max = u32::try_from(max_rows).ok().filter(|&rows_max| rows_max > 0);
         let has_failed = self.block.status == BlockStatus::Failed;
-        let Portal { prepared, formats, progress } =
+        if has_failed && let Ok(portal) = self.portals.get_mut(&name) {
+            self.block.check_accepts(portal.prepared.command())?;
+        }
+        let Portal { prepared, formats, progress, .. } =
             self.portals.start(&name).map_err(|error| missing_portal(error, has_failed))?;
         let fetch =
             |cursor, formats| Fetch { cursor, formats, rows_max: rows_max.map_or(usize::MAX, |it| it as usize) };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Access, Moment, Position, Workload};
 use tidemark_core::Refusal;
-use tidemark_executor::{Call, Identity, Input, Program, catch_panic};
+use tidemark_executor::{Call, Identity, Input, Nesting, Program, catch_panic};
 use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
@@ -235,12 +235,14 @@ impl<H: Host> Session<H> {
             }
         }
         self.block.reserve(CALL_OVERHEAD_BYTES)?;
-        let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), ..call };
+        let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
+        let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction(&call));
         let transaction = self.block.transaction.insert(transaction);
         self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;
         transaction.add(call, self.exchange.arrived, &self.settings)?;
-        let checkpoint = Checkpoint { block: self.block.status, statements: self.statements.savepoint() };
+        let savepoints = self.block.savepoints.state();
+        let checkpoint = Checkpoint { block: self.block.status, savepoints, statements: self.statements.savepoint() };
         self.replies.leave_gap(AnswerGap { style, notice_level: self.settings.notice_level, checkpoint });
         Ok(())
     }
@@ -290,12 +292,23 @@ impl<H: Host> Session<H> {
         Ok(())
     }
 
-    /// Reports an error and fails the transaction. The calls before the error still run, and one may fail first.
+    /// Reports an error and fails the transaction, back to its innermost savepoint if it has one. The calls before the error still run, and one may fail first.
     async fn fail(&mut self, error: SqlError) {
-        let error = self.execute_calls(Ending::Rollback).await.err().unwrap_or(error);
-        self.runner.discard_validations().await;
+        let ending = if self.block.savepoints.are_used() { Ending::StayOpen } else { Ending::Rollback };
+        let error = self.execute_calls(ending).await.err().unwrap_or(error);
+        if self.block.has_begun() && self.block.savepoints.innermost().is_some() {
+            self.block.transaction = self.block.transaction.take().or_else(|| self.block.spare.take());
+            self.portals.close_unanswered();
+            self.roll_back_to_savepoint();
+            self.block.status = BlockStatus::Failed;
+        } else {
+            self.runner.discard_validations().await;
+            self.forget_transaction(
+                false,
+                if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None },
+            );
+        }
         reply::report(&mut self.replies.output, Severity::Error, &error);
-        self.forget_transaction(false, if self.block.has_begun() { BlockStatus::Failed } else { BlockStatus::None });
         // Some drivers wait for an error without having sent a Flush.
         self.exchange = Exchange { is_skipping: true, wants_flush: true, ..Exchange::default() };
     }
@@ -311,6 +324,10 @@ impl<H: Host> Session<H> {
     async fn execute_calls(&mut self, ending: Ending) -> Result<()> {
         let is_due = |transaction: &mut Box<Transaction>| transaction.has_unanswered() || ending == Ending::Commit;
         let Some(transaction) = self.block.transaction.take_if(is_due) else { return Ok(()) };
+        if self.block.savepoints.are_used() {
+            let memory = || self.runner.shared.memory[self.workload].reserve();
+            self.block.spare = Some(transaction.update_spare(self.block.spare.take(), memory));
+        }
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
@@ -332,6 +349,10 @@ impl<H: Host> Session<H> {
                 (Some(results), None)
             }
             Conclusion::RolledBack(results) => (Some(results), None),
+            Conclusion::CallFailed(transaction, results, cause) => {
+                self.block.transaction = Some(transaction);
+                (Some(results), Some(self.runner.explain(&cause)))
+            }
             Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
             Conclusion::Failed(results, cause) => {
                 let error = self.runner.explain(&cause);
@@ -358,6 +379,7 @@ impl<H: Host> Session<H> {
             let checkpoint = self.replies.discard_from(answers.len(), error);
             let is_commit_error = error.context.is_none() && COMMIT_ERRORS.contains(&error.code);
             savepoint = checkpoint.map(|checkpoint| checkpoint.statements);
+            checkpoint.inspect(|checkpoint| self.block.savepoints.go_back_to(checkpoint.savepoints));
             self.block.status = match checkpoint {
                 Some(checkpoint) if ending != Ending::Commit || !is_commit_error => checkpoint.block,
                 _ if ending == Ending::Commit => BlockStatus::None,

@@ -25,6 +25,8 @@ pub enum Conclusion {
     RolledBack(Results),
     /// It had no effect, and never will. Any results are those of the calls before the one that failed.
     Failed(Option<Results>, Cause),
+    /// The same for a call under a savepoint. The transaction can go on from there.
+    CallFailed(Box<Transaction>, Results, Cause),
 }
 
 pub struct Results {

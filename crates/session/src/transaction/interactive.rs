@@ -61,6 +61,12 @@ impl Interactive {
         (self.snapshot, self.must_replay) = (Snapshot::new(request, true), true);
     }
 
+    /// Drops its writes, so that the next run starts with the first call again, at the same position.
+    pub fn require_replay(&mut self) {
+        self.snapshot.forget_writes();
+        self.must_replay = true;
+    }
+
     pub fn position(&self) -> Option<Position> {
         self.snapshot.position()
     }

@@ -150,7 +150,9 @@ impl Transaction {
     }
 
     fn run_on_snapshot(&mut self, rights: Rights, pool: Workload, attempt: &Attempt) -> Progress<(Report, Receipt)> {
-        let can_write = self.interactive.is_none() && !self.is_read_only();
+        // A ROLLBACK TO may undo READ ONLY.
+        let may_write = || self.program.calls.iter().any(|call| !call.read_only || call.nesting.is_some());
+        let can_write = self.interactive.is_none() && may_write();
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
         let older_prefix = self.retry_hint.as_ref().and_then(|hint| match &hint.remedy {
             Remedy::OlderPrefix(calls) => Some(calls),

@@ -27,6 +27,7 @@
 mod conclusion;
 mod interactive;
 mod local;
+mod nested;
 mod retry_hint;
 mod states;
 
@@ -214,8 +215,10 @@ impl Transaction {
 
     /// Its DDL so far, if it has any.
     pub fn schema_changes(&self) -> Option<Program> {
-        let calls = self.schema_changes.iter().map(|&index| Call { seen: None, ..self.program.calls[index].clone() });
-        (!self.schema_changes.is_empty()).then(|| self.program.with_calls(calls.collect()))
+        let in_force = (!self.schema_changes.is_empty()).then(|| self.calls_in_force())?;
+        let calls = self.schema_changes.iter().filter(|&&index| in_force[index]);
+        let calls = calls.map(|&index| Call { seen: None, nesting: None, ..self.program.calls[index].clone() });
+        Some(self.program.with_calls(calls.collect()))
     }
 
     /// The position of its snapshot, if it has one.

@@ -72,6 +72,8 @@ struct Execution {
     /// Whether it has no BEGIN and needed no early answer, so that a repeat of its request id can get the same answers.
     repeats_answers: bool,
     has_caught_up: bool,
+    /// Whether its latest run was at the leader.
+    was_sent: bool,
     queueings: u8,
 }
 
@@ -84,7 +86,8 @@ impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
         let repeats_answers = !is_block && !has_answered;
-        let mut execution = Execution { transaction, ending, repeats_answers, has_caught_up: false, queueings: 0 };
+        let mut execution =
+            Execution { transaction, ending, repeats_answers, has_caught_up: false, was_sent: false, queueings: 0 };
         let transaction = &mut *execution.transaction;
         if let Some(Remedy::Lease { rows, .. }) = transaction.retry_hint.as_ref().map(|hint| &hint.remedy)
             && ending == Ending::StayOpen
@@ -254,7 +257,7 @@ impl Execution {
         if request.program.len() > PROGRAM_BYTES_MAX {
             return State::failed(errors::too_large("the statements and data of this transaction", PROGRAM_BYTES_MAX));
         }
-        State::AtLeader(AtLeader(self), request)
+        State::AtLeader(AtLeader(Self { was_sent: true, ..self }), request)
     }
 
     /// After a run on this node, the leader is asked about the request id twice at most: before the client's first
@@ -315,6 +318,14 @@ impl Execution {
             End::NeedsValidation { indexes, .. } => {
                 let run = FinishedRun { report: Report { answers, end: End::Done }, receipt };
                 return State::Validating(Box::new(Validating { execution: self, run, indexes }));
+            }
+            End::Failed(error)
+                if transaction.unanswered().get(answers.len()).is_some_and(|it| it.nesting.is_some()) =>
+            {
+                let cause = transaction.cause_of(error.clone(), answers.len(), &receipt);
+                transaction.survive(&mut answers, &error, transaction.interactive.is_some() && !self.was_sent);
+                let results = Results { answers, receipt, warning };
+                return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));
             }
             End::Failed(error) => Some(transaction.cause_of(error, answers.len(), &receipt)),
             End::Changed { call, reads } => {

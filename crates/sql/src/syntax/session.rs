@@ -67,8 +67,6 @@ pub fn split_paying<E: From<SqlError>>(
 }
 
 fn command(cursor: &mut Cursor) -> Checked<Command> {
-    let no_savepoints = "Roll the whole transaction back, and run it again.";
-    cursor.refuse_any(&["savepoint", "release"], no_savepoints)?;
     cursor.refuse_any(&["commit prepared", "rollback prepared"], "Use COMMIT or ROLLBACK.")?;
     match cursor.identifier()?.as_str() {
         "begin" => {
@@ -81,12 +79,18 @@ fn command(cursor: &mut Cursor) -> Checked<Command> {
         }
         word @ ("commit" | "end" | "rollback" | "abort") => {
             cursor.eat_any(&["work", "transaction"]);
-            if cursor.at("to") {
-                return Err(unsupported("ROLLBACK TO SAVEPOINT", no_savepoints));
+            if word == "rollback" && cursor.eat("to") {
+                cursor.eat("savepoint");
+                return Ok(Command::RollbackTo(cursor.identifier()?));
             }
             cursor.refuse_any(&["and chain"], "Start the next transaction with BEGIN.")?;
             cursor.eat("and no chain");
             Ok(if matches!(word, "commit" | "end") { Command::Commit } else { Command::Rollback })
+        }
+        "savepoint" => Ok(Command::Savepoint(cursor.identifier()?)),
+        "release" => {
+            cursor.eat("savepoint");
+            Ok(Command::Release(cursor.identifier()?))
         }
         "set" => set(cursor),
         "reset" => Ok(Command::Reset(setting_or_all(cursor)?)),

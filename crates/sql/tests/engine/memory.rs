@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
-    PlacementSpec, Position, Row, SiteId, Span, Stop, Summary, TableId, Tick,
+    PlacementSpec, Position, Row, Scratch, SiteId, Span, Stop, Summary, TableId, Tick,
 };
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -21,6 +21,7 @@ pub struct Memory {
     /// What each key that this transaction wrote held before.
     undo: BTreeMap<Bytes, Option<Row>>,
     changes: BTreeMap<Fragment, Vec<Change>>,
+    scratch: Scratch,
     commits: u64,
     /// Of users' tables: each `get`, and each row that a `scan` returned.
     pub rows_read: usize,
@@ -54,6 +55,7 @@ impl Memory {
             rows: BTreeMap::new(),
             undo: BTreeMap::new(),
             changes: BTreeMap::new(),
+            scratch: Scratch::default(),
             commits: 0,
             rows_read: 0,
             owners_read: vec![],
@@ -65,6 +67,7 @@ impl Memory {
 
     pub fn commit(&mut self) {
         self.commits += 1;
+        self.scratch = Scratch::default();
         let position = self.position();
         for (key, before) in std::mem::take(&mut self.undo) {
             let (operation, value) = match (before, self.rows.get_mut(&key)) {
@@ -81,6 +84,7 @@ impl Memory {
     }
 
     pub fn roll_back(&mut self) {
+        self.scratch = Scratch::default();
         for (key, before) in std::mem::take(&mut self.undo) {
             match before {
                 Some(row) => self.rows.insert(key, row),
@@ -183,6 +187,10 @@ impl Access for Memory {
         self.write(&key)?;
         self.rows.remove(&key);
         Ok(())
+    }
+
+    fn scratch(&mut self) -> &mut Scratch {
+        &mut self.scratch
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {

@@ -30,6 +30,7 @@ fn the_engine_gives_its_own_answers() {
 fn postgres_gives_the_shared_answers() {
     let server = Server::start();
     run_folder("", || server.connect());
+    run_folder("sessions", || server.connect());
 }
 
 /// Reports every record that fails, not only the first.

@@ -7,6 +7,7 @@ mod portals;
 mod readers;
 mod report_copies;
 mod request_ids;
+mod savepoints;
 mod schema_changes;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,72 @@
+//! The savepoints of a block: what ROLLBACK TO takes the session back to.
+//!
+//! None of this reaches the leader. A call only says whether it was made under a savepoint, and how many calls a ROLLBACK TO
+//! undoes after it ([`tidemark_executor::Nesting`]).
+
+use tidemark_value::{Result, SqlError, sqlstate};
+
+use crate::scoped_settings::SavedSettings;
+
+/// A stack that can go back to any earlier state, since a SAVEPOINT or a RELEASE never happened if a call that was sent
+/// before it turns out to fail. So nothing is removed until the block ends, and each savepoint names the one below it.
+#[derive(Default)]
+pub struct Savepoints {
+    all: Vec<(Savepoint, Innermost)>,
+    innermost: Innermost,
+}
+
+/// Which savepoint is on top of the stack, if any is.
+#[derive(Clone, Copy, Default)]
+pub struct Innermost(Option<usize>);
+
+pub struct Savepoint {
+    pub name: String,
+    /// How many calls the transaction had made, and how many portals the connection had bound.
+    pub calls: usize,
+    pub portals: u64,
+    pub settings: SavedSettings,
+    pub read_only: Option<bool>,
+}
+
+impl Savepoints {
+    pub fn innermost(&self) -> Option<&Savepoint> {
+        self.innermost.0.map(|at| &self.all[at].0)
+    }
+
+    /// Whether the block has ever had one.
+    pub fn are_used(&self) -> bool {
+        !self.all.is_empty()
+    }
+
+    pub fn push(&mut self, savepoint: Savepoint) {
+        self.all.push((savepoint, self.innermost));
+        self.innermost = Innermost(Some(self.all.len() - 1));
+    }
+
+    /// Releases those above the innermost of this name.
+    pub fn release_above(&mut self, name: &str) -> Result<()> {
+        self.innermost = Innermost(Some(self.find(name)?));
+        Ok(())
+    }
+
+    /// Releases the innermost of this name, and those above it.
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        self.innermost = self.all[self.find(name)?].1;
+        Ok(())
+    }
+
+    pub fn state(&self) -> Innermost {
+        self.innermost
+    }
+
+    pub fn go_back_to(&mut self, state: Innermost) {
+        self.innermost = state;
+    }
+
+    fn find(&self, name: &str) -> Result<usize> {
+        let mut stack = std::iter::successors(self.innermost.0, |&at| self.all[at].1.0);
+        stack.find(|&at| self.all[at].0.name == name).ok_or_else(|| {
+            SqlError::new(sqlstate::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+}

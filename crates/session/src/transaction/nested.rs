@@ -1,0 +1,86 @@
+//! How a transaction goes on after a ROLLBACK TO, and after an error under a savepoint.
+//!
+//! The client has seen what the calls that are rolled back have read, and may act on it. An error is such an answer too: an
+//! ORM learns from `23505` that a row exists. So all these calls stay in the program, and each replay must give the same
+//! answers and the same errors. Only their writes are undone.
+
+use tidemark_base::Reservation;
+use tidemark_executor::{Answer, Call, Nesting, error_digest};
+use tidemark_value::SqlError;
+
+use super::interactive::Interactive;
+use super::{Start, Transaction};
+
+/// The classes of error that come from a lack of time, memory or luck, and that a replay need not repeat.
+const TRANSIENT_CLASSES: [&str; 5] = ["53", "54", "57", "58", "XX"];
+
+impl Transaction {
+    pub fn call_count(&self) -> usize {
+        self.program.calls.len()
+    }
+
+    /// Undoes all but the first `kept` calls.
+    pub fn roll_back_to(&mut self, kept: usize) {
+        let calls_undone = self.call_count().saturating_sub(kept);
+        if let Some(last) = self.program.calls.last_mut().filter(|_| calls_undone > 0) {
+            let nesting = last.nesting.as_mut().expect("a call after a savepoint is nested");
+            *nesting = Nesting { calls_undone: nesting.calls_undone.max(calls_undone) };
+        }
+    }
+
+    /// Whether each call is still in force, as opposed to rolled back.
+    pub(super) fn calls_in_force(&self) -> Vec<bool> {
+        let (mut in_force, mut undone) = (vec![true; self.call_count()], 0);
+        for (call, is_in_force) in self.program.calls.iter().zip(&mut in_force).rev() {
+            undone = call.nesting.map_or(0, |nesting| nesting.calls_undone).max(undone);
+            *is_in_force = undone == 0;
+            undone = undone.saturating_sub(1);
+        }
+        in_force
+    }
+
+    /// Brings a copy up to date with the calls that have been answered. A run that is refused, cancelled or timed out takes
+    /// its transaction with it, and the block then goes on with the copy, on a new snapshot.
+    pub fn update_spare(&self, spare: Option<Box<Self>>, memory: impl FnOnce() -> Reservation) -> Box<Self> {
+        let mut spare = spare.unwrap_or_else(|| {
+            Box::new(Self::new(Start {
+                location: self.location.clone(),
+                program: self.program.with_calls(Vec::new()),
+                now: self.began,
+                exactly_at: self.demands.exactly_at,
+                retry_hint: None,
+                memory: memory(),
+            }))
+        });
+        // A ROLLBACK TO may have changed the last call since it was copied.
+        spare.program.calls.pop();
+        let first_new = spare.call_count();
+        spare.program.calls.extend_from_slice(&self.program.calls[first_new..self.answered]);
+        spare.schema_changes = self.schema_changes.iter().copied().filter(|&index| index < self.answered).collect();
+        spare.request_id.clone_from(&self.request_id);
+        (spare.answered, spare.demands.read) = (self.answered, self.demands.read);
+        spare.interactive = Some(Box::new(Interactive::new(&spare.demands, true)));
+        spare
+    }
+
+    /// Goes on after the first of the unanswered calls gave `answers`, and the next gave `error`. Those after it never ran.
+    pub(super) fn survive(&mut self, answers: &mut [Answer], error: &SqlError, ran_on_snapshot: bool) {
+        let failed = self.answered + answers.len();
+        let is_repeatable = |call: &Call| {
+            !call.statement.changes_schema()
+                && !TRANSIENT_CLASSES.iter().any(|class| error.code.as_str().starts_with(class))
+        };
+        let failed_call = self.program.calls.drain(failed..).next().filter(is_repeatable);
+        self.schema_changes.retain(|&index| index < failed);
+        let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, true)));
+        if failed_call.is_none() || !ran_on_snapshot {
+            interactive.require_replay();
+        }
+        self.note_answered(answers);
+        if let Some(call) = failed_call {
+            let nesting = Some(Nesting { calls_undone: 1 });
+            self.program.calls.push(Call { seen: Some(error_digest(error)), nesting, ..call });
+            self.answered += 1;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! A rollback to a savepoint takes back writes, but not what the client has seen. `tests/sql/sessions` has the rest.
+
+use super::*;
+
+const INSERT_FIRST: &str = "INSERT INTO stock VALUES ('A', 1, 0)";
+const INSERT_THIRD: &str = "INSERT INTO stock VALUES ('A', 3, 0)";
+
+#[test]
+fn what_was_read_before_a_rollback_must_still_hold_at_commit() {
+    let (_cluster, mut wire, mut other) = start();
+    assert_eq!(wire.value(&format!("BEGIN; SAVEPOINT a; {FREE}")), "10");
+    wire.check(&format!("ROLLBACK TO a; {INSERT_THIRD}"), "ROLLBACK; INSERT 0 1; open");
+    other.check(TAKE, "UPDATE 1; idle");
+    wire.check("COMMIT", "!40001; idle");
+
+    // The error has told the client that the row exists.
+    wire.check(&format!("BEGIN; SAVEPOINT a; {INSERT_FIRST}"), "BEGIN; SAVEPOINT; !23505; failed");
+    wire.check(&format!("ROLLBACK TO a; {INSERT_THIRD}"), "ROLLBACK; INSERT 0 1; open");
+    other.check("DELETE FROM stock WHERE id = 1", "DELETE 1; idle");
+    wire.check("COMMIT", "!40001; idle");
+    assert_eq!(wire.value("SELECT count(*) FROM stock"), "1");
+}
+
+#[test]
+fn a_write_that_is_rolled_back_leaves_no_version_and_no_change() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check(&format!("BEGIN; SAVEPOINT a; {TAKE}"), "BEGIN; SAVEPOINT; UPDATE 1; open");
+    other.check(TAKE, "UPDATE 1; idle");
+    wire.check(&format!("{INSERT_THIRD}; ROLLBACK TO a"), "INSERT 0 1; ROLLBACK; open");
+    wire.check("COMMIT", "COMMIT; idle");
+    assert_eq!(wire.value("SELECT free || ' at ' || _version FROM stock WHERE id = 1"), "9 at 2");
+    assert_eq!(wire.value("SELECT count(*) FROM tidemark.changes('stock', 'A', 0, 100)"), "3");
+}
+
+#[test]
+fn a_block_goes_on_after_a_refusal_or_a_timeout_and_keeps_its_request_id() {
+    let cluster = Cluster::start(TWO_SITES, SCHEMA);
+    let mut wire = Wire::connect(&cluster.dsn("A"));
+    let begin = format!("SET tidemark.request_id = 'one'; BEGIN; {TAKE}; SAVEPOINT a");
+    wire.check(&begin, "SET; BEGIN; UPDATE 1; SAVEPOINT; open");
+    wire.check(&format!("{INSERT_THIRD}; INSERT INTO stock VALUES ('B', 1, 1)"), "!42501; failed");
+    wire.check("ROLLBACK TO a; SET statement_timeout = 50", "ROLLBACK; SET; open");
+    wire.check("SELECT count(*) FROM generate_series(1, 10000000000)", "!57014; failed");
+    wire.check(&format!("ROLLBACK TO a; {TAKE}"), "ROLLBACK; UPDATE 1; open");
+    wire.check("COMMIT", "COMMIT; idle");
+    assert_eq!(wire.value("SELECT string_agg(free::text, ' ' ORDER BY id) FROM stock"), "8 10");
+    wire.check(&begin, "SET; BEGIN; !55T05; failed");
+}
+
+#[test]
+fn a_rollback_closes_the_portals_that_came_after_its_savepoint() {
+    let (_cluster, mut wire, _) = start();
+    wire.check("BEGIN", "BEGIN; open");
+    wire.parse("", "SELECT id FROM stock").bind("before", "", &[], false).execute("before", 1);
+    wire.check_sync("parsed; bound; [1]; suspended; open");
+    wire.check("SAVEPOINT a", "SAVEPOINT; open");
+    wire.parse("", FREE).bind("after", "", &[], false).check_sync("parsed; bound; open");
+    wire.check("ROLLBACK TO a", "ROLLBACK; open");
+    wire.execute("after", 0).check_sync("!34000; failed");
+    wire.execute("before", 0).check_sync("!25P02; failed");
+    wire.check("ROLLBACK TO a", "ROLLBACK; open");
+    wire.execute("before", 0).check_sync("[2]; SELECT 1; open");
+}
