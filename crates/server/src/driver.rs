@@ -134,7 +134,9 @@ impl Driver {
             Output::Apply(apply) => {
                 let answers = apply.outcomes.into_iter().map(|(ticket, outcome)| (self.reply_to(ticket), outcome));
                 let answers = answers.collect();
-                self.services.writers.apply(apply.batch, apply.view, answers);
+                // Other nodes are waiting to hear of the same commit, and should not wait for this node's store too.
+                self.services.network.flush(clock::now(), |peer| self.services.switchboard.dial(peer));
+                self.services.writers.apply(apply.batch, apply.view, answers, &self.services.disk);
             }
             // The client may have gone.
             Output::Answer { ticket, outcome } => drop(self.reply_to(ticket).send(outcome)),

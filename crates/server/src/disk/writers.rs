@@ -1,12 +1,16 @@
 //! The three threads that write: the log, the store, and its flushes. None holds up another.
 //!
+//! Nearly every batch is only kept in the store's memory at first. The core thread does that itself, since waking the
+//! store's thread would cost more.
+//!
 //! The core bounds their queues: it stops taking work while too much is unsynced or unapplied.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidemark_base::Moment;
 use tidemark_core::{Batch, Input, LogWrite, Part, View, WriteKind};
-use tidemark_store::StagedSnapshot;
+use tidemark_store::{DiskStore, StagedSnapshot};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
@@ -17,12 +21,19 @@ use crate::mailbox::{Event, Mailbox};
 use crate::process;
 use crate::queue::Queue;
 
+/// A batch with more versions than this is worth a wake-up, so that a busy leader can go on with its transactions.
+const INLINE_VERSIONS_MAX: usize = 400;
+
 #[derive(Clone)]
 pub struct Writers {
     log_writes: Arc<Queue<LogWrite>>,
     store_jobs: Arc<Queue<StoreJob>>,
+    /// How many of those are unfinished, and one more while the store has missed a batch. At zero, the store's thread
+    /// has nothing that a new batch must come after.
+    store_backlog: Arc<AtomicUsize>,
     flushes: Arc<Queue<u64>>,
     publisher: Arc<Publisher>,
+    hot_rows: Arc<HotRows>,
 }
 
 /// All that changes the store, or which store is the node's, is done in order by one thread.
@@ -40,13 +51,14 @@ impl Writers {
         views: watch::Sender<Option<Arc<View>>>,
         hot_rows: Arc<HotRows>,
     ) -> std::io::Result<Self> {
-        let (log_writes, store_jobs, flushes) = Default::default();
-        let writers = Self { log_writes, store_jobs, flushes, publisher: Arc::new(Publisher::new(views)) };
+        let (log_writes, store_jobs, store_backlog, flushes) = Default::default();
+        let publisher = Arc::new(Publisher::new(views));
+        let writers = Self { log_writes, store_jobs, store_backlog, flushes, publisher, hot_rows };
         let share = || (writers.clone(), disk.clone(), mailbox.clone());
         let (own, disk, mailbox) = share();
         process::spawn_urgent("log", move || own.run_log(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
-        process::spawn_urgent("apply", move || own.run_store(&disk, &mailbox, &hot_rows))?;
+        process::spawn_urgent("apply", move || own.run_store(&disk, &mailbox))?;
         let (own, disk, mailbox) = share();
         process::spawn("flush", move || own.run_flushes(&disk, &mailbox))?;
         Ok(writers)
@@ -56,9 +68,16 @@ impl Writers {
         self.log_writes.push(write);
     }
 
-    pub fn apply(&self, batch: Batch, view: Option<Arc<View>>, answers: Answers) {
+    /// Never waits for the disk.
+    pub fn apply(&self, batch: Batch, view: Option<Arc<View>>, answers: Answers, disk: &Disk) {
         self.publisher.push(view, answers);
-        self.store_jobs.push(StoreJob::Write(batch));
+        if batch.versions.len() <= INLINE_VERSIONS_MAX && self.store_backlog.load(Ordering::SeqCst) == 0 {
+            let store = disk.folder.store();
+            if store.try_write(&batch) {
+                return self.finish(batch, &store, &disk.mailbox);
+            }
+        }
+        self.push_store_job(StoreJob::Write(batch));
     }
 
     pub fn release_outcomes(&self) {
@@ -70,19 +89,24 @@ impl Writers {
     }
 
     pub fn install(&self, snapshot: StagedSnapshot) {
-        self.store_jobs.push(StoreJob::Install(snapshot));
+        self.push_store_job(StoreJob::Install(snapshot));
     }
 
     pub fn replace_damaged_store(&self) {
-        self.store_jobs.push(StoreJob::ReplaceDamaged);
+        self.push_store_job(StoreJob::ReplaceDamaged);
     }
 
     pub fn delete_set_aside(&self, part: Part) {
-        self.store_jobs.push(StoreJob::DeleteSetAside(part));
+        self.push_store_job(StoreJob::DeleteSetAside(part));
     }
 
     pub fn flush(&self, number: u64) {
         self.flushes.push(number);
+    }
+
+    fn push_store_job(&self, job: StoreJob) {
+        self.store_backlog.fetch_add(1, Ordering::SeqCst);
+        self.store_jobs.push(job);
     }
 
     fn run_log(&self, disk: &Disk, mailbox: &Mailbox) {
@@ -96,13 +120,14 @@ impl Writers {
         }
     }
 
-    fn run_store(&self, disk: &Arc<Disk>, mailbox: &Mailbox, hot_rows: &HotRows) {
+    fn run_store(&self, disk: &Arc<Disk>, mailbox: &Mailbox) {
         // A store must hold a prefix of the batches, so it gets no more once it has missed one.
         let mut has_missed_batch = false;
         loop {
+            let had_missed_batch = has_missed_batch;
             match self.store_jobs.take_one() {
                 StoreJob::Write(_) if has_missed_batch => self.publisher.abandon_oldest(),
-                StoreJob::Write(batch) => has_missed_batch = !self.write(batch, disk, mailbox, hot_rows),
+                StoreJob::Write(batch) => has_missed_batch = !self.write(batch, disk, mailbox),
                 StoreJob::Install(snapshot) => {
                     disk.hand_to_core(disk.expect(disk.folder.install(snapshot)));
                     has_missed_batch = false;
@@ -114,24 +139,31 @@ impl Writers {
                 }
                 StoreJob::DeleteSetAside(part) => delete_set_aside(disk, part),
             }
+            let finished = 1 + usize::from(had_missed_batch) - usize::from(has_missed_batch);
+            self.store_backlog.fetch_sub(finished, Ordering::SeqCst);
         }
     }
 
     /// Says whether the batch was written.
-    fn write(&self, mut batch: Batch, disk: &Disk, mailbox: &Mailbox, hot_rows: &HotRows) -> bool {
+    fn write(&self, batch: Batch, disk: &Disk, mailbox: &Mailbox) -> bool {
         let store = disk.folder.store();
         if let Err(error) = disk.insist(WriteKind::Store, || store.write(&batch)) {
             disk.store_failed(&store, &error);
             self.publisher.abandon_oldest();
             return false;
         }
+        self.finish(batch, &store, mailbox);
+        true
+    }
+
+    /// `store` has taken the oldest batch.
+    fn finish(&self, mut batch: Batch, store: &DiskStore, mailbox: &Mailbox) {
         self.publisher.publish_oldest();
-        hot_rows.observe(&batch);
+        self.hot_rows.observe(&batch);
         if let Some(retention) = batch.retention.take() {
             store.set_retention(retention);
         }
         mailbox.post_by(Moment::MAX, Event::Input(Input::Applied(batch.applied)));
-        true
     }
 
     fn run_flushes(&self, disk: &Disk, mailbox: &Mailbox) {

@@ -1,36 +1,39 @@
-//! The open RocksDB, and how batches get into it.
+//! The open RocksDB, and what is kept in memory in front of it.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{ColumnFamily, DB, DBRawIterator, FlushOptions, ReadOptions, WriteBatch};
 use tidemark_base::Fragment;
-use tidemark_core::{Batch, DiskError, LogIndex, RecordWrite, Retention};
+use tidemark_core::{DiskError, LogIndex, Retention};
 
+use super::cache::RowCache;
 use super::collection::Collector;
-use super::encoding::{self, PROGRESS_KEY, Progress};
+use super::encoding::{PROGRESS_KEY, Progress};
+use super::generation::Generations;
 use super::manifest;
 use super::options::{self, RECORDS, ROWS};
-use super::recent::Recent;
 use super::waits::Waits;
+use super::write::WriteBack;
 use crate::budget::Budget;
 use crate::error::{corrupt, from_rocks};
 use crate::injected::Fault;
 
 /// A snapshot is open beside the store, which may have used up its own share of file descriptors.
 const CHECKED_FILES_OPEN_MAX: i32 = 20;
-/// A larger batch goes to RocksDB in pieces, so that neither it nor a write buffer holds a copy of the whole.
-const PIECE_BYTES: usize = 4 << 20;
 
 pub struct Database {
     pub rocks: DB,
-    pub recent: Recent,
+    pub cache: RowCache,
+    pub dirty: Mutex<Generations>,
+    pub write_back: WriteBack,
     pub waits: Waits,
     pub collector: Arc<Collector>,
     /// Held for the whole of a write.
     pub written: Mutex<Written>,
+    /// Never held across a call to RocksDB.
+    pub retention: Mutex<NewestRetention>,
     /// Held for the whole of a flush, so that retentions come into force in order.
     flushing: Mutex<()>,
     /// Held for the whole of a sweep, so that when one ends, no other has deletions in hand.
@@ -40,10 +43,17 @@ pub struct Database {
 #[derive(Default)]
 pub struct Written {
     pub progress: Progress,
-    /// Waits for the next flush.
-    pub retention: Option<Retention>,
     /// Since the store was opened.
     pub version_count: u64,
+    /// The memory that the open generation takes.
+    pub dirty_bytes: usize,
+}
+
+/// The cache goes by it at once, since what it drops has not been written back yet. Compactions wait for the next flush.
+#[derive(Default)]
+pub struct NewestRetention {
+    pub value: Arc<Retention>,
+    pub is_unflushed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,13 +78,15 @@ impl Database {
             Mode::Create | Mode::Write => DB::open_cf_descriptors(&options, path, families),
             Mode::Read => DB::open_cf_descriptors_read_only(&options, path, families, false),
         };
-        let (rocks, recent) = (rocks.map_err(from_rocks)?, Recent::new(budget.recent_bytes));
         let database = Self {
-            rocks,
-            recent,
+            rocks: rocks.map_err(from_rocks)?,
+            cache: RowCache::new(budget.row_cache_bytes),
+            dirty: Mutex::new(Generations::new()),
+            write_back: WriteBack::new(budget.generation_bytes),
             waits: Waits::new(),
             collector,
             written: Mutex::default(),
+            retention: Mutex::default(),
             flushing: Mutex::default(),
             sweeping: Mutex::default(),
         };
@@ -101,44 +113,8 @@ impl Database {
         self.rocks.raw_iterator_opt(options)
     }
 
-    pub fn write(&self, batch: &Batch) -> Result<(), DiskError> {
-        Fault::Full.strike(self.rocks.path())?;
-        Fault::StoreHangs.hang();
-        let mut written = self.written.lock();
-        let mut progress = Progress { applied: batch.applied, ..written.progress };
-        let mut changes = WriteBatch::with_capacity_bytes(encoded_bytes_max(batch).min(2 * PIECE_BYTES));
-        let mut value = Vec::new();
-        for (key, version) in &batch.versions {
-            encoding::encode_value(version, progress.epoch, &mut value);
-            changes.put(encoding::version_key(encoding::row(key), version.position), &value);
-            if changes.size_in_bytes() >= PIECE_BYTES {
-                self.rocks.write_without_wal(std::mem::take(&mut changes)).map_err(from_rocks)?;
-            }
-        }
-        for span in batch.dropped.iter().filter(|span| !span.is_empty()) {
-            changes.delete_range(encoding::bound(&span.start), encoding::bound(&span.end));
-        }
-        progress.epoch.0 += u64::from(!batch.dropped.is_empty());
-        let records = self.records();
-        for record in &batch.records {
-            match record {
-                RecordWrite::Put { key, value } => changes.put_cf(records, encoding::record_key(key), value),
-                RecordWrite::DeleteRange { start, end } if start < end => {
-                    changes.delete_range_cf(records, encoding::record_key(start), encoding::record_key(end));
-                }
-                RecordWrite::DeleteRange { .. } => {}
-            }
-        }
-        changes.put_cf(records, PROGRESS_KEY, tidemark_base::encoding::encode(&progress));
-        self.rocks.write_without_wal(changes).map_err(from_rocks)?;
-
-        batch.versions.iter().for_each(|(key, version)| self.recent.write(key, version));
-        if !batch.dropped.is_empty() {
-            self.recent.forget_spans(&batch.dropped);
-        }
-        written.progress = progress;
-        written.version_count += batch.versions.len() as u64;
-        Ok(())
+    pub fn set_retention(&self, retention: Retention) {
+        *self.retention.lock() = NewestRetention { value: Arc::new(retention), is_unflushed: true };
     }
 
     pub fn flush(&self) -> Result<LogIndex, DiskError> {
@@ -146,12 +122,15 @@ impl Database {
         let _flushing = self.flushing.lock();
         // While the disk is full, each flush that is asked for queues a job that fails and sleeps for a second, and
         // RocksDB resumes only once that queue is empty. An empty write meets the same error and queues nothing.
-        self.rocks.write_without_wal(WriteBatch::default()).map_err(from_rocks)?;
-        let (applied, retention) = {
-            let mut written = self.written.lock();
-            (written.progress.applied, written.retention.take())
+        self.check_writable()?;
+        let retention = {
+            let mut newest = self.retention.lock();
+            std::mem::take(&mut newest.is_unflushed).then(|| Retention::clone(&newest.value))
         };
-        self.rocks.flush_cfs_opt(&[self.rows(), self.records()], &FlushOptions::default()).map_err(from_rocks)?;
+        let applied = self.written.lock().progress.applied;
+        self.write_back_all()?;
+        let flushed = self.rocks.flush_cfs_opt(&[self.rows(), self.records()], &FlushOptions::default());
+        self.write_back.note(flushed.map_err(from_rocks))?;
         if let Some(retention) = retention {
             self.collector.set_retention(retention);
         }
@@ -166,15 +145,4 @@ impl Database {
         changes.delete([u8::MAX; Fragment::BYTES + 1]);
         self.rocks.write_without_wal(changes).map_err(from_rocks)
     }
-}
-
-/// Generous, since a buffer that has to grow copies all of a large transaction again.
-fn encoded_bytes_max(batch: &Batch) -> usize {
-    const OVERHEAD_BYTES: usize = 64;
-    let versions = batch.versions.iter().map(|(key, version)| key.len() + version.value.as_ref().map_or(0, Bytes::len));
-    let records = batch.records.iter().map(|record| match record {
-        RecordWrite::Put { key, value } => key.len() + value.len(),
-        RecordWrite::DeleteRange { start, end } => start.len() + end.len(),
-    });
-    OVERHEAD_BYTES + versions.chain(records).map(|bytes| OVERHEAD_BYTES + bytes).sum::<usize>()
 }

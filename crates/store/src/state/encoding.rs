@@ -27,7 +27,7 @@ const TERMINATOR: [u8; 2] = [0, 0];
 #[cbor(transparent)]
 pub struct Epoch(pub u64);
 
-/// The store's own record, which is written with every batch.
+/// The store's own record, which is written with every generation.
 #[derive(Clone, Copy, Default, Encode, Decode)]
 pub struct Progress {
     #[n(0)]
@@ -104,11 +104,12 @@ pub fn position_of(version_key: &[u8]) -> Position {
     Position::from_bytes(version_key.last_chunk().expect("a version's key ends in its position").map(|byte| !byte))
 }
 
-pub fn encode_value(version: &Version, epoch: Epoch, output: &mut Vec<u8>) {
-    let header = ValueHeader { epoch, number: version.number, is_deletion: version.value.is_none() };
+/// `row` is `None` for a deletion.
+pub fn encode_value(number: u64, row: Option<&[u8]>, epoch: Epoch, output: &mut Vec<u8>) {
+    let header = ValueHeader { epoch, number, is_deletion: row.is_none() };
     output.clear();
     encoding::append(&header, output);
-    output.extend_from_slice(version.value.as_deref().unwrap_or_default());
+    output.extend_from_slice(row.unwrap_or_default());
 }
 
 pub fn decode_header(value: &[u8]) -> Result<(ValueHeader, &[u8]), DiskError> {
@@ -144,7 +145,7 @@ mod tests {
         let stored = version_key(row(b"fragmenta\0b"), position);
         assert_eq!(&stored[..], b"fragmenta\0\xffb\0\0\xff\xff\xff\xff\xff\xff\xff\xfe\xff\xfd\xff\xff\xff\xfc");
         let mut value = Vec::new();
-        encode_value(&Version { position, number: 300, value: Some("row".into()) }, Epoch(5), &mut value);
+        encode_value(300, Some(b"row"), Epoch(5), &mut value);
         assert_eq!(value, b"\x83\x05\x19\x01\x2c\xf4row");
     }
 }

@@ -1,20 +1,27 @@
-//! Rows and records, on RocksDB.
+//! Rows and records, on RocksDB, behind a write-back cache.
+//!
+//! A batch is first only kept in memory ([`cache`], [`generation`]). Every few seconds all of those are written back
+//! to RocksDB together ([`write`]). Reads merge the two ([`read`]).
 //!
 //! RocksDB's own write-ahead log is off, because the Raft log can make every batch again. Both column families are
 //! flushed together, so after a crash the store holds a prefix of the batches, and knows the last one's index.
 
+mod cache;
 mod collection;
 mod database;
 mod encoding;
+mod generation;
 mod manifest;
 mod options;
 mod quota;
 mod read;
-mod recent;
 mod scrub;
+mod small_bytes;
+mod stored;
 mod sweep;
 mod upkeep;
 mod waits;
+mod write;
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -49,11 +56,16 @@ impl DiskStore {
         self.database.write(batch).map_err(|error| self.quota.reconsider(error))
     }
 
+    /// Does the same if it can be done in memory, without waiting for anything. Says whether it was.
+    pub fn try_write(&self, batch: &Batch) -> bool {
+        self.database.try_write(batch)
+    }
+
     /// Call this after writing the batch that carried the retention, with the open snapshots pinned.
     ///
-    /// It is cheap. The retention comes into force once that batch has been flushed.
+    /// It is cheap. The retention comes into force on the disk once that batch has been flushed.
     pub fn set_retention(&self, retention: Retention) {
-        self.database.written.lock().retention = Some(retention);
+        self.database.set_retention(retention);
     }
 
     /// Makes every batch so far durable, and returns the last one's index. May run beside `write`.

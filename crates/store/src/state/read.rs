@@ -1,72 +1,76 @@
-//! Reads rows and records.
+//! Reads rows and records, by merging what is dirty in memory with what RocksDB has.
 //!
-//! A hot row has thousands of versions, and collection turns them into as many tombstones. A scan steps over a few,
-//! which is cheapest for ordinary rows, and seeks past the rest.
+//! A write-back moves things from memory to RocksDB while reads go on, so a read looks at memory first. A scan cannot,
+//! since it comes to most of its rows long after it has made its iterator. If a write-back has ended in between, it
+//! reads each row that was dirty afresh.
+
+use std::cmp::{Ordering, Reverse};
+use std::iter::Peekable;
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use rocksdb::{DBRawIterator, ErrorKind, ReadOptions};
 use tidemark_base::{Direction, Position, Span};
 use tidemark_core::{DiskError, Store, Version, Visit};
 
-use super::DiskStore;
-use super::database::Database;
-use super::encoding::{self, Key};
-use super::recent::Lookup;
+use super::cache::Lookup;
+use super::generation::Generations;
+use super::small_bytes::SmallBytes;
+use super::stored::{self, current};
+use super::{DiskStore, encoding};
 use crate::error::from_rocks;
-
-/// About as many steps as cost one seek.
-const STEPS_MAX: usize = 8;
-const TOMBSTONES_MAX: u64 = 64;
-
-/// A key and a value, as they are stored.
-type Item<'a> = (&'a [u8], &'a [u8]);
 
 impl Store for DiskStore {
     fn get(&self, key: &[u8], at: Position) -> Result<Option<Version>, DiskError> {
-        let miss = match self.database.recent.get(key, at) {
-            Lookup::Found(version) => return Ok(version),
-            Lookup::TooOld => None,
-            Lookup::Missed(miss) => Some(miss),
+        let (cached, miss) = match self.database.cache.get(key, at) {
+            Lookup::Exact(version) => return Ok(version),
+            Lookup::Partial(cached, miss) => (cached, miss),
         };
         let (row, mut iterator) = (encoding::row(key), self.database.row_iterator());
         let mut newest_through = |position| {
             self.database.waits.time(|| iterator.seek(encoding::version_key(row.clone(), position)));
             current(&iterator)?.map(|(key, value)| encoding::decode_version(key, value)).transpose()
         };
+        let mut stored = newest_through(if miss.is_some() { Position::MAX } else { at })?;
         if let Some(miss) = miss {
-            let newest = newest_through(Position::MAX)?;
-            self.database.recent.fill(key, miss, newest.as_ref());
-            if newest.as_ref().is_none_or(|version| version.position <= at) {
-                return Ok(newest);
-            }
+            self.database.cache.fill(key, miss, stored.as_ref());
         }
-        newest_through(at)
+        if stored.as_ref().is_some_and(|version| version.position > at) {
+            stored = newest_through(at)?;
+        }
+        Ok(stored.into_iter().chain(cached).reduce(newer))
     }
 
     fn scan(&self, span: &Span, at: Position, direction: Direction, visit: Visit<Version>) -> Result<(), DiskError> {
-        match direction {
-            _ if span.is_empty() => Ok(()),
-            Direction::Forward => scan_forward(&self.database, span, at, visit),
-            Direction::Backward => scan_backward(&self.database, span, at, visit),
+        if span.is_empty() {
+            return Ok(());
         }
+        let (cache, (written_back, generations)) = (&self.database.cache, self.dirty());
+        let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), direction).filter_map(|key| {
+            let version = match cache.get(&key, at) {
+                Lookup::Partial(..) if cache.written_back() != written_back => self.get(&key, at),
+                Lookup::Exact(version) | Lookup::Partial(version, _) => Ok(version),
+            };
+            Some(version.transpose()?.map(|version| (key, version)))
+        });
+        Merge::new(dirty, direction, |_, _| Ordering::Equal, newer).run(visit, |visit| match direction {
+            Direction::Forward => stored::scan_forward(&self.database, span, at, visit),
+            Direction::Backward => stored::scan_backward(&self.database, span, at, visit),
+        })
     }
 
     fn versions(&self, span: &Span, visit: Visit<Version>) -> Result<(), DiskError> {
         if span.is_empty() {
             return Ok(());
         }
-        let mut options = within(span);
-        // This is for copying whole fragments, which must not push out what transactions need.
-        options.fill_cache(false);
-        let mut iterator = self.database.rocks.raw_iterator_opt(options);
-        iterator.seek_to_first();
-        while let Some((key, value)) = current(&iterator)? {
-            if visit(&encoding::key_of(encoding::row_of(key)), encoding::decode_version(key, value)?).is_break() {
-                break;
+        let (written_back, generations) = self.dirty();
+        let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), Direction::Forward).flat_map(|key| {
+            match self.dirty_versions(&key, written_back) {
+                Ok(versions) => versions.into_iter().map(|version| Ok((key.clone(), version))).collect(),
+                Err(error) => vec![Err(error)],
             }
-            iterator.next();
-        }
-        Ok(())
+        });
+        Merge::new(dirty, Direction::Forward, |dirty, stored| stored.position.cmp(&dirty.position), newer)
+            .run(visit, |visit| stored::versions(&self.database, span, visit))
     }
 
     fn is_waiting_for_disk(&self) -> bool {
@@ -74,6 +78,9 @@ impl Store for DiskStore {
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if let Some(dirty) = self.dirty().1.record(key) {
+            return Ok(dirty);
+        }
         let found = self.database.rocks.get_pinned_cf(self.database.records(), encoding::record_key(key));
         Ok(found.map_err(from_rocks)?.as_deref().map(Bytes::copy_from_slice))
     }
@@ -82,124 +89,89 @@ impl Store for DiskStore {
         if start >= end {
             return Ok(());
         }
-        let options = between(&encoding::record_key(start), &encoding::record_key(end));
-        let mut iterator = self.database.rocks.raw_iterator_cf_opt(self.database.records(), options);
-        match direction {
-            Direction::Forward => iterator.seek_to_first(),
-            Direction::Backward => iterator.seek_to_last(),
+        let (_, generations) = self.dirty();
+        let keys = generations.keys(|it| &it.records, (start, end), direction);
+        let dirty = keys.filter_map(|key| generations.record(&key)?.map(|value| Ok((key, value))));
+        Merge::new(dirty, direction, |_, _| Ordering::Equal, |_, dirty| dirty)
+            .run(visit, |visit| stored::records(&self.database, &generations, (start, end), direction, visit))
+    }
+}
+
+impl DiskStore {
+    /// The last generation that has been written back, and those after it.
+    fn dirty(&self) -> (u32, Generations) {
+        (self.database.cache.written_back(), self.database.dirty.lock().clone())
+    }
+
+    /// All of a row's versions that an iterator made after generation `written_back` may lack, newest first.
+    fn dirty_versions(&self, key: &[u8], written_back: u32) -> Result<Vec<Version>, DiskError> {
+        let mut versions = self.database.cache.versions(key);
+        versions.reverse();
+        if self.database.cache.written_back() != written_back {
+            let span = Span { start: Bytes::copy_from_slice(key), end: Span::after(key) };
+            stored::versions(&self.database, &span, &mut |_, version| {
+                versions.push(version);
+                ControlFlow::Continue(())
+            })?;
         }
-        while let Some((key, value)) = current(&iterator)? {
-            match direction {
-                _ if visit(encoding::key_of_record(key), Bytes::copy_from_slice(value)).is_break() => break,
-                Direction::Forward => iterator.next(),
-                Direction::Backward => iterator.prev(),
+        versions.sort_by_key(|version| Reverse(version.position));
+        versions.dedup_by_key(|version| version.position);
+        Ok(versions)
+    }
+}
+
+/// Of two at one position, the dirty one.
+fn newer(stored: Version, dirty: Version) -> Version {
+    if stored.position > dirty.position { stored } else { dirty }
+}
+
+/// Puts dirty items in their places among those that a scan of RocksDB visits.
+struct Merge<Dirty: Iterator, T> {
+    dirty: Peekable<Dirty>,
+    direction: Direction,
+    /// Where a dirty item comes beside a stored one with the same key.
+    order: fn(&T, &T) -> Ordering,
+    /// Makes one of a stored item and a dirty one that have the same place.
+    combine: fn(T, T) -> T,
+}
+
+impl<const N: usize, T, Dirty: Iterator<Item = Result<(SmallBytes<N>, T), DiskError>>> Merge<Dirty, T> {
+    fn new(dirty: Dirty, direction: Direction, order: fn(&T, &T) -> Ordering, combine: fn(T, T) -> T) -> Self {
+        Self { dirty: dirty.peekable(), direction, order, combine }
+    }
+
+    fn run(mut self, visit: Visit<T>, scan: impl FnOnce(Visit<T>) -> Result<(), DiskError>) -> Result<(), DiskError> {
+        let mut flow = ControlFlow::Continue(());
+        scan(&mut |key, stored| {
+            flow = self.visit_through(Some((key, stored)), visit);
+            if flow.is_break() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        if flow.is_continue() {
+            flow = self.visit_through(None, visit);
+        }
+        flow.break_value().unwrap_or(Ok(()))
+    }
+
+    /// Visits the dirty items that come before the `stored` one, and then that. With none, it visits all that are left.
+    fn visit_through(&mut self, stored: Option<(&[u8], T)>, visit: Visit<T>) -> ControlFlow<Result<(), DiskError>> {
+        while let Some(next) = self.dirty.peek() {
+            let place = match (next, &stored) {
+                (Ok((dirty_key, dirty)), Some((key, stored))) if self.direction == Direction::Forward => {
+                    dirty_key[..].cmp(key).then((self.order)(dirty, stored))
+                }
+                (Ok((dirty_key, _)), Some((key, _))) => (*key).cmp(dirty_key),
+                _ => Ordering::Less,
+            };
+            match (self.dirty.next_if(|_| place.is_le()), place) {
+                (None, _) => break,
+                (Some(Err(error)), _) => return ControlFlow::Break(Err(error)),
+                (Some(Ok((key, dirty))), Ordering::Less) => visit(&key, dirty).map_break(Ok)?,
+                (Some(Ok((key, dirty))), _) => {
+                    let (_, stored) = stored.expect("only a stored item can have the same place");
+                    return visit(&key, (self.combine)(stored, dirty)).map_break(Ok);
+                }
             }
         }
-        Ok(())
+        stored.map_or(ControlFlow::Continue(()), |(key, stored)| visit(key, stored).map_break(Ok))
     }
-}
-
-/// What an iterator is at, or `None` at its end.
-pub fn current<'a>(iterator: &'a DBRawIterator) -> Result<Option<Item<'a>>, DiskError> {
-    match iterator.item() {
-        None => iterator.status().map(|()| None).map_err(from_rocks),
-        item => Ok(item),
-    }
-}
-
-fn scan_forward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
-    let mut options = within(span);
-    options.set_max_skippable_internal_keys(TOMBSTONES_MAX);
-    let mut cursor =
-        Cursor { database, span, iterator: database.rocks.raw_iterator_opt(options), steps_max: STEPS_MAX };
-    database.waits.time(|| cursor.seek(&encoding::bound(&span.start)));
-    while let Some((key, value)) = current(&cursor.iterator)? {
-        let row = encoding::row_of(key);
-        let target = if encoding::position_of(key) > at {
-            encoding::version_key(Key::from_slice(row), at)
-        } else if visit(&encoding::key_of(row), encoding::decode_version(key, value)?).is_continue() {
-            encoding::after_row(row)
-        } else {
-            break;
-        };
-        cursor.advance(&target);
-    }
-    Ok(())
-}
-
-/// Going backward, a row's versions come oldest first.
-fn scan_backward(database: &Database, span: &Span, at: Position, visit: Visit<Version>) -> Result<(), DiskError> {
-    let mut iterator = database.rocks.raw_iterator_opt(within(span));
-    database.waits.time(|| iterator.seek_to_last());
-    while let Some((key, _)) = current(&iterator)? {
-        let row = Key::from_slice(encoding::row_of(key));
-        let (mut found, mut steps) = (None, 0);
-        while let Some((key, value)) = current(&iterator)?.filter(|(key, _)| key.starts_with(&row)) {
-            if steps == STEPS_MAX {
-                iterator.seek(encoding::version_key(row.clone(), at));
-                let newest = current(&iterator)?.filter(|(key, _)| key.starts_with(&row));
-                found = newest.map(|(key, value)| encoding::decode_version(key, value)).transpose()?;
-                iterator.seek_for_prev(&row);
-                break;
-            }
-            if encoding::position_of(key) <= at {
-                found = Some(encoding::decode_version(key, value)?);
-            }
-            iterator.prev();
-            steps += 1;
-        }
-        if found.is_some_and(|version| visit(&encoding::key_of(&row), version).is_break()) {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Moves forward through a span. Its iterator starts with a limit on tombstones, at which it gives up a move.
-struct Cursor<'a> {
-    database: &'a Database,
-    span: &'a Span,
-    iterator: DBRawIterator<'a>,
-    /// Falls while stepping does not pay: a hot row's neighbours are often hot too.
-    steps_max: usize,
-}
-
-impl Cursor<'_> {
-    /// Goes to the first version at or after `target`, which is ahead and may well be near.
-    fn advance(&mut self, target: &[u8]) {
-        for _ in 0..self.steps_max {
-            self.iterator.next();
-            match self.iterator.key() {
-                Some(key) if key < target => {}
-                None if self.has_given_up() => break,
-                _ => return self.steps_max = STEPS_MAX.min(self.steps_max + 1),
-            }
-        }
-        self.steps_max = self.steps_max.div_ceil(2);
-        self.seek(target);
-    }
-
-    fn seek(&mut self, target: &[u8]) {
-        self.iterator.seek(target);
-        if self.has_given_up() {
-            // These tombstones are of rows that are gone altogether, so there is no telling where they end.
-            self.iterator = self.database.rocks.raw_iterator_opt(within(self.span));
-            self.iterator.seek(target);
-        }
-    }
-
-    fn has_given_up(&self) -> bool {
-        !self.iterator.valid() && self.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
-    }
-}
-
-fn within(span: &Span) -> ReadOptions {
-    between(&encoding::bound(&span.start), &encoding::bound(&span.end))
-}
-
-fn between(start: &[u8], end: &[u8]) -> ReadOptions {
-    let mut options = ReadOptions::default();
-    options.set_total_order_seek(true);
-    options.set_iterate_range(start..end);
-    options
 }

@@ -5,7 +5,7 @@ use tidemark_core::DiskError;
 
 use super::database::Database;
 use super::encoding;
-use super::read::current;
+use super::stored::current;
 use crate::error::from_rocks;
 
 const VERSIONS_SEARCHED_MAX: usize = 500_000;
@@ -63,7 +63,7 @@ impl Database {
         let written = self.written.lock();
         if written.progress.epoch == epoch && !rows.is_empty() {
             self.rocks.write_without_wal(changes).map_err(from_rocks)?;
-            rows.iter().for_each(|row| self.recent.forget(row));
+            rows.iter().for_each(|row| self.cache.invalidate(row));
         }
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! A thread that keeps collection going, however slowly the store is written.
+//! Two threads: one writes generations back as they fill, and one keeps collection going however slowly the store is
+//! written.
 //!
 //! Only a compaction collects, only flushes start one, and only a flush brings a retention into force. Left to fill
 //! its write buffers, a quiet store might do none of that for hours.
@@ -21,8 +22,12 @@ const VERSIONS_MIN: u64 = 10_000;
 /// A retention waits no longer than this for its flush.
 const ROUNDS_UNFLUSHED_MAX: u32 = 20;
 
-/// Stops the thread when it is dropped.
-pub struct Upkeep(Option<(Sender<()>, JoinHandle<()>)>);
+/// Stops the threads when it is dropped.
+pub struct Upkeep {
+    database: Arc<Database>,
+    stop: Option<Sender<()>>,
+    threads: Vec<JoinHandle<()>>,
+}
 
 /// Decides when to flush.
 #[derive(Default)]
@@ -37,25 +42,26 @@ struct Rounds {
 impl Upkeep {
     pub fn start(database: Arc<Database>) -> std::io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("store-upkeep".into()).spawn(move || run(&database, &stopped))?;
-        Ok(Self(Some((stop, thread))))
+        let mut upkeep = Self { database: database.clone(), stop: Some(stop), threads: Vec::new() };
+        let (named, shared) = (|name: &str| std::thread::Builder::new().name(name.into()), database.clone());
+        upkeep.threads.push(named("store-upkeep").spawn(move || run(&shared, &stopped))?);
+        upkeep.threads.push(named("write-back").spawn(move || database.write_back_when_asked())?);
+        Ok(upkeep)
     }
 }
 
 impl Drop for Upkeep {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
-            drop(stop);
-            let _ = thread.join();
-        }
+        self.stop = None;
+        self.database.write_back.stop();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
 impl Rounds {
     fn run_one(&mut self, database: &Database) -> Result<(), DiskError> {
-        let written = database.written.lock();
-        let (version_count, has_retention) = (written.version_count, written.retention.is_some());
-        drop(written);
+        let version_count = database.written.lock().version_count;
+        let has_retention = database.retention.lock().is_unflushed;
         if version_count - self.version_count >= VERSIONS_MIN {
             // Enough that a compaction starts after these versions' retention has come into force.
             (self.version_count, self.flushes_owed) = (version_count, LEVEL_ZERO_FILES + 2);
@@ -81,7 +87,7 @@ fn run(database: &Database, stopped: &Receiver<()>) {
     let mut count = random.hash_one("place in the round") % SWEEPS_A_ROUND;
     while stopped.recv_timeout(SWEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         count += 1;
-        let swept = database.sweep();
+        let swept = database.check_writable().and_then(|()| database.sweep());
         let flushed = if count.is_multiple_of(SWEEPS_A_ROUND) { rounds.run_one(database) } else { Ok(()) };
         // If it matters, the node's own next read or write meets the same error.
         if let Err(error) = swept.and(flushed) {
@@ -106,7 +112,8 @@ mod tests {
             |tick| Version { position: Position::end_of(Tick(tick)), number: tick, value: Some("row".into()) };
         let versions = ticks.map(|tick| ("a hot row".into(), version(tick))).collect();
         database.write(&Batch { versions, ..Default::default() }).unwrap();
-        database.written.lock().retention = Some(Retention { horizon, ..Default::default() });
+        database.write_back_all().unwrap();
+        database.set_retention(Retention { horizon, ..Default::default() });
     }
 
     fn count_versions(database: &Database) -> usize {
@@ -136,6 +143,7 @@ mod tests {
         write_hot_row(&database, 0..100);
         let version = Version { position: Position::end_of(Tick(1)), number: 1, value: Some("row".into()) };
         database.write(&Batch { versions: vec![("cold row".into(), version)], ..Default::default() }).unwrap();
+        database.write_back_all().unwrap();
         database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
         let files = database.rocks.live_files().unwrap();
         assert_eq!(files.iter().filter(|file| file.column_family_name == "default").count(), 2);
@@ -146,9 +154,9 @@ mod tests {
         let path = tempfile::tempdir().unwrap();
         let database = Database::open(path.path(), &Budget::new(MEMORY_BYTES_DEFAULT), Mode::Create).unwrap();
         write_hot_row(&database, 0..100);
-        let retention = database.written.lock().retention.take();
+        let retention = std::mem::take(&mut *database.retention.lock());
         database.flush().unwrap();
-        database.written.lock().retention = retention;
+        *database.retention.lock() = retention;
         let compact = || database.rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
         compact();
         assert_eq!(count_versions(&database), 100);

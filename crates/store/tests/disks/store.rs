@@ -18,6 +18,11 @@ enum Step {
         dropped: Option<Span>,
         records: Vec<(Bytes, Option<Bytes>)>,
     },
+    /// One transaction that is large enough to go past the cache.
+    Bulk {
+        keys: Vec<Bytes>,
+        ticks: u64,
+    },
     Retain {
         horizon_step: u64,
         settled_step: u64,
@@ -58,6 +63,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         12 => (vec(row, 0..8), option::weighted(0.05, span()), vec(record, 0..4))
             .prop_map(|(rows, dropped, records)| Step::Write { rows, dropped, records }),
+        1 => (vec(in_fragment(2..3), 2..12), 0..40u64).prop_map(|(keys, ticks)| Step::Bulk { keys, ticks }),
         5 => (0..40u64, 0..40u64, option::of(0..20u64), any::<bool>())
             .prop_map(|(horizon_step, settled_step, pin, unpin)| Step::Retain { horizon_step, settled_step, pin, unpin }),
         12 => (span(), 0..60u64, 1..30usize).prop_map(|(span, ticks, limit)| Step::Read { span, ticks, limit }),
@@ -84,6 +90,13 @@ impl Model {
                 self.store.write(&batch);
                 store.write(&batch).unwrap();
             }
+            Step::Bulk { keys, ticks } => {
+                let mut batch = self.batch(Vec::new(), None, Vec::new());
+                let version = version(self.retention.settled.tick.0 + ticks, Some(&"b".repeat(9000)));
+                batch.versions.extend(keys.into_iter().map(|key| (key, version.clone())));
+                self.store.write(&batch);
+                store.write(&batch).unwrap();
+            }
             Step::Retain { horizon_step, settled_step, pin, unpin } => {
                 let retention = &mut self.retention;
                 retention.pins.drain(..usize::from(unpin).min(retention.pins.len()));
@@ -99,6 +112,11 @@ impl Model {
                         self.read(&self.store, &span, position, limit)
                     );
                 }
+                let is_needed = |(key, it): &(Bytes, Version)| {
+                    it.position >= self.retention.horizon && !self.retention.is_deletion_obsolete(key, it.position)
+                };
+                let needed = |store| Vec::from_iter(all_versions(store).unwrap().into_iter().filter(is_needed));
+                assert_eq!(needed(&*store), needed(&self.store));
             }
             Step::Flush => assert_eq!(store.flush().unwrap().0, self.batch_count),
             Step::Collect => {
@@ -232,5 +250,58 @@ fn readers_beside_a_writer_see_all_that_it_has_written() {
         scope.spawn(read);
         scope.spawn(read);
         (ROWS + 1..=60_000).try_for_each(write).unwrap();
+    });
+}
+
+#[test]
+fn a_scan_misses_no_row_that_is_written_back_while_it_runs() {
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    let written: Vec<_> = (0..100).map(|row| (key(row), version(row + 1, Some("row")))).collect();
+    let flush_at_first_row = |read: &dyn Fn(tidemark_core::Visit<Version>)| {
+        store.write(&Batch { dropped: vec![TABLE.span()], ..Default::default() }).unwrap();
+        store.write(&rows(written.clone())).unwrap();
+        let mut found = Vec::new();
+        read(&mut |key, version| {
+            if found.is_empty() {
+                store.flush().unwrap();
+            }
+            found.push((Bytes::copy_from_slice(key), version));
+            std::ops::ControlFlow::Continue(())
+        });
+        assert_eq!(found, written);
+    };
+    flush_at_first_row(&|visit| store.scan(&TABLE.span(), at(1000), Direction::Forward, visit).unwrap());
+    flush_at_first_row(&|visit| store.versions(&TABLE.span(), visit).unwrap());
+}
+
+/// The horizon follows the writes closely, so that versions are dropped while generations are being written back.
+#[test]
+fn readers_of_hot_rows_see_every_version_that_is_kept() {
+    const ROWS: u64 = 7;
+    const WINDOW: u64 = 500;
+    let path = tempfile::tempdir().unwrap();
+    let store = open(path.path()).store();
+    let write = |index: u64| {
+        let versions = vec![(key(index % ROWS), version(index, Some("row")))];
+        store.write(&Batch { versions, ..numbered_batch(index) }).unwrap();
+        store.set_retention(Retention { horizon: at(index.saturating_sub(WINDOW)), ..Default::default() });
+    };
+    (1..=WINDOW).for_each(write);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            while let applied @ ..40_000 = store.applied().0 {
+                let tick = applied - applied % (WINDOW / 2);
+                let found = gather(usize::MAX, |visit| store.scan(&TABLE.span(), at(tick), Direction::Forward, visit));
+                let mut ticks: Vec<_> = found.unwrap().into_iter().map(|(_, version)| version.number).collect();
+                ticks.sort_unstable();
+                let got = store.get(&key(tick % ROWS), at(tick)).unwrap();
+                if store.applied().0 <= tick + WINDOW {
+                    assert_eq!(ticks, Vec::from_iter(tick + 1 - ROWS..=tick));
+                    assert_eq!(got, Some(version(tick, Some("row"))));
+                }
+            }
+        });
+        (WINDOW + 1..=40_000).take_while(|_| !reader.is_finished()).for_each(write);
     });
 }
