@@ -125,7 +125,9 @@ fn condition(topic: &Topic, text: &str) -> Option<(Field, Test)> {
     let string = |cursor: &mut Cursor| cursor.string().ok_or_else(|| cursor.unexpected());
     let test = match operator {
         "=" => Test::OneOf(vec![Cursor::read(operand, string).ok()?]),
-        "IN" => Test::OneOf(Cursor::read(operand, |cursor| cursor.bracketed(string)).ok()?),
+        "IN" => {
+            Test::OneOf(Cursor::read(operand.strip_prefix('(')?.strip_suffix(')')?, |cursor| cursor.list(string)).ok()?)
+        }
         "LIKE" => Test::StartsWith(prefix_of(&Cursor::read(operand, string).ok()?)?),
         "~" | "OPERATOR(~)" => {
             let pattern = Cursor::read(operand.trim_end_matches(" COLLATE default"), string).ok()?;

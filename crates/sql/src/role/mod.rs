@@ -12,7 +12,7 @@ mod verifier;
 use bytes::Bytes;
 pub use change::run;
 use minicbor::{Decode, Encode};
-pub use syntax::{RoleStatement, parse};
+pub use syntax::{Attribute, Password, RoleStatement};
 use tidemark_base::{Access, Stop, encoding};
 pub use verifier::Verifier;
 

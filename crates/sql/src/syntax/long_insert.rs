@@ -1,13 +1,13 @@
 //! Parses a long `INSERT ... VALUES` a batch of rows at a time.
 //!
-//! The tokens and the parser's own tree take about a kibibyte for each literal, which is several times what our tree and the
+//! The parser's own tree takes about a kibibyte for each literal, which is several times what our tree and the
 //! plan take together. Parsed whole, 100,000 rows of ten literals would need over a gibibyte.
 
 use std::ops::Range;
 
+use super::cost::{bytes_for_piece, bytes_to_compile};
+use super::lower::parse_whole;
 use super::scan::{self, Piece};
-use super::statement::parse_whole;
-use super::tokens::{bytes_for_piece, bytes_to_compile};
 use super::tree::{Data, Expr, InsertRows, Statement};
 use crate::error::{Checked, syntax_error};
 
@@ -16,6 +16,8 @@ const BATCH_BYTES: usize = 32 << 10;
 /// What a row and a literal take in our tree and in the plan.
 const ROW_BYTES: usize = 100;
 const LITERAL_BYTES: usize = 200;
+/// The parser's nodes are at least this many times as large as ours.
+const PARSED_TO_KEPT: usize = 4;
 
 /// A statement's text, cut between its rows.
 pub struct LongInsert<'text> {
@@ -73,14 +75,11 @@ impl<'text> LongInsert<'text> {
         let rows = rows_of(&mut statement)?;
         for batch in &self.batches[1..] {
             let mut more = parse_whole(&["INSERT INTO batch VALUES", batch].concat())?;
-            for mut row in std::mem::take(rows_of(&mut more)?) {
+            for row in std::mem::take(rows_of(&mut more)?) {
                 if row.len() != rows[0].len() {
                     return Err(syntax_error("VALUES lists must all be the same length"));
                 }
-                // It may have been made in the memory of the parser's own, much larger, list.
-                let mut compact = Vec::with_capacity(row.len());
-                compact.append(&mut row);
-                rows.push(compact);
+                rows.push(row);
             }
         }
         Ok(statement)
@@ -96,7 +95,7 @@ fn pass_row(text: &str, pieces: &mut impl Iterator<Item = (Piece, Range<usize>)>
             Piece::Symbol(b')') if depth == 1 => return Some((range.end, bytes + 3 * (range.end - open.start))),
             Piece::Symbol(b',') if depth == 1 => 0,
             Piece::Atom if depth == 1 => LITERAL_BYTES,
-            _ => bytes_for_piece(piece, &text[range]),
+            _ => bytes_for_piece(piece, &text[range]) / PARSED_TO_KEPT,
         };
         match piece {
             Piece::Symbol(b'(' | b'[') => depth += 1,

@@ -1,12 +1,9 @@
 //! The grammar of PL/pgSQL. As in PostgreSQL, it cuts out the SQL inside a step and hands that to the SQL parser.
 
-use sqlparser::tokenizer::{Token, TokenWithSpan};
-
-use super::cursor::{Cursor, is_word};
+use super::cursor::Cursor;
+use super::lower::{lone_expression, parse_data, parse_expression, parse_select_list, parse_type_name};
 use super::procedure_tree::{Block, Declaration, Declared, Destination, Level, LoopHead, Raise, Step};
-use super::statement::{data, expression};
-use super::tokens::RANGE;
-use super::tree::{Data, Expr, Item, Name};
+use super::tree::{Expr, Name};
 use crate::Severity;
 use crate::error::{Checked, syntax_error, too_complex, unsupported};
 use crate::stack;
@@ -21,30 +18,30 @@ pub fn parse_block(source: &str) -> Checked<Block> {
 }
 
 fn label(cursor: &mut Cursor) -> Checked<Option<String>> {
-    if !cursor.eat_token(Token::ShiftLeft) {
+    if !cursor.eat("<<") {
         return Ok(None);
     }
     let label = cursor.identifier()?;
-    cursor.expect_token(Token::ShiftRight)?;
+    cursor.expect(">>")?;
     Ok(Some(label))
 }
 
 fn end_label(cursor: &mut Cursor, label: &Option<String>) -> Checked<()> {
-    if matches!(cursor.peek(0), Token::Word(_)) && Some(cursor.identifier()?) != *label {
+    if cursor.at_identifier() && Some(cursor.identifier()?) != *label {
         return Err(syntax_error("end label differs from the block's label"));
     }
     Ok(())
 }
 
 fn block(cursor: &mut Cursor, label: Option<String>, depth: usize) -> Checked<Block> {
-    if cursor.peek(0) == &Token::Sharp {
+    if cursor.at("#") {
         return Err(unsupported("a # option", "Give variables and columns different names."));
     }
     let mut declarations = Vec::new();
     while cursor.eat("declare") {
         while !cursor.at("begin") && !cursor.at("declare") {
             declarations.push(declaration(cursor)?);
-            cursor.expect_token(Token::SemiColon)?;
+            cursor.expect(";")?;
         }
     }
     cursor.expect("begin")?;
@@ -59,22 +56,22 @@ fn declaration(cursor: &mut Cursor) -> Checked<Declaration> {
     let name = cursor.identifier()?;
     cursor.refuse_any(&["cursor", "scroll", "no scroll", "refcursor"], "Use FOR over the query.")?;
     let constant = cursor.eat("constant");
-    let copies_type =
-        cursor.peek(1) == &Token::Mod || cursor.peek(1) == &Token::Period && cursor.peek(3) == &Token::Mod;
+    let copies_type = cursor.peek(1) == "%" || cursor.peek(1) == "." && cursor.peek(3) == "%";
     let kind = if cursor.eat("alias for") {
         Declared::Alias(value(cursor, &[])?)
     } else if cursor.eat("record") {
         Declared::Record
     } else if copies_type {
         let source = cursor.name()?;
-        cursor.take();
+        cursor.expect("%")?;
         match cursor.eat_any(&["type", "rowtype"]).ok_or_else(|| cursor.unexpected())? {
             "type" => Declared::TypeOf(source),
             _ => Declared::RowOf(source),
         }
     } else {
-        Declared::Type(cursor.type_name()?)
+        Declared::Type(parse_type_name(cursor.text_until(&["not", "default", ":=", "=", "collate"]))?)
     };
+    cursor.refuse_any(&["collate"], "Text always compares as bytes.")?;
     let not_null = cursor.eat("not null");
     let initial = (cursor.eat("default") || eat_assignment(cursor)).then(|| value(cursor, &[])).transpose()?;
     Ok(Declaration { name, kind, constant, not_null, initial })
@@ -87,7 +84,7 @@ fn steps(cursor: &mut Cursor, depth: usize) -> Checked<Vec<Step>> {
     let mut steps = Vec::new();
     while !["end", "else", "elsif", "elseif", "when", "exception"].iter().any(|word| cursor.at(word)) {
         steps.push(stack::with_stack(|| step(cursor, depth + 1))?);
-        cursor.expect_token(Token::SemiColon)?;
+        cursor.expect(";")?;
     }
     Ok(steps)
 }
@@ -107,33 +104,33 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
     if label.is_some() {
         return Err(cursor.unexpected());
     }
-    if matches!(cursor.peek(1), Token::Assignment | Token::Eq | Token::Period | Token::LBracket) {
+    if matches!(cursor.peek(1), ":=" | "=" | "." | "[") {
         return assignment(cursor);
     }
-    cursor.refuse_any(&["open", "get stacked", "return query execute"], "Use FOR over a fixed query.")?;
+    cursor.refuse_any(
+        &["open", "get stacked", "return query execute", "execute", "fetch", "move", "close"],
+        "Use FOR over a fixed query.",
+    )?;
     let keywords = ["if", "case", "exit", "continue", "return", "raise", "assert", "get", "perform", "null"];
     Ok(match cursor.eat_any(&keywords) {
         Some("if") => conditional(cursor, depth)?,
         Some("case") => case(cursor, depth)?,
         Some(word @ ("exit" | "continue")) => {
-            let labelled = !cursor.at("when") && matches!(cursor.peek(0), Token::Word(_));
+            let labelled = !cursor.at("when") && cursor.at_identifier();
             let label = labelled.then(|| cursor.identifier()).transpose()?;
             let condition = cursor.eat("when").then(|| value(cursor, &[])).transpose()?;
             Step::Leave { again: word == "continue", label, condition }
         }
-        Some("return") if cursor.eat("query") => Step::ReturnQuery(statement(cursor, &[])?),
+        Some("return") if cursor.eat("query") => Step::ReturnQuery(parse_data(cursor.text_until(&[]))?),
         Some("return") if cursor.eat("next") => Step::ReturnNext(optional_value(cursor)?),
         Some("return") => Step::Return(optional_value(cursor)?),
         Some("raise") => Step::Raise(raise(cursor)?),
         Some("assert") => {
-            let condition = item(cursor, &[])?;
-            Step::Assert { condition, message: cursor.eat_token(Token::Comma).then(|| value(cursor, &[])).transpose()? }
+            let condition = value(cursor, &[","])?;
+            Step::Assert { condition, message: cursor.eat(",").then(|| value(cursor, &[])).transpose()? }
         }
         Some("get") => row_count(cursor)?,
-        Some("perform") => {
-            let tokens = cursor.tokens_until(|_| false);
-            Step::Perform(as_select(cursor, tokens)?)
-        }
+        Some("perform") => Step::Perform(parse_select_list(cursor.text_until(&[]))?),
         Some(_) => Step::Nothing,
         None => run(cursor)?,
     })
@@ -142,9 +139,9 @@ fn step(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
 fn assignment(cursor: &mut Cursor) -> Checked<Step> {
     let target = cursor.name()?;
     let mut index = None;
-    if cursor.eat_token(Token::LBracket) {
-        index = Some(expression(cursor)?);
-        cursor.expect_token(Token::RBracket)?;
+    if cursor.eat("[") {
+        index = Some(parse_expression(cursor.text_until(&["]"]))?);
+        cursor.expect("]")?;
     }
     if !eat_assignment(cursor) {
         return Err(cursor.unexpected());
@@ -169,7 +166,7 @@ fn case(cursor: &mut Cursor, depth: usize) -> Checked<Step> {
     let mut arms = Vec::new();
     while cursor.eat("when") {
         let choices = match operand {
-            Some(_) => cursor.list(|cursor| item(cursor, &["then"]))?,
+            Some(_) => cursor.list(|cursor| value(cursor, &[",", "then"]))?,
             None => vec![value(cursor, &["then"])?],
         };
         cursor.expect("then")?;
@@ -196,16 +193,17 @@ fn loop_head(cursor: &mut Cursor) -> Checked<Option<LoopHead>> {
         Some(_) => {
             let targets = cursor.list(Cursor::name)?;
             cursor.expect("in")?;
+            cursor.refuse_any(&["execute"], "Use FOR over a fixed query.")?;
             let reverse = cursor.eat("reverse");
-            let tokens = cursor.tokens_until(|token| token == &RANGE || is_word(token, "loop"));
+            let text = cursor.text_until(&["..", "loop"]);
             if !reverse && cursor.at("loop") {
-                return Ok(Some(LoopHead::Rows { targets, statement: cursor.read_part(tokens, data)? }));
+                return Ok(Some(LoopHead::Rows { targets, statement: parse_data(text)? }));
             }
-            cursor.expect_token(RANGE)?;
+            cursor.expect("..")?;
             let Ok([Name { qualifier: None, name: variable }]) = <[Name; 1]>::try_from(targets) else {
                 return Err(syntax_error("integer FOR loop must have only one target variable"));
             };
-            let (from, to) = (as_value(cursor, tokens)?, value(cursor, &["by", "loop"])?);
+            let (from, to) = (as_value(cursor, text)?, value(cursor, &["by", "loop"])?);
             let by = cursor.eat("by").then(|| value(cursor, &["loop"])).transpose()?;
             LoopHead::Integers { variable, reverse, from, to, by }
         }
@@ -214,36 +212,32 @@ fn loop_head(cursor: &mut Cursor) -> Checked<Option<LoopHead>> {
 
 /// An SQL statement, which may have an `INTO` clause anywhere.
 fn run(cursor: &mut Cursor) -> Checked<Step> {
-    let is_into = |token: &Token| is_word(token, "into");
-    let mut tokens = cursor.tokens_until(is_into);
+    let mut text = cursor.text_until(&["into"]).to_owned();
     // Right after the verb, the word is the statement's own.
-    if cursor.at("into")
-        && tokens.last().is_some_and(|verb| ["insert", "merge"].iter().any(|word| is_word(&verb.token, word)))
-    {
-        tokens.push(cursor.take());
-        tokens.extend(cursor.tokens_until(is_into));
+    while ["insert", "merge"].iter().any(|verb| cursor.is_after(verb)) && cursor.eat("into") {
+        text.extend([" INTO ", cursor.text_until(&["into"])]);
     }
     let mut into = None;
     if cursor.eat("into") {
         let strict = cursor.eat("strict");
         into = Some(Destination { targets: cursor.list(Cursor::name)?, strict });
     }
-    tokens.extend(cursor.tokens_until(|_| false));
-    Ok(Step::Run { statement: cursor.read_part(tokens, data)?, into })
+    text.extend([" ", cursor.text_until(&[])]);
+    Ok(Step::Run { statement: parse_data(&text)?, into })
 }
 
 fn row_count(cursor: &mut Cursor) -> Checked<Step> {
     cursor.eat("current");
     cursor.expect("diagnostics")?;
     let target = cursor.name()?;
-    if !eat_assignment(cursor) || !cursor.eat("row_count") || cursor.peek(0) == &Token::Comma {
+    if !eat_assignment(cursor) || !cursor.eat("row_count") || cursor.at(",") {
         return Err(unsupported("this form of GET DIAGNOSTICS", "Write GET DIAGNOSTICS variable = ROW_COUNT."));
     }
     Ok(Step::RowCount(target))
 }
 
 fn raise(cursor: &mut Cursor) -> Checked<Raise> {
-    if cursor.peek(0) == &Token::SemiColon {
+    if cursor.at(";") {
         return Err(unsupported("RAISE without parameters", "Give it a message."));
     }
     let level = match cursor.eat_any(&["debug", "log", "info", "notice", "warning", "exception"]) {
@@ -256,8 +250,8 @@ fn raise(cursor: &mut Cursor) -> Checked<Raise> {
     let mut raise = Raise { level, ..Raise::default() };
     if let Some(format) = cursor.string() {
         raise.format = format_parts(&format);
-        while cursor.eat_token(Token::Comma) {
-            raise.arguments.push(item(cursor, &["using"])?);
+        while cursor.eat(",") {
+            raise.arguments.push(value(cursor, &[",", "using"])?);
         }
         if raise.arguments.len() + 1 != raise.format.len() {
             return Err(syntax_error("the number of parameters specified for RAISE does not match its format"));
@@ -280,7 +274,7 @@ fn raise(cursor: &mut Cursor) -> Checked<Raise> {
             if option.is_some() || !eat_assignment(cursor) {
                 return Err(cursor.unexpected());
             }
-            *option = Some(item(cursor, &[])?);
+            *option = Some(value(cursor, &[","])?);
             Ok(())
         })?;
     }
@@ -302,51 +296,26 @@ fn format_parts(format: &str) -> Vec<String> {
 }
 
 fn eat_assignment(cursor: &mut Cursor) -> bool {
-    cursor.eat_token(Token::Assignment) || cursor.eat_token(Token::Eq)
-}
-
-fn statement(cursor: &mut Cursor, ends: &[&str]) -> Checked<Data> {
-    let tokens = cursor.tokens_until(|token| ends.iter().any(|word| is_word(token, word)));
-    cursor.read_part(tokens, data)
+    cursor.eat(":=") || cursor.eat("=")
 }
 
 fn optional_value(cursor: &mut Cursor) -> Checked<Option<Expr>> {
-    (cursor.peek(0) != &Token::SemiColon).then(|| value(cursor, &[])).transpose()
+    (!cursor.at(";")).then(|| value(cursor, &[])).transpose()
 }
 
-/// An expression up to one of the words `ends`.
+/// An expression up to one of the tokens `ends`.
 fn value(cursor: &mut Cursor, ends: &[&str]) -> Checked<Expr> {
-    let tokens = cursor.tokens_until(|token| ends.iter().any(|word| is_word(token, word)));
-    as_value(cursor, tokens)
-}
-
-/// An expression up to a comma, or to one of the words `ends`.
-fn item(cursor: &mut Cursor, ends: &[&str]) -> Checked<Expr> {
-    let tokens = cursor.tokens_until(|token| token == &Token::Comma || ends.iter().any(|word| is_word(token, word)));
-    as_value(cursor, tokens)
+    let text = cursor.text_until(ends);
+    as_value(cursor, text)
 }
 
 /// An expression in PL/pgSQL is all that may follow `SELECT`, as in `total := count(*) FROM slots`.
-fn as_value(cursor: &Cursor, tokens: Vec<TokenWithSpan>) -> Checked<Expr> {
-    if tokens.is_empty() {
+fn as_value(cursor: &Cursor, text: &str) -> Checked<Expr> {
+    if text.is_empty() {
         return Err(cursor.unexpected());
     }
-    let mut select = as_select(cursor, tokens)?;
-    let items = std::mem::take(&mut select.items);
-    match <[Item; 1]>::try_from(items) {
-        Ok([Item::One { expr, .. }]) if *select == Default::default() => Ok(expr),
-        Ok(item) => {
-            select.items = item.into();
-            Ok(Expr::Scalar(select))
-        }
-        Err(_) => Err(syntax_error("an expression must return one column")),
-    }
-}
-
-fn as_select(cursor: &Cursor, mut tokens: Vec<TokenWithSpan>) -> Checked<Box<super::tree::Select>> {
-    tokens.insert(0, TokenWithSpan::wrap(Token::make_keyword("SELECT")));
-    match cursor.read_part(tokens, data)? {
-        Data::Select(select) => Ok(select),
-        _ => Err(syntax_error("syntax error: not a query")),
-    }
+    lone_expression(parse_select_list(text)?).or_else(|select| match select.items.len() {
+        1 => Ok(Expr::Scalar(select)),
+        _ => Err(syntax_error("an expression must return one column")),
+    })
 }

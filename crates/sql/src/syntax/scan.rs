@@ -1,7 +1,7 @@
 //! A pass over the bytes that knows only where quotes and comments end.
 //!
 //! It finds the statements of a query string without building a token, so a session can route a statement that is
-//! already compiled at almost no cost, and it sizes a text before the tokenizer spends 88 bytes on each token.
+//! already compiled at almost no cost, and it sizes a text before the parser spends a kibibyte on each token.
 
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ pub enum Piece {
     Symbol(u8),
 }
 
-/// The pieces of `text`. A quote or comment that never ends is one atom, which the tokenizer will refuse.
+/// The pieces of `text`. A quote or comment that never ends is one atom, which the parser will refuse.
 pub fn pieces(text: &str) -> impl Iterator<Item = (Piece, Range<usize>)> {
     let mut start = 0;
     std::iter::from_fn(move || {

@@ -3,16 +3,14 @@
 //! Settings belong to the session, and the engine may run a statement elsewhere and more than once. So only a call that
 //! is a whole statement is served, and by the session. Any other use goes to the engine, which refuses it.
 
-use sqlparser::tokenizer::Token;
-
-use super::cursor::Cursor;
+use super::parse_statement;
 use super::scan::{self, Piece};
+use super::tree::{Data, Expr, Item, Select, Statement, TypeName};
 use crate::command::{Argument, SettingCall};
-use crate::error::Checked;
 
 const FUNCTIONS: [&str; 2] = ["set_config", "current_setting"];
 
-/// Every statement passes here, so most must be turned away without being tokenized.
+/// Every statement passes here, so most must be turned away without being parsed.
 pub fn may_be_one(text: &str) -> bool {
     let mut words =
         scan::pieces(text).filter(|(piece, _)| *piece != Piece::Blank).take(4).map(|(_, range)| &text[range]);
@@ -21,53 +19,32 @@ pub fn may_be_one(text: &str) -> bool {
 }
 
 pub fn recognize(text: &str) -> Option<SettingCall> {
-    Cursor::read(text, call).ok()
+    let Ok(Statement::Data(Data::Select(mut select))) = parse_statement(text) else { return None };
+    let items = std::mem::take(&mut select.items);
+    let [Item::One { expr: Expr::Call(call), alias }] = &items[..] else { return None };
+    let is_plain = call.named.is_empty() && !call.distinct && call.filter.is_none() && call.order_by.is_empty();
+    if *select != Select::default() || !is_plain || !matches!(call.name.qualifier.as_deref(), None | Some("pg_catalog"))
+    {
+        return None;
+    }
+    let (name, change, missing_ok) = match (call.name.name.as_str(), &call.arguments[..]) {
+        ("set_config", [name, value, Expr::Boolean(local)]) => (name, Some((argument(value)?, *local)), false),
+        ("current_setting", [name, Expr::Boolean(missing_ok)]) => (name, None, *missing_ok),
+        ("current_setting", [name]) => (name, None, false),
+        _ => return None,
+    };
+    let label = alias.as_ref().unwrap_or(&call.name.name).clone();
+    Some(SettingCall { name: argument(name)?, change, missing_ok, label })
 }
 
-fn call(cursor: &mut Cursor) -> Checked<SettingCall> {
-    cursor.expect("select")?;
-    if cursor.eat("pg_catalog") {
-        cursor.expect_token(Token::Period)?;
-    }
-    let function = cursor.eat_any(&FUNCTIONS).ok_or_else(|| cursor.unexpected())?;
-    cursor.expect_token(Token::LParen)?;
-    let mut call = SettingCall { name: argument(cursor)?, change: None, missing_ok: false, label: function.into() };
-    if function == "set_config" {
-        cursor.expect_token(Token::Comma)?;
-        let value = argument(cursor)?;
-        cursor.expect_token(Token::Comma)?;
-        call.change = Some((value, boolean(cursor)?));
-    } else if cursor.eat_token(Token::Comma) {
-        call.missing_ok = boolean(cursor)?;
-    }
-    cursor.expect_token(Token::RParen)?;
-    if cursor.eat("as") {
-        call.label = cursor.identifier()?;
-    }
-    Ok(call)
-}
-
-fn argument(cursor: &mut Cursor) -> Checked<Argument> {
-    let number = match cursor.peek(0) {
-        Token::Placeholder(name) => {
-            name.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok()?.checked_sub(1))
+fn argument(written: &Expr) -> Option<Argument> {
+    match written {
+        Expr::Parameter(index) => Some(Argument::Parameter(*index)),
+        Expr::Null => Some(Argument::Literal(None)),
+        Expr::String(text) => Some(Argument::Literal(Some(text.clone()))),
+        Expr::Cast(operand, to) if ["text", "varchar"].iter().any(|name| *to == TypeName::plain(name)) => {
+            argument(operand)
         }
         _ => None,
-    };
-    let argument = match number {
-        Some(index) => {
-            cursor.take();
-            Argument::Parameter(index.into())
-        }
-        None if cursor.eat("null") => Argument::Literal(None),
-        None => Argument::Literal(Some(cursor.string().ok_or_else(|| cursor.unexpected())?)),
-    };
-    if cursor.eat_token(Token::DoubleColon) {
-        cursor.eat_any(&["text", "varchar"]).ok_or_else(|| cursor.unexpected())?;
     }
-    Ok(argument)
-}
-
-fn boolean(cursor: &mut Cursor) -> Checked<bool> {
-    Ok(cursor.eat_any(&["true", "false"]).ok_or_else(|| cursor.unexpected())? == "true")
 }

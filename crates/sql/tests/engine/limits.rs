@@ -14,7 +14,9 @@ fn deep_and_long_statements_are_too_complex() {
             format!("SELECT {}", nest("", "1", " + 1")),
             format!("SELECT {}", nest("", "1", "::int")),
             format!("SELECT {}", nest("", "1", " IS NULL")),
-            format!("SELECT {}", nest("- ", "1", "")),
+            format!("SELECT {}", nest("- ", "pi()", "")),
+            format!("SELECT {}", nest("-+", "1", "")),
+            format!("SELECT {}", nest("ARRAY[", "1", "]")),
             format!("SELECT {}", nest("(SELECT ", "1", ")")),
             format!("SELECT {}", nest("CASE WHEN true THEN ", "1", " END")),
             format!("SELECT {}", nest("NOT ", "true", "")),
@@ -34,6 +36,23 @@ fn deep_and_long_statements_are_too_complex() {
     assert_eq!(database.answer(&format!("SELECT 1{}", " + 1".repeat(200_000))), "54001");
     assert_eq!(database.answer(&format!("SELECT 1{}", ", 1".repeat(2_000_000))), "54000");
     assert_eq!(database.answer(&"END;".repeat(1_000_001)), "54000");
+}
+
+/// The parser gives each of the columns its own copy of the value, and its lexer rereads a run of operator characters.
+#[test]
+fn short_texts_that_would_cost_the_parser_dearly_are_too_complex() {
+    let wide = format!("UPDATE t SET (a{}) = (1{})", ", a".repeat(1000), ", 1".repeat(1000));
+    let nested = format!(
+        "{}DELETE FROM t{}",
+        "UPDATE t SET x = 1, (a, b) = (WITH w AS (".repeat(16),
+        ") SELECT 1, 2)".repeat(16)
+    );
+    let comments = format!("SELECT 1 {}{}", "/*".repeat(5000), "*/".repeat(5000));
+    let mut database = Database::new("");
+    for query in [wide, nested, comments + " + 1"] {
+        assert_eq!(database.answer(&query), "54001", "{query:.60}");
+    }
+    assert_eq!(database.answer("DO $$$$"), "42601");
 }
 
 #[test]

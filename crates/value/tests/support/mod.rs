@@ -1,8 +1,7 @@
 //! Just enough of an SQL evaluator to put an expression to this crate and to PostgreSQL in the same words.
 
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
+use pg_query::protobuf::{TypeName, a_const::Val};
+use pg_query::{Node, NodeEnum, ParserOptions};
 use tidemark_value::{
     Cast, CastContext, Context, Function, Result, Timestamp, Type, Value, array, common_type, is_aggregate,
     resolve_aggregate, resolve_function, resolve_operator, wire,
@@ -13,8 +12,11 @@ pub const ARROW: &str = "  =>  ";
 
 /// `type: text`, `type NULL` or `ERROR code: message`, on one line.
 pub fn outcome(sql: &str) -> String {
-    let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).and_then(|mut parser| parser.parse_expr());
-    let line = match evaluate(&parsed.unwrap_or_else(|error| panic!("{sql}: {error}"))) {
+    let parsed = pg_query::parse(sql, ParserOptions::PLPGSQL_EXPR).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    let Some(NodeEnum::SelectStmt(select)) = &parsed.protobuf.stmts[0].stmt.as_ref().unwrap().node else {
+        panic!("{sql} is not an expression")
+    };
+    let line = match evaluate(&select.target_list[0]) {
         Ok((Value::Null, of)) => format!("{of} NULL"),
         Ok((value, of)) => format!("{of}: {value}"),
         Err(error) => format!("ERROR {error}"),
@@ -24,46 +26,51 @@ pub fn outcome(sql: &str) -> String {
 
 type Typed = (Value, Type);
 
-fn evaluate(expression: &Expr) -> Result<Typed> {
-    match expression {
-        Expr::Nested(inner) => evaluate(inner),
-        Expr::Value(literal) => match &literal.value {
-            ast::Value::Number(digits, _) => wire::read_number_literal(digits),
-            ast::Value::Boolean(truth) => Ok((Value::Bool(*truth), Type::Bool)),
-            other => Ok((other.clone().into_string().into(), Type::Unknown)),
+fn evaluate(expression: &Node) -> Result<Typed> {
+    match expression.node.as_ref().unwrap() {
+        NodeEnum::ResTarget(target) => evaluate(target.val.as_ref().unwrap()),
+        NodeEnum::AConst(constant) => match &constant.val {
+            Some(Val::Ival(number)) => wire::read_number_literal(&number.ival.to_string()),
+            Some(Val::Fval(number)) => wire::read_number_literal(&number.fval),
+            Some(Val::Boolval(truth)) => Ok((Value::Bool(truth.boolval), Type::Bool)),
+            Some(Val::Sval(text)) => Ok((Value::text(&text.sval), Type::Unknown)),
+            Some(Val::Bsval(_)) => panic!("cannot evaluate a bit string"),
+            None => Ok((Value::Null, Type::Unknown)),
         },
-        Expr::Cast { expr, data_type, .. } => cast(evaluate(expr)?, &data_type.to_string().to_lowercase()),
-        Expr::UnaryOp { op, expr } => call(resolve_operator, &op.to_string(), vec![evaluate(expr)?]),
-        Expr::BinaryOp { left, op, right } => {
-            call(resolve_operator, &op.to_string(), vec![evaluate(left)?, evaluate(right)?])
+        NodeEnum::TypeCast(written) => {
+            cast(evaluate(written.arg.as_ref().unwrap())?, written.type_name.as_ref().unwrap())
         }
-        Expr::Array(elements) => {
-            let elements = elements.elem.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
+        NodeEnum::AExpr(operation) => {
+            let operands = operation.lexpr.iter().chain(&operation.rexpr).map(|operand| evaluate(operand));
+            call(resolve_operator, last_part(&operation.name), operands.collect::<Result<_>>()?)
+        }
+        NodeEnum::AArrayExpr(written) => {
+            let elements = written.elements.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
             let of = common_type("ARRAY", &types(&elements))?;
             Ok((array::build(elements.into_iter().map(|each| coerce(each, of)).collect::<Result<_>>()?)?, of.array()?))
         }
-        Expr::Function(function) => {
-            let FunctionArguments::List(list) = &function.args else { panic!("no arguments in {function}") };
-            let arguments = list.args.iter().map(|argument| match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => evaluate(expression),
-                _ => panic!("cannot evaluate {argument}"),
-            });
-            let (name, arguments) = (function.name.to_string().replace('"', ""), arguments.collect::<Result<_>>()?);
+        NodeEnum::FuncCall(function) => {
+            let name = last_part(&function.funcname);
+            let arguments = function.args.iter().map(evaluate).collect::<Result<_>>()?;
             match name.strip_prefix("over_").filter(|name| is_aggregate(name)) {
                 Some(name) => aggregate(name, arguments),
                 None if name == "binary" => Ok(binary(&arguments[0])),
-                None => call(resolve_function, &name, arguments),
+                None => call(resolve_function, name, arguments),
             }
         }
-        _ => panic!("cannot evaluate {expression}"),
+        other => panic!("cannot evaluate {other:?}"),
     }
 }
 
-fn cast((value, from): Typed, name: &str) -> Result<Typed> {
-    let mut parts = name.trim_end_matches("[]").split(['(', ',', ')']);
-    let base = parts.next().unwrap();
-    let (of, modifier) = Type::from_name(base, &parts.filter_map(|part| part.parse().ok()).collect::<Vec<_>>())?;
-    let to = if name.ends_with("[]") { of.array()? } else { of };
+fn last_part(name: &[Node]) -> &str {
+    let Some(NodeEnum::String(part)) = &name.last().unwrap().node else { panic!("{name:?} is not a name") };
+    &part.sval
+}
+
+fn cast((value, from): Typed, name: &TypeName) -> Result<Typed> {
+    let modifiers = name.typmods.iter().map(|modifier| evaluate(modifier).unwrap().0.to_string().parse().unwrap());
+    let (of, modifier) = Type::from_name(last_part(&name.names), &modifiers.collect::<Vec<_>>())?;
+    let to = if name.array_bounds.is_empty() { of } else { of.array()? };
     Ok((modifier.apply(Cast::explicit(from, to)?.apply(value)?, CastContext::Explicit)?, to))
 }
 

@@ -1,0 +1,74 @@
+//! Names of objects and types. The parser has already folded them and cut them to length.
+
+use pg_query::Node;
+use pg_query::protobuf::{self as pg, a_const::Val};
+
+use super::{each, refuse};
+use crate::error::{Checked, syntax_error, unsupported};
+use crate::syntax::tree::{Name, TypeName};
+
+pub const NAME_BYTES_MAX: usize = 63;
+
+pub fn identifiers(written: &[Node]) -> Checked<Vec<String>> {
+    each!(written, String).map(|part| Ok(part?.sval.clone())).collect()
+}
+
+/// A name that is written as a list of its parts.
+pub fn name(written: &[Node]) -> Checked<Name> {
+    qualified(identifiers(written)?)
+}
+
+pub fn qualified(mut parts: Vec<String>) -> Checked<Name> {
+    if parts.len() == 3 && parts[0] == "public" {
+        parts.remove(0);
+    }
+    match (parts.pop(), parts.pop(), parts.is_empty()) {
+        (Some(name), qualifier, true) => Ok(Name { qualifier, name }),
+        _ => Err(unsupported("a name with more than two parts", "Leave out the database and the schema.")),
+    }
+}
+
+/// A table's name, without its alias. No table inherits from another, so `ONLY` changes nothing.
+pub fn table_name(written: &pg::RangeVar) -> Checked<Name> {
+    let pg::RangeVar { catalogname, schemaname, relname, relpersistence, inh: _, alias: _, location: _ } = written;
+    refuse(&[(!catalogname.is_empty(), "a name with more than two parts")], "Leave out the database.")?;
+    refuse(&[(relpersistence == "t", "CREATE TEMPORARY TABLE")], "Use WITH, an array, or an ordinary table.")?;
+    refuse(&[(relpersistence == "u", "CREATE UNLOGGED TABLE")], "Leave out UNLOGGED.")?;
+    Ok(Name { qualifier: given(schemaname), name: relname.clone() })
+}
+
+/// The parser's tree has an empty string for a name that was not given.
+pub fn given(name: &str) -> Option<String> {
+    (!name.is_empty()).then(|| name.to_owned())
+}
+
+pub fn type_name(written: &pg::TypeName) -> Checked<TypeName> {
+    refuse(&[(written.setof, "SETOF here")], "Only a function can return a set.")?;
+    element_of_set(written)
+}
+
+/// The type, without any `SETOF` before it. The grammar has replaced SQL's spellings by the catalog's, such as `int4`.
+pub fn element_of_set(written: &pg::TypeName) -> Checked<TypeName> {
+    let pg::TypeName { names, pct_type, typmods, array_bounds, setof: _, type_oid: _, typemod: _, location: _ } =
+        written;
+    refuse(&[(*pct_type, "%TYPE in a function's signature")], "Name the type.")?;
+    refuse(&[(array_bounds.len() > 1, "an array of arrays")], "Arrays have one dimension.")?;
+    let name = match name(names)? {
+        Name { qualifier: Some(schema), name } if schema == "pg_catalog" => name,
+        other => other.to_string(),
+    };
+    let modifier = |constant: Checked<&pg::AConst>| match constant.map(|constant| &constant.val) {
+        Ok(Some(Val::Ival(number))) => Ok(i64::from(number.ival)),
+        _ => Err(syntax_error("invalid type modifier")),
+    };
+    let modifiers = each!(typmods, AConst).map(modifier).collect::<Checked<_>>()?;
+    Ok(TypeName { name, modifiers, array: !array_bounds.is_empty() })
+}
+
+/// An operator's symbol. All operators are in `pg_catalog`.
+pub fn operator(written: &[Node]) -> Checked<String> {
+    match name(written)? {
+        Name { qualifier, name } if matches!(qualifier.as_deref(), None | Some("pg_catalog")) => Ok(name),
+        other => Err(unsupported(format!("the operator {other}"), "Leave out the schema.")),
+    }
+}

@@ -1,0 +1,91 @@
+//! Lowers `CREATE`, `ALTER` and `DROP` of a `ROLE` or `USER`, and `GRANT` and `REVOKE` of a group.
+
+use std::mem::discriminant;
+
+use pg_query::protobuf::{self as pg, RoleSpecType, RoleStmtType};
+use pg_query::{Node, NodeEnum};
+
+use super::{each, inner, refuse, required};
+use crate::error::{Checked, SqlError, syntax_error, unsupported};
+use crate::role::{Attribute, Password, RoleStatement};
+
+const PASSWORD_BYTES_MAX: usize = 1024;
+pub const OPTIONS_HINT: &str = "A role may have LOGIN, PASSWORD, SUPERUSER and IN ROLE.";
+
+pub fn create(written: &pg::CreateRoleStmt) -> Checked<RoleStatement> {
+    let pg::CreateRoleStmt { role, options, stmt_type: _ } = written;
+    // The attributes that are written come later, and so win.
+    let login = Attribute::Login(written.stmt_type() == RoleStmtType::RolestmtUser);
+    Ok(RoleStatement::Create { name: role.clone(), attributes: [vec![login], attributes(options)?].concat() })
+}
+
+pub fn alter(pg::AlterRoleStmt { role, options, action: _ }: &pg::AlterRoleStmt) -> Checked<RoleStatement> {
+    Ok(RoleStatement::Alter { name: role_name(required(role)?)?, attributes: attributes(options)? })
+}
+
+pub fn drop(pg::DropRoleStmt { roles, missing_ok }: &pg::DropRoleStmt) -> Checked<RoleStatement> {
+    Ok(RoleStatement::Drop { names: role_names(roles)?, if_exists: *missing_ok })
+}
+
+pub fn grant(written: &pg::GrantRoleStmt) -> Checked<RoleStatement> {
+    let pg::GrantRoleStmt { granted_roles, grantee_roles, is_grant, opt, grantor, behavior: _ } = written;
+    let clauses = [(!opt.is_empty(), "WITH ADMIN OPTION"), (grantor.is_some(), "GRANTED BY")];
+    refuse(&clauses, "Only administrators grant, and any may.")?;
+    let group = |group: &pg::AccessPriv| match group.cols.is_empty() {
+        true => Ok(group.priv_name.clone()),
+        false => Err(privilege_on_an_object()),
+    };
+    let groups = each!(granted_roles, AccessPriv).map(|granted| group(granted?)).collect::<Checked<_>>()?;
+    let names = role_names(grantee_roles)?;
+    Ok(if *is_grant { RoleStatement::Grant { groups, names } } else { RoleStatement::Revoke { groups, names } })
+}
+
+pub fn privilege_on_an_object() -> SqlError {
+    let hint = "Rights come from three groups: GRANT tidemark_reader, tidemark_writer or tidemark_admin TO a role.";
+    unsupported("a privilege on one object", hint)
+}
+
+fn role_names(written: &[Node]) -> Checked<Vec<String>> {
+    each!(written, RoleSpec).map(|role| role_name(role?)).collect()
+}
+
+fn role_name(written: &pg::RoleSpec) -> Checked<String> {
+    match written.roletype() {
+        RoleSpecType::RolespecCstring => Ok(written.rolename.clone()),
+        RoleSpecType::RolespecPublic => Ok("public".to_owned()),
+        _ => Err(unsupported("CURRENT_USER or SESSION_USER as a role", "Name the role.")),
+    }
+}
+
+fn attributes(options: &[Node]) -> Checked<Vec<Attribute>> {
+    let mut attributes: Vec<Attribute> = Vec::new();
+    for option in each!(options, DefElem) {
+        let option = option?;
+        let attribute = match (option.defname.as_str(), option.arg.as_deref().map(inner).transpose()?) {
+            ("canlogin", Some(NodeEnum::Boolean(truth))) => Attribute::Login(truth.boolval),
+            ("superuser", Some(NodeEnum::Boolean(truth))) => Attribute::Superuser(truth.boolval),
+            ("password", None) => Attribute::Password(None),
+            ("password", Some(NodeEnum::String(text))) => Attribute::Password(password(&text.sval)?),
+            ("addroleto", Some(NodeEnum::List(groups))) => Attribute::InGroups(role_names(&groups.items)?),
+            // True of every role.
+            (name, Some(NodeEnum::Boolean(truth))) if truth.boolval == (name == "inherit") => continue,
+            (name, _) => return Err(unsupported(format!("the role option {name}"), OPTIONS_HINT)),
+        };
+        if attributes.iter().any(|earlier| discriminant(earlier) == discriminant(&attribute)) {
+            return Err(syntax_error("conflicting or redundant options"));
+        }
+        attributes.push(attribute);
+    }
+    Ok(attributes)
+}
+
+fn password(text: &str) -> Checked<Option<Password>> {
+    let is_hash = |hash: &str| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
+    if text.strip_prefix("md5").is_some_and(is_hash) {
+        return Err(unsupported("an MD5 password", "Give the password itself, or a SCRAM-SHA-256 verifier."));
+    }
+    if text.len() > PASSWORD_BYTES_MAX {
+        return Err(unsupported(format!("a password of over {PASSWORD_BYTES_MAX} bytes"), "Use a shorter one."));
+    }
+    Ok((!text.is_empty()).then(|| Password(text.to_owned())))
+}

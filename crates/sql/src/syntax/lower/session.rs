@@ -1,0 +1,94 @@
+//! Lowers the commands that a session runs by itself.
+
+use pg_query::protobuf::{self as pg, DiscardMode, TransactionStmtKind, VariableSetKind};
+use pg_query::{Node, NodeEnum};
+
+use super::{Lowering, each, refuse, refused};
+use crate::command::{Command, Discard, Modes};
+use crate::error::{Checked, unsupported};
+
+impl Lowering<'_> {
+    pub fn command(self, written: &NodeEnum) -> Checked<Command> {
+        Ok(match written {
+            NodeEnum::TransactionStmt(transaction) => self.transaction(transaction)?,
+            NodeEnum::VariableSetStmt(set) => self.set(set)?,
+            NodeEnum::VariableShowStmt(pg::VariableShowStmt { name }) => {
+                Command::Show((name != "all").then(|| name.to_ascii_lowercase()))
+            }
+            NodeEnum::DiscardStmt(discard) => Command::Discard(match discard.target() {
+                DiscardMode::DiscardAll | DiscardMode::Undefined => Discard::All,
+                DiscardMode::DiscardPlans => Discard::Plans,
+                DiscardMode::DiscardSequences => Discard::Sequences,
+                DiscardMode::DiscardTemp => Discard::Temp,
+            }),
+            NodeEnum::ClosePortalStmt(close) if close.portalname.is_empty() => Command::CloseAll,
+            NodeEnum::ClosePortalStmt(_) => {
+                return Err(unsupported("CLOSE of one cursor", "Your driver closes its portals by itself."));
+            }
+            NodeEnum::UnlistenStmt(_) => Command::Unlisten,
+            NodeEnum::DeallocateStmt(pg::DeallocateStmt { name, isall, location: _ }) => {
+                Command::Deallocate((!isall).then(|| name.clone()))
+            }
+            NodeEnum::CopyStmt(copy) => self.copy(copy)?,
+            NodeEnum::ConstraintsSetStmt(_) => {
+                return Err(unsupported("SET CONSTRAINTS", "Constraints are always checked at once."));
+            }
+            _ => return Err(refused::statement(self.text)),
+        })
+    }
+
+    pub fn set(self, written: &pg::VariableSetStmt) -> Checked<Command> {
+        let pg::VariableSetStmt { name, args, is_local, kind: _, jumble_args: _, location: _ } = written;
+        let (name, local) = (name.to_ascii_lowercase(), *is_local);
+        Ok(match (written.kind(), name.as_str()) {
+            (VariableSetKind::VarResetAll, _) => Command::Reset(None),
+            (VariableSetKind::VarReset, _) => Command::Reset(Some(name)),
+            (VariableSetKind::VarSetMulti, "transaction") => Command::SetTransaction(self.modes(args)?),
+            (VariableSetKind::VarSetMulti, "session characteristics") => {
+                Command::SetSessionCharacteristics(self.modes(args)?)
+            }
+            (VariableSetKind::VarSetMulti, _) => {
+                return Err(unsupported("SET TRANSACTION SNAPSHOT", "Use SET tidemark.after."));
+            }
+            (_, "role" | "session_authorization") => {
+                return Err(unsupported("SET ROLE or SET SESSION AUTHORIZATION", "Connect as that user."));
+            }
+            (VariableSetKind::VarSetDefault, _) => Command::Set { name, value: None, local },
+            (VariableSetKind::VarSetValue, _) => {
+                let values = args.iter().map(|value| self.plain_value(Some(value))).collect::<Checked<Vec<_>>>()?;
+                Command::Set { name, value: Some(values.join(", ")), local }
+            }
+            (VariableSetKind::VarSetCurrent | VariableSetKind::Undefined, _) => {
+                return Err(unsupported("SET ... FROM CURRENT", "Give the value."));
+            }
+        })
+    }
+
+    fn transaction(self, written: &pg::TransactionStmt) -> Checked<Command> {
+        use TransactionStmtKind as Kind;
+        let pg::TransactionStmt { options, chain, savepoint_name, kind: _, gid: _, location: _ } = written;
+        refuse(&[(*chain, "AND CHAIN")], "Start the next transaction with BEGIN.")?;
+        match written.kind() {
+            Kind::TransStmtBegin => Ok(Command::Begin { modes: self.modes(options)?, start: false }),
+            Kind::TransStmtStart => Ok(Command::Begin { modes: self.modes(options)?, start: true }),
+            Kind::TransStmtCommit => Ok(Command::Commit),
+            Kind::TransStmtRollback => Ok(Command::Rollback),
+            Kind::TransStmtSavepoint => Ok(Command::Savepoint(savepoint_name.clone())),
+            Kind::TransStmtRelease => Ok(Command::Release(savepoint_name.clone())),
+            Kind::TransStmtRollbackTo => Ok(Command::RollbackTo(savepoint_name.clone())),
+            _ => Err(unsupported("a prepared transaction", "Use COMMIT or ROLLBACK.")),
+        }
+    }
+
+    /// Isolation levels and `DEFERRABLE` are dropped: every transaction is serializable.
+    fn modes(self, options: &[Node]) -> Checked<Modes> {
+        let mut modes = Modes::default();
+        for option in each!(options, DefElem) {
+            let option = option?;
+            if option.defname == "transaction_read_only" {
+                modes.read_only = Some(self.plain_value(option.arg.as_deref())? == "1");
+            }
+        }
+        Ok(modes)
+    }
+}

@@ -1,0 +1,72 @@
+//! Tells apart the statements that the engine runs.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as pg, DropBehavior, ObjectType};
+
+use super::names::name;
+use super::{Lowering, each, inner, items, refused, required, role};
+use crate::error::{Checked, unsupported};
+use crate::syntax::schema_tree::Schema;
+use crate::syntax::tree::{Data, Statement};
+
+impl Lowering<'_> {
+    pub fn statement(self, written: &NodeEnum) -> Checked<Statement> {
+        Ok(match written {
+            NodeEnum::CreateStmt(create) => Statement::Schema(Schema::CreateTable(self.create_table(create)?)),
+            NodeEnum::AlterTableStmt(alter) => Statement::Schema(self.alter_table(alter)?),
+            NodeEnum::IndexStmt(create) => Statement::Schema(self.create_index(create)?),
+            NodeEnum::CreateFunctionStmt(create) => Statement::Schema(Schema::CreateFunction(self.function(create)?)),
+            NodeEnum::DropStmt(drop) => Statement::Schema(self.drop(drop)?),
+            NodeEnum::CreateRoleStmt(create) => Statement::Role(role::create(create)?),
+            NodeEnum::AlterRoleStmt(alter) => Statement::Role(role::alter(alter)?),
+            NodeEnum::DropRoleStmt(drop) => Statement::Role(role::drop(drop)?),
+            NodeEnum::GrantRoleStmt(grant) => Statement::Role(role::grant(grant)?),
+            NodeEnum::GrantStmt(_) => return Err(role::privilege_on_an_object()),
+            NodeEnum::ExplainStmt(explain) => Statement::Explain(self.explain(explain)?),
+            NodeEnum::DoStmt(block) => Statement::Do(self.anonymous_block(block)?),
+            NodeEnum::CopyStmt(copy) => Statement::Data(Data::Insert(Box::new(self.copy_insert(copy)?))),
+            other => Statement::Data(self.data(other)?),
+        })
+    }
+
+    pub fn data(self, written: &NodeEnum) -> Checked<Data> {
+        match written {
+            NodeEnum::SelectStmt(_) => self.query(written).map(Data::Select),
+            NodeEnum::InsertStmt(insert) => self.insert(insert),
+            NodeEnum::UpdateStmt(update) => self.update(update),
+            NodeEnum::DeleteStmt(delete) => self.delete(delete),
+            _ => Err(refused::statement(self.text)),
+        }
+    }
+
+    fn drop(self, written: &pg::DropStmt) -> Checked<Schema> {
+        let pg::DropStmt { objects, missing_ok, remove_type: _, behavior: _, concurrent: _ } = written;
+        let (if_exists, cascade) = (*missing_ok, written.behavior() == DropBehavior::DropCascade);
+        let names = || objects.iter().map(|object| name(items(object)?)).collect::<Checked<_>>();
+        Ok(match written.remove_type() {
+            ObjectType::ObjectTable => Schema::DropTables { names: names()?, if_exists, cascade },
+            // Nothing can depend on an index.
+            ObjectType::ObjectIndex => Schema::DropIndexes { names: names()?, if_exists },
+            ObjectType::ObjectFunction => {
+                let functions = each!(objects, ObjectWithArgs).map(|function| super::function::signature(function?));
+                Schema::DropFunctions { functions: functions.collect::<Checked<_>>()?, if_exists, cascade }
+            }
+            _ => return Err(refused::statement(self.text)),
+        })
+    }
+
+    /// There are no costs, and nothing more for `VERBOSE` to add.
+    fn explain(self, pg::ExplainStmt { query, options }: &pg::ExplainStmt) -> Checked<Data> {
+        for option in each!(options, DefElem) {
+            let option = option?;
+            match (option.defname.as_str(), self.plain_value(option.arg.as_deref())?.as_str()) {
+                ("costs" | "verbose", _) | ("format", "text") | (_, "off" | "false") => {}
+                (name, _) => {
+                    let hint = "EXPLAIN shows the plan as text, without running it.";
+                    return Err(unsupported(format!("EXPLAIN {}", name.to_uppercase()), hint));
+                }
+            }
+        }
+        self.data(inner(required(query)?)?)
+    }
+}
