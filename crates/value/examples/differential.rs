@@ -35,10 +35,11 @@ const SAMPLES: &str = "NULL;'';'2';'a%';true;0;1;(-3);7;2147483647;(-2147483647 
     'Europe/Berlin'::text;'2024-03-31 02:30+08';\
     '0044-03-15 12:00 BC'::timestamptz;'1 year 1 mon -3 days 04:05:06.7'::interval;'-36 hours'::interval;\
     'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid;ARRAY[1,NULL,7];ARRAY[7];'{}'::int[];NULL::int[];ARRAY['l','a b'];\
-    ARRAY[2.5];'{\"l\": [1, 2.50], \"2\": \"x\"}'::json;'[1, null, \"b\"]'::jsonb";
-const OPERATORS: &str = "= <> < >= + - * / % ^ & | # << >> || ~~ !~~* @> <@ && -> ->> ^@";
+    ARRAY[2.5];'{\"l\": [1, 2.50], \"2\": \"x\"}'::json;'[1, null, \"b\"]'::jsonb;'{\"l\": {\"2\": 7}}'::jsonb;\
+    'l'::char(3);'l'::varchar;'l'::name;2.5::real;'23:30'::time;7::oid;'10.1.2.3/8'::inet";
+const OPERATORS: &str = "= <> < >= + - * / % ^ & | # << >> || ~~ !~~* @> <@ && -> ->> #> #>> #- ^@ ~ !~*";
 const TYPES: &str = "bool int2 int4 int8 numeric numeric(5,2) float8 text varchar(3) uuid timestamptz timestamptz(0) \
-    date timestamp timestamp(0) interval bytea json jsonb int4[] text[] numeric(2,0)[]";
+    real char(3) name time oid inet date timestamp timestamp(0) interval bytea json jsonb int4[] text[] numeric(2,0)[]";
 const UNARY: &str = "abs sign round trunc floor ceil sqrt cbrt exp ln log scale min_scale trim_scale to_hex length \
     octet_length bit_length lower upper initcap reverse ascii chr btrim md5 sha256 concat format quote_literal \
     quote_nullable quote_ident cardinality array_ndims array_dims isfinite to_timestamp justify_days justify_hours \

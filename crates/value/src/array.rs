@@ -1,4 +1,5 @@
-//! The array operations that have syntax of their own. All take NULLs. Arrays have one dimension, numbered from 1.
+//! The array operations that have syntax of their own. All take NULLs. Arrays have one dimension. It is numbered
+//! from 1, except in the vectors of the system catalogs.
 
 use crate::value::check_size;
 use crate::{Result, SqlError, Value, sqlstate};
@@ -9,19 +10,30 @@ pub fn build(elements: Vec<Value>) -> Result<Value> {
     Ok(elements.into())
 }
 
+/// The subscript of its first element, unless it is NULL.
+#[inline]
+pub fn lower_bound(array: &Value) -> Option<i64> {
+    match array {
+        Value::Array(_) => Some(1),
+        Value::Vector(_) | Value::ZeroBased(_) => Some(0),
+        _ => None,
+    }
+}
+
 /// `array[index]`
 #[inline]
 pub fn subscript(array: &Value, index: &Value) -> Value {
-    let offset = index.as_int().and_then(|index| usize::try_from(index).ok()?.checked_sub(1));
+    let offset = index.as_int().and_then(|index| usize::try_from(index - lower_bound(array)?).ok());
     array.as_array().zip(offset).and_then(|(elements, offset)| elements.get(offset)).cloned().unwrap_or_default()
 }
 
 /// `array[lower:upper]`, where `None` is a bound left out.
 pub fn slice(array: &Value, lower: Option<&Value>, upper: Option<&Value>) -> Value {
-    let bounds = (lower.map_or(Some(1), Value::as_int), upper.map_or(Some(i64::MAX), Value::as_int));
+    let bounds = (lower.map_or(Some(0), Value::as_int), upper.map_or(Some(i32::MAX.into()), Value::as_int));
     let (Some(elements), (Some(lower), Some(upper))) = (array.as_array(), bounds) else { return Value::Null };
-    let end = upper.clamp(0, elements.len() as i64);
-    Value::Array(elements[(lower.max(1) - 1).min(end) as usize..end as usize].into())
+    let first = lower_bound(array).unwrap_or(1);
+    let end = (upper + 1 - first).clamp(0, elements.len() as i64);
+    Value::Array(elements[(lower - first).clamp(0, end) as usize..end as usize].into())
 }
 
 /// The array after `array[index] := element`. A gap past the end fills with NULLs.

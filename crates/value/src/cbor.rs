@@ -6,10 +6,10 @@ use minicbor::decode::Error as DecodeError;
 use minicbor::encode::{Error as EncodeError, Write};
 use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use crate::{Numeric, Text, Value};
+use crate::{Numeric, Reference, Value};
 
-/// The number of [`Value::Array`].
-const ARRAY: i64 = 10;
+/// The numbers of [`Value::Array`], [`Value::Vector`] and [`Value::ZeroBased`].
+const ARRAYS: [i64; 3] = [10, 20, 21];
 
 /// As its text, which keeps its scale.
 impl<C> Encode<C> for Numeric {
@@ -24,12 +24,27 @@ impl<C> Decode<'_, C> for Numeric {
     }
 }
 
-pub fn encode_text<C, W: Write>(text: &Text, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), EncodeError<W::Error>> {
+pub fn encode_text<C, W: Write>(text: &str, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), EncodeError<W::Error>> {
     encoder.str(text)?.ok()
 }
 
-pub fn decode_text<C>(decoder: &mut Decoder, _: &mut C) -> Result<Text, DecodeError> {
-    decoder.str().map(Text::new)
+pub fn decode_text<'bytes, C, T: From<&'bytes str>>(
+    decoder: &mut Decoder<'bytes>,
+    _: &mut C,
+) -> Result<T, DecodeError> {
+    decoder.str().map(T::from)
+}
+
+pub fn encode_shared<C, W: Write>(
+    reference: &Reference,
+    encoder: &mut Encoder<W>,
+    _: &mut C,
+) -> Result<(), EncodeError<W::Error>> {
+    encoder.encode(reference)?.ok()
+}
+
+pub fn decode_shared<C>(decoder: &mut Decoder, _: &mut C) -> Result<Arc<Reference>, DecodeError> {
+    decoder.decode().map(Arc::new)
 }
 
 pub fn encode_bytes<C, W: Write>(
@@ -58,7 +73,11 @@ pub fn decode_array<C>(decoder: &mut Decoder, _: &mut C) -> Result<Arc<[Value]>,
     let element = |_| {
         let mut ahead = decoder.clone();
         ahead.array()?;
-        if ahead.i64()? == ARRAY { Err(DecodeError::message("an array contains an array")) } else { decoder.decode() }
+        if ARRAYS.contains(&ahead.i64()?) {
+            Err(DecodeError::message("an array contains an array"))
+        } else {
+            decoder.decode()
+        }
     };
     (0..length).map(element).collect()
 }

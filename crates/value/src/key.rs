@@ -8,13 +8,13 @@
 //! | --- | --- |
 //! | boolean, NULL | nothing; NULL's tag is the highest |
 //! | integers of any width | the significant bytes, big-endian; the tag gives their sign and number |
-//! | text, bytea | the bytes, with `00` as `01 01` and `01` as `01 02`, then `00` |
+//! | text, bytea, character without its padding | the bytes, with `00` as `01 01` and `01` as `01 02`, then `00` |
 //! | numeric | exponent, pairs of significant digits plus one, `00`; all inverted if negative |
-//! | uuid, timestamp, date, float, interval | a fixed number of bytes, big-endian, with the sign flipped |
+//! | uuid, timestamp, date, time, float, real, interval, inet | a fixed number of bytes, big-endian, with the sign flipped |
 //! | array | each element, then `00` |
 
-use crate::value::ordered_bits;
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value};
+use crate::value::{ordered_bits, unpadded};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, Value, json};
 
 const END: u8 = 0x00;
 const ESCAPE: u8 = 0x01;
@@ -38,6 +38,12 @@ const BYTEA: u8 = 0x35;
 const ARRAY: u8 = 0x36;
 const DATE: u8 = 0x37;
 const WALL_TIME: u8 = 0x38;
+const REAL: u8 = 0x39;
+const PADDED: u8 = 0x3a;
+const TIME: u8 = 0x3b;
+const INET: u8 = 0x3c;
+/// Never stored, and never read back.
+const JSON: u8 = 0x3d;
 const NULL: u8 = 0xfe;
 
 /// Appends one column.
@@ -69,12 +75,15 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
             encode_text_prefix(text, out);
             out.push(END);
         }
-        Value::Bytea(bytes) => {
-            out.push(BYTEA);
-            escape(bytes, out);
-            out.push(END);
-        }
-        Value::Array(elements) => {
+        Value::Real(number) => tagged(REAL, &ordered_bits((*number).into()).to_be_bytes()),
+        Value::Time(micros) => tagged(TIME, &micros.to_be_bytes()),
+        Value::Inet(inet) => tagged(INET, &inet.sort_key()),
+        Value::Reference(reference) => encode(&reference.oid.into(), out),
+        Value::Bytea(bytes) => terminated(BYTEA, bytes, out),
+        Value::Padded(text) => terminated(PADDED, unpadded(text).as_bytes(), out),
+        Value::Json(text) => terminated(JSON, text.as_bytes(), out),
+        Value::Jsonb(text) => terminated(JSON, &json::sort_key(text), out),
+        Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
             out.push(ARRAY);
             elements.iter().for_each(|element| encode(element, out));
             out.push(END);
@@ -96,7 +105,13 @@ pub fn decode(input: &mut &[u8]) -> Result<Value> {
 /// Whether [`decode`] gives back an identical value. Equal values must share a key, so `1.0` and `1.00`, `0` and `-0`,
 /// or `1 day` and `24 hours` come back alike. Columns of those types must be stored in the row too.
 pub fn round_trips(of: Type) -> bool {
-    !matches!(of.element().unwrap_or(of), Type::Numeric | Type::Float8 | Type::Interval)
+    !matches!(of.element().unwrap_or(of), Type::Numeric | Type::Float8 | Type::Real | Type::Interval | Type::Bpchar)
+}
+
+fn terminated(tag: u8, bytes: &[u8], out: &mut Vec<u8>) {
+    out.push(tag);
+    escape(bytes, out);
+    out.push(END);
 }
 
 fn escape(bytes: &[u8], out: &mut Vec<u8>) {
@@ -145,10 +160,11 @@ fn read(input: &mut &[u8], may_be_array: bool) -> Option<Value> {
         NUMERIC_POSITIVE => read_numeric("", 0, input)?.into(),
         NUMERIC_INFINITY => Numeric::special(f64::INFINITY).into(),
         NUMERIC_NAN => Numeric::special(f64::NAN).into(),
-        FLOAT => {
-            let bits = u64::from_be_bytes(take(input)?);
-            Value::Float(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))
-        }
+        FLOAT => Value::Float(read_float(input)?),
+        REAL => Value::Real(read_float(input)? as f32),
+        TIME => Value::Time(i64::from_be_bytes(take(input)?)),
+        INET => Inet::from_sort_key(take(input)?)?.into(),
+        PADDED => Value::Padded(str::from_utf8(&unescape(until(END, input)?)?).ok()?.into()),
         TEXT => str::from_utf8(&unescape(until(END, input)?)?).ok()?.into(),
         BYTEA => Value::Bytea(unescape(until(END, input)?)?.into()),
         UUID => Value::Uuid(take(input)?),
@@ -166,6 +182,11 @@ fn read(input: &mut &[u8], may_be_array: bool) -> Option<Value> {
         }
         _ => return None,
     })
+}
+
+fn read_float(input: &mut &[u8]) -> Option<f64> {
+    let bits = u64::from_be_bytes(take(input)?);
+    Some(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))
 }
 
 fn read_numeric(sign: &str, mask: u8, input: &mut &[u8]) -> Option<Numeric> {

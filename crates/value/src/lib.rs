@@ -19,12 +19,13 @@ mod cast;
 mod cbor;
 mod context;
 mod error;
+mod inet;
 pub mod json;
 pub mod key;
 mod modifier;
 mod numeric;
-mod oid;
 mod overload;
+mod regex;
 mod resolve;
 pub mod row;
 pub mod sqlstate;
@@ -39,13 +40,14 @@ pub use builtin::quote_identifier;
 pub use cast::{Cast, CastContext, common_type};
 pub use context::Context;
 pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
+pub use inet::Inet;
 pub use modifier::Modifier;
 pub use numeric::Numeric;
 pub use resolve::{
-    Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, parameter_names,
-    resolve_function, resolve_operator,
+    Body, BuiltinForm, Function, Volatility, builtin_forms, choose_user_function, is_function, is_set_function,
+    parameter_names, resolve_function, resolve_operator,
 };
 pub use sqlstate::SqlState;
 pub use time::{Interval, Timestamp};
 pub use types::{Element, Type};
-pub use value::{Sharing, Text, VALUE_BYTES_MAX, Value};
+pub use value::{Reference, Sharing, Text, VALUE_BYTES_MAX, Value};

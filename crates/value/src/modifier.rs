@@ -19,10 +19,10 @@ pub enum Modifier {
         #[n(1)]
         scale: i16,
     },
-    /// `varchar(n)`
+    /// `varchar(n)` or `character(n)`
     #[n(2)]
     Length(#[n(0)] u32),
-    /// `timestamptz(p)` or `timestamp(p)`
+    /// `timestamptz(p)`, `timestamp(p)` or `time(p)`
     #[n(3)]
     Fraction(#[n(0)] u8),
 }
@@ -37,16 +37,20 @@ impl Modifier {
                 crate::array::collect(elements.iter().map(|each| self.apply(each.clone(), context)))
             }
             (Self::Numeric { precision, scale }, Value::Numeric(number)) => fit_numeric(number, precision, scale),
-            (Self::Length(length), Value::Text(text)) => match text.char_indices().nth(length as usize) {
-                None => Ok(value),
-                Some((end, _)) if context == CastContext::Explicit || text[end..].bytes().all(|byte| byte == b' ') => {
-                    Ok(text[..end].into())
-                }
-                Some(_) => Err(SqlError::new(
-                    sqlstate::STRING_DATA_RIGHT_TRUNCATION,
-                    format!("value too long for type character varying({length})"),
-                )),
+            (Self::Length(length), Value::Text(text)) => match shortened(text, length, context, Type::Varchar)? {
+                kept if kept.len() == text.len() => Ok(value),
+                kept => Ok(kept.into()),
             },
+            (Self::Length(length), Value::Padded(text)) => {
+                let kept = shortened(text, length, context, Type::Bpchar)?;
+                let spaces = length as usize - kept.chars().count();
+                crate::value::check_size(kept.len() + spaces)?;
+                Ok(Value::Padded([kept, &" ".repeat(spaces)].concat().into()))
+            }
+            (Self::Fraction(digits), Value::Time(micros)) => {
+                let step = 10_i64.pow(6_u32.saturating_sub(digits.into()));
+                Ok(Value::Time((micros + step / 2) / step * step))
+            }
             (Self::Fraction(digits), Value::Timestamp(timestamp) | Value::WallTime(timestamp))
                 if timestamp.is_finite() =>
             {
@@ -59,23 +63,39 @@ impl Modifier {
         }
     }
 
-    /// For a RowDescription; -1 if none. A `varchar(n)` is described as text, which takes none.
+    /// For a RowDescription and for the system catalogs; -1 if none.
     pub fn typmod(self) -> i32 {
         match self {
-            Self::None | Self::Length(_) => -1,
+            Self::None => -1,
+            Self::Length(length) => length.cast_signed() + 4,
             Self::Numeric { precision, scale } => (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4,
             Self::Fraction(digits) => digits.into(),
         }
     }
 
+    /// The modifier of type `of` that has this [`typmod`](Self::typmod).
+    pub fn from_typmod(of: Type, typmod: i32) -> Self {
+        match (of.element().unwrap_or(of), typmod) {
+            (Type::Varchar | Type::Bpchar, 5..) => Self::Length(typmod.cast_unsigned() - 4),
+            (Type::Numeric, 4..) => {
+                let scale = ((typmod - 4) & 0x7ff ^ 0x400) - 0x400;
+                Self::Numeric { precision: ((typmod - 4) >> 16) as u16, scale: scale as i16 }
+            }
+            (Type::Timestamptz | Type::Timestamp | Type::Time, 0..=255) => Self::Fraction(typmod as u8),
+            _ => Self::None,
+        }
+    }
+
     /// The type's name with this modifier, as `format_type` gives it.
     pub fn describe(self, of: Type) -> String {
-        let brackets = if of.element().is_some() { "[]" } else { "" };
+        let (scalar, brackets) = if let Type::Array(element) = of { (element.into(), "[]") } else { (of, "") };
         match self {
+            // Plain `character` would mean `character(1)`.
+            Self::None if scalar == Type::Bpchar => format!("bpchar{brackets}"),
             Self::None => of.to_string(),
             Self::Numeric { precision, scale } => format!("numeric({precision},{scale}){brackets}"),
-            Self::Length(length) => format!("character varying({length}){brackets}"),
-            Self::Fraction(digits) => of.to_string().replacen("timestamp", &format!("timestamp({digits})"), 1),
+            Self::Length(length) => format!("{scalar}({length}){brackets}"),
+            Self::Fraction(digits) => of.to_string().replacen(' ', &format!("({digits}) "), 1),
         }
     }
 
@@ -93,12 +113,12 @@ impl Modifier {
         Err(SqlError::invalid_parameter(message))
     }
 
-    pub(crate) fn length(numbers: &[i64]) -> Result<Self> {
+    pub(crate) fn length(type_name: &str, numbers: &[i64]) -> Result<Self> {
         match *numbers {
             [] => Ok(Self::None),
             [length @ 1..=10_485_760] => Ok(Self::Length(length as u32)),
-            [..=0] => Err(SqlError::invalid_parameter("length for type varchar must be at least 1")),
-            [_] => Err(SqlError::invalid_parameter("length for type varchar cannot exceed 10485760")),
+            [..=0] => Err(SqlError::invalid_parameter(format!("length for type {type_name} must be at least 1"))),
+            [_] => Err(SqlError::invalid_parameter(format!("length for type {type_name} cannot exceed 10485760"))),
             _ => Err(SqlError::invalid_parameter("invalid type modifier")),
         }
     }
@@ -110,6 +130,15 @@ impl Modifier {
             _ => Err(SqlError::invalid_parameter("invalid type modifier")),
         }
     }
+}
+
+/// The first `length` characters.
+fn shortened(text: &str, length: u32, context: CastContext, of: Type) -> Result<&str> {
+    let end = text.char_indices().nth(length as usize).map_or(text.len(), |(end, _)| end);
+    if context == CastContext::Explicit || text[end..].bytes().all(|byte| byte == b' ') {
+        return Ok(&text[..end]);
+    }
+    Err(SqlError::new(sqlstate::STRING_DATA_RIGHT_TRUNCATION, format!("value too long for type {of}({length})")))
 }
 
 fn fit_numeric(number: &Numeric, precision: u16, scale: i16) -> Result<Value> {

@@ -1,7 +1,6 @@
 //! Choosing among the operators or functions of one name, by the steps of "Type Conversion" in PostgreSQL's manual.
 
 use crate::cast::is_implicit;
-use crate::types::Category;
 use crate::{Element, Result, SqlError, Type, common_type, sqlstate};
 
 /// A parameter's or result's declared type.
@@ -117,7 +116,7 @@ impl<T> Signature<T> {
 }
 
 impl Slot {
-    fn category(self) -> Option<Category> {
+    fn category(self) -> Option<char> {
         if let Self::Is(declared) = self { Some(declared.category()) } else { None }
     }
 

@@ -17,6 +17,9 @@ pub enum Volatility {
     Volatile,
 }
 
+/// The columns of a set. An empty name is left to the caller, and no type stands for the function's `result`.
+pub type SetColumns = &'static [(&'static str, Option<Type>)];
+
 /// A resolved operator or function.
 #[derive(Clone, Debug)]
 pub struct Function {
@@ -26,6 +29,8 @@ pub struct Function {
     /// If so, a NULL argument makes the result NULL, without a call.
     pub strict: bool,
     pub volatility: Volatility,
+    /// Set if it returns a set. A call then gives NULL, or one array with the values of all the rows, end to end.
+    pub set: Option<SetColumns>,
     body: Body,
     rate: Rate,
 }
@@ -69,13 +74,19 @@ pub fn builtin_forms() -> Vec<BuiltinForm> {
 pub fn resolve_operator(name: &str, types: &[Type]) -> Result<Function> {
     let name = if name == "!=" { "<>" } else { name };
     let signatures = CATALOG.get(name);
+    // A `real` beside a number of another type is widened, and never the other number narrowed.
+    let widened = match *types {
+        [Type::Real, other] if is_widening(name, other) => &[Type::Float8, other],
+        [other, Type::Real] if is_widening(name, other) => &[other, Type::Float8],
+        _ => types,
+    };
     if let [known, Type::Unknown] | [Type::Unknown, known] = *types
         && let Some(alike) = signatures.iter().find(|signature| signature.parameters == [Slot::Is(known); 2])
     {
         return bind(alike, types);
     }
-    let miss = match choose(signatures, types) {
-        Ok(signature) => return bind(signature, types),
+    let miss = match choose(signatures, widened) {
+        Ok(signature) => return bind(signature, widened),
         Err(miss) => miss,
     };
     let (call, plural) = match types {
@@ -85,11 +96,8 @@ pub fn resolve_operator(name: &str, types: &[Type]) -> Result<Function> {
     Err(match miss {
         Miss::Ambiguous => SqlError::new(sqlstate::AMBIGUOUS_FUNCTION, format!("operator is not unique: {call}"))
             .with_hint("Could not choose a best candidate operator. You might need to add explicit type casts."),
-        Miss::NoneFits if types.contains(&Type::Jsonb) => {
-            SqlError::unsupported(format_args!("operator {call}"), "Take a member out with ->> and work on its text.")
-        }
-        Miss::NoneFits if is_known_to_be_missing(name) => {
-            SqlError::unsupported(format_args!("operator {call}"), "Use LIKE, or a function, or do this in the client.")
+        Miss::NoneFits if is_known_to_be_missing(name) || types.contains(&Type::Inet) => {
+            SqlError::unsupported(format_args!("operator {call}"), "Use a function, or do this in the client.")
         }
         Miss::NoneFits => {
             let (types, casts) =
@@ -146,6 +154,15 @@ pub fn is_function(name: &str) -> bool {
     !CATALOG.get(name).is_empty()
 }
 
+/// Whether the built-in functions of this name return sets.
+pub fn is_set_function(name: &str) -> bool {
+    CATALOG.get(name).iter().any(|signature| signature.payload.set.is_some())
+}
+
+fn is_widening(operator: &str, beside_real: Type) -> bool {
+    operator != "%" && (beside_real.is_integer() || matches!(beside_real, Type::Numeric | Type::Float8))
+}
+
 pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError {
     let call = format!("function {name}({})", list(types));
     match miss {
@@ -162,8 +179,8 @@ pub(crate) fn function_error(name: &str, types: &[Type], miss: Miss) -> SqlError
 
 fn bind(signature: &Signature<Definition>, types: &[Type]) -> Result<Function> {
     let (arguments, result) = signature.bind(types)?;
-    let Definition { strict, volatility, body, rate } = signature.payload;
-    Ok(Function { arguments, result, strict, volatility, body, rate })
+    let Definition { strict, volatility, set, body, rate } = signature.payload;
+    Ok(Function { arguments, result, strict, volatility, set, body, rate })
 }
 
 fn list(types: &[Type]) -> String {

@@ -7,7 +7,7 @@
 
 use num_bigint::BigInt;
 
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, Value};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Value};
 
 const NULL: u8 = 0x00;
 const FALSE: u8 = 0x01;
@@ -26,9 +26,15 @@ const NUMERIC: u8 = 0x0a;
 const ARRAY: u8 = 0x0b;
 const DATE: u8 = 0x0c;
 const WALL_TIME: u8 = 0x0d;
+const REAL: u8 = 0x0e;
+const TIME: u8 = 0x0f;
 /// Plus the number of bytes, less one.
 const INTEGER: u8 = 0x10;
 const INTEGER_LAST: u8 = 0x17;
+const PADDED: u8 = 0x18;
+const JSON: u8 = 0x19;
+const JSONB: u8 = 0x1a;
+const INET: u8 = 0x1b;
 /// Plus the length.
 const SHORT_TEXT: u8 = 0x40;
 /// Plus the value.
@@ -61,7 +67,14 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::WallTime(time) => fixed(WALL_TIME, &time.0.to_le_bytes(), out),
         Value::Interval(interval) => fixed(INTERVAL, &interval.to_bytes(), out),
         Value::Bytea(bytes) => sized(BYTEA, &[bytes], out),
-        Value::Array(elements) => {
+        Value::Real(number) => fixed(REAL, &number.to_le_bytes(), out),
+        Value::Time(micros) => fixed(TIME, &micros.to_le_bytes(), out),
+        Value::Padded(text) => sized(PADDED, &[text.as_bytes()], out),
+        Value::Json(text) => sized(JSON, &[text.as_bytes()], out),
+        Value::Jsonb(text) => sized(JSONB, &[text.as_bytes()], out),
+        Value::Inet(inet) => sized(INET, &[&[inet.prefix_bits()], inet.octets()], out),
+        Value::Reference(reference) => encode(&reference.oid.into(), out),
+        Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
             let mut inner = Vec::new();
             elements.iter().for_each(|element| encode(element, &mut inner));
             sized(ARRAY, &[&inner], out);
@@ -105,10 +118,10 @@ impl<'a> Reader<'a> {
             NULL..=TRUE | SMALL_INTEGER.. => 0,
             SHORT_TEXT.. => usize::from(tag - SHORT_TEXT),
             INTEGER..=INTEGER_LAST => usize::from(tag - INTEGER) + 1,
-            FLOAT..=NUMERIC_SPECIAL | WALL_TIME => 8,
-            DATE => 4,
+            FLOAT..=NUMERIC_SPECIAL | WALL_TIME | TIME => 8,
+            DATE | REAL => 4,
             UUID | INTERVAL => 16,
-            TEXT..=ARRAY => self.varint()?,
+            TEXT..=ARRAY | PADDED..=INET => self.varint()?,
             _ => return None,
         };
         Some((tag, self.0.split_off(..length)?))
@@ -142,6 +155,12 @@ fn decode_uncommon(tag: u8, payload: &[u8]) -> Option<Value> {
         UUID => Value::Uuid(payload.try_into().ok()?),
         INTERVAL => Interval::from_bytes(payload.try_into().ok()?).into(),
         BYTEA => payload.into(),
+        REAL => Value::Real(f32::from_le_bytes(payload.try_into().ok()?)),
+        TIME => Value::Time(i64::from_le_bytes(payload.try_into().ok()?)),
+        PADDED => Value::Padded(str::from_utf8(payload).ok()?.into()),
+        JSON => Value::Json(str::from_utf8(payload).ok()?.into()),
+        JSONB => Value::Jsonb(str::from_utf8(payload).ok()?.into()),
+        INET => payload.split_first().and_then(|(bits, octets)| Inet::new(octets, *bits))?.into(),
         NUMERIC => {
             let (scale, coefficient) = payload.split_first_chunk()?;
             let scale = u16::from_le_bytes(*scale).into();

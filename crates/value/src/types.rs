@@ -4,7 +4,13 @@ use std::fmt;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Modifier, Result, SqlError, Value, oid, sqlstate};
+use crate::{Modifier, Result, SqlError, Value, sqlstate};
+
+const UNKNOWN_OID: u32 = 705;
+const VOID_OID: u32 = 2278;
+const RECORD_OID: u32 = 2249;
+const INT2_VECTOR_OID: u32 = 22;
+const OID_VECTOR_OID: u32 = 30;
 
 /// The catalog stores these, so add variants only at the end. `Display` gives the name that messages use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -49,9 +55,49 @@ pub enum Type {
     /// `timestamp without time zone`.
     #[n(17)]
     Timestamp,
-    /// Only a parameter can be declared so. Held as the `Float8` of the same value, but cast to fewer digits.
     #[n(18)]
     Real,
+    /// Held as text.
+    #[n(19)]
+    Varchar,
+    /// `character(n)`.
+    #[n(20)]
+    Bpchar,
+    /// An identifier in the system catalogs. Held as text.
+    #[n(21)]
+    Name,
+    /// `"char"`, a single byte. Held as the text that it is shown as.
+    #[n(22)]
+    Char,
+    /// `time without time zone`.
+    #[n(23)]
+    Time,
+    #[n(24)]
+    Inet,
+    /// Held as an integer.
+    #[n(25)]
+    Oid,
+    /// This and the next five are [references](Self::is_reference).
+    #[n(26)]
+    Regclass,
+    #[n(27)]
+    Regtype,
+    #[n(28)]
+    Regproc,
+    #[n(29)]
+    Regprocedure,
+    #[n(30)]
+    Regnamespace,
+    #[n(31)]
+    Regrole,
+    /// This and the next are arrays in the system catalogs, numbered from 0 and shown with spaces between the elements.
+    #[n(32)]
+    Int2Vector,
+    #[n(33)]
+    OidVector,
+    /// The record `(x, n)` of `information_schema._pg_expandarray`: an element and its place. Held as an array of the two.
+    #[n(34)]
+    Numbered(#[n(0)] Element),
 }
 
 /// The types that an array can hold.
@@ -88,59 +134,91 @@ pub enum Element {
     Date,
     #[n(14)]
     Timestamp,
+    #[n(15)]
+    Real,
+    #[n(16)]
+    Varchar,
+    #[n(17)]
+    Bpchar,
+    #[n(18)]
+    Name,
+    #[n(19)]
+    Char,
+    #[n(20)]
+    Time,
+    #[n(21)]
+    Inet,
+    #[n(22)]
+    Oid,
+    #[n(23)]
+    Regclass,
+    #[n(24)]
+    Regtype,
+    #[n(25)]
+    Regproc,
+    #[n(26)]
+    Regprocedure,
+    #[n(27)]
+    Regnamespace,
+    #[n(28)]
+    Regrole,
 }
 
 impl Type {
-    /// The type named `name` (lower case, single spaces, no `[]`), with the numbers that followed it in parentheses.
-    pub fn from_name(name: &str, modifiers: &[i64]) -> Result<(Self, Modifier)> {
-        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
-        let plain = match name {
-            "numeric" | "decimal" | "dec" => return Ok((Self::Numeric, Modifier::numeric(modifiers)?)),
-            "varchar" | "character varying" | "char varying" => return Ok((Self::Text, Modifier::length(modifiers)?)),
-            "timestamptz" | "timestamp with time zone" => {
-                return Ok((Self::Timestamptz, Modifier::fraction(modifiers)?));
-            }
-            "timestamp" | "timestamp without time zone" => {
-                return Ok((Self::Timestamp, Modifier::fraction(modifiers)?));
-            }
-            "date" => Self::Date,
-            "bool" | "boolean" => Self::Bool,
-            "int2" | "smallint" => Self::Int2,
-            "int4" | "int" | "integer" => Self::Int4,
-            "int8" | "bigint" => Self::Int8,
-            "float8" | "float" | "double precision" => Self::Float8,
-            "text" | "name" => Self::Text,
-            "uuid" => Self::Uuid,
-            "interval" => Self::Interval,
-            "bytea" => Self::Bytea,
-            "json" => Self::Json,
-            "jsonb" => Self::Jsonb,
-            "void" => Self::Void,
-            _ => return Err(missing_type(name)),
-        };
-        match (plain, modifiers) {
-            (_, []) | (Self::Float8, [25..=53]) => Ok((plain, Modifier::None)),
-            (Self::Float8 | Self::Interval, _) => {
-                Err(SqlError::unsupported(format_args!("a precision for type {name}"), "Leave the precision out."))
-            }
-            _ => {
-                Err(SqlError::new(sqlstate::SYNTAX_ERROR, format!("type modifier is not allowed for type \"{name}\"")))
-            }
-        }
+    /// Every type that has a name of its own, each followed by its array if it has one.
+    pub fn all() -> impl Iterator<Item = Self> {
+        let scalars = FACTS.iter().flat_map(|facts| [facts.of, Self::Array(facts.element)]);
+        scalars.chain([Self::Int2Vector, Self::OidVector, Self::Unknown, Self::Void])
     }
 
-    /// The type that serves for a parameter declared as `oid`. Zero is `Unknown`. Types that drivers send but that we
-    /// lack (varchar, char, name, oid) map to a wider one; `wire::read_parameter` reads their values.
+    /// The type named `name` (lower case, single spaces, no `[]`), with the numbers that followed it in parentheses.
+    /// As in `pg_type`, `char` alone is the single byte, and `bpchar` is what SQL calls `character`.
+    pub fn from_name(name: &str, modifiers: &[i64]) -> Result<(Self, Modifier)> {
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
+        let of = match (name, modifiers) {
+            ("decimal" | "dec", _) => Self::Numeric,
+            ("char varying", _) => Self::Varchar,
+            ("character", []) => return Ok((Self::Bpchar, Modifier::Length(1))),
+            ("char", [_]) => Self::Bpchar,
+            ("int", _) => Self::Int4,
+            ("float", [1..=24]) => return Ok((Self::Real, Modifier::None)),
+            ("float", [] | [25..=53]) => return Ok((Self::Float8, Modifier::None)),
+            _ if let Some(element) = name.strip_prefix('_')
+                && let Some(facts) = FACTS.iter().find(|facts| facts.short_name == element) =>
+            {
+                return Ok((Self::Array(facts.element), Self::from_name(element, modifiers)?.1));
+            }
+            _ => Self::all()
+                .find(|of| of.short_name() == name || of.facts().is_some_and(|facts| facts.name == name))
+                .ok_or_else(|| missing_type(name))?,
+        };
+        let modifier = match (of, modifiers) {
+            (_, []) => Modifier::None,
+            (Self::Numeric, _) => Modifier::numeric(modifiers)?,
+            (Self::Varchar, _) => Modifier::length("varchar", modifiers)?,
+            (Self::Bpchar, _) => Modifier::length("char", modifiers)?,
+            (Self::Timestamptz | Self::Timestamp | Self::Time, _) => Modifier::fraction(modifiers)?,
+            (Self::Interval, _) => {
+                return Err(SqlError::unsupported("a precision for type interval", "Leave the precision out."));
+            }
+            _ => {
+                let message = format!("type modifier is not allowed for type \"{name}\"");
+                return Err(SqlError::new(sqlstate::SYNTAX_ERROR, message));
+            }
+        };
+        Ok((of, modifier))
+    }
+
+    /// Zero, which a client sends for a parameter whose type it leaves open, is `Unknown`.
     pub fn from_oid(oid: u32) -> Option<Self> {
         match oid {
-            oid::UNSPECIFIED | oid::UNKNOWN => Some(Self::Unknown),
-            oid::VOID => Some(Self::Void),
-            oid::REAL => Some(Self::Real),
+            0 | UNKNOWN_OID => Some(Self::Unknown),
+            VOID_OID => Some(Self::Void),
+            INT2_VECTOR_OID => Some(Self::Int2Vector),
+            OID_VECTOR_OID => Some(Self::OidVector),
             _ => {
-                let own = FACTS.iter().map(|facts| (facts.oid, facts.array_oid, facts.element));
-                let (scalar_oid, _, element) =
-                    own.chain(oid::WIDENED).find(|&(scalar, array, _)| oid == scalar || oid == array)?;
-                Some(if oid == scalar_oid { element.into() } else { Self::Array(element) })
+                let facts = FACTS.iter().find(|facts| oid == facts.oid || oid == facts.array_oid)?;
+                Some(if oid == facts.oid { facts.of } else { Self::Array(facts.element) })
             }
         }
     }
@@ -149,20 +227,24 @@ impl Type {
         match (self, self.facts()) {
             (Self::Array(_), Some(facts)) => facts.array_oid,
             (_, Some(facts)) => facts.oid,
-            (Self::Void, None) => oid::VOID,
-            (Self::Real, None) => oid::REAL,
-            (_, None) => oid::UNKNOWN,
+            (Self::Void, None) => VOID_OID,
+            (Self::Int2Vector, None) => INT2_VECTOR_OID,
+            (Self::OidVector, None) => OID_VECTOR_OID,
+            (Self::Numbered(_), None) => RECORD_OID,
+            (_, None) => UNKNOWN_OID,
         }
     }
 
     /// The size in a RowDescription: negative if it varies.
     pub fn size(self) -> i16 {
         match self {
-            Self::Bool => 1,
+            Self::Bool | Self::Char => 1,
             Self::Int2 => 2,
-            Self::Int4 | Self::Date | Self::Void | Self::Real => 4,
-            Self::Int8 | Self::Float8 | Self::Timestamptz | Self::Timestamp => 8,
+            Self::Int4 | Self::Date | Self::Void | Self::Real | Self::Oid => 4,
+            _ if self.is_reference() => 4,
+            Self::Int8 | Self::Float8 | Self::Timestamptz | Self::Timestamp | Self::Time => 8,
             Self::Uuid | Self::Interval => 16,
+            Self::Name => 64,
             Self::Unknown => -2,
             _ => -1,
         }
@@ -173,7 +255,9 @@ impl Type {
         match (self, self.facts()) {
             (_, Some(facts)) => facts.short_name,
             (Self::Void, None) => "void",
-            (Self::Real, None) => "real",
+            (Self::Int2Vector, None) => "int2vector",
+            (Self::OidVector, None) => "oidvector",
+            (Self::Numbered(_), None) => "record",
             (_, None) => "unknown",
         }
     }
@@ -181,9 +265,8 @@ impl Type {
     /// The array of this type. An array of `Unknown` is one of text.
     pub fn array(self) -> Result<Self> {
         match (self, self.facts()) {
-            (Self::Array(_), _) => Err(crate::array::too_many_dimensions()),
+            _ if self.element().is_some() => Err(crate::array::too_many_dimensions()),
             (Self::Unknown, _) => Ok(Self::Array(Element::Text)),
-            (Self::Real, _) => Err(Self::real_unsupported()),
             (_, Some(facts)) => Ok(Self::Array(facts.element)),
             (_, None) => Err(SqlError::new(
                 sqlstate::UNDEFINED_OBJECT,
@@ -196,22 +279,38 @@ impl Type {
     pub fn element(self) -> Option<Self> {
         match self {
             Self::Array(element) => Some(element.into()),
+            Self::Int2Vector => Some(Self::Int2),
+            Self::OidVector => Some(Self::Oid),
             _ => None,
         }
-    }
-
-    /// For a use of a `real` parameter in which PostgreSQL would compute or show a `real`.
-    pub fn real_unsupported() -> SqlError {
-        SqlError::unsupported("this use of a parameter of type real", "Send a double, or write $1::float8.")
     }
 
     pub fn is_integer(self) -> bool {
         matches!(self, Self::Int2 | Self::Int4 | Self::Int8)
     }
 
-    /// Whether `Value`'s order is SQL's for this type, so that it can be sorted, grouped or used in a key.
+    /// Whether it is `regclass` or the like: the OID of an object in the catalog, shown as that object's name.
+    ///
+    /// This crate has no catalog. Input and casts leave the name or the number as it is, and the caller must look it up
+    /// and make a [`Value::Reference`].
+    pub fn is_reference(self) -> bool {
+        use Type::{Regclass, Regnamespace, Regproc, Regprocedure, Regrole, Regtype};
+        matches!(self, Regclass | Regtype | Regproc | Regprocedure | Regnamespace | Regrole)
+    }
+
+    /// Whether `Value`'s order is SQL's for this type, so that it can be sorted and grouped.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.element().unwrap_or(self), Self::Json | Self::Jsonb | Self::Void)
+        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
+    }
+
+    /// Whether it can be a column of a primary key or of an index.
+    pub fn is_indexable(self) -> bool {
+        self.is_ordered() && self.element().unwrap_or(self) != Self::Jsonb
+    }
+
+    /// Whether a table can have a column of this type.
+    pub fn is_storable(self) -> bool {
+        self.facts().is_some() && !self.element().unwrap_or(self).is_reference()
     }
 
     /// `value` as one of this integer type, if it fits.
@@ -224,24 +323,40 @@ impl Type {
         }
     }
 
-    pub(crate) fn category(self) -> Category {
+    /// PostgreSQL's grouping of types, which steers the resolution of overloads, by its letter in `pg_type`.
+    pub fn category(self) -> char {
         match self {
-            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 | Self::Real => Category::Number,
-            Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => Category::Other,
-            Self::Date | Self::Timestamp | Self::Timestamptz => Category::Time,
-            Self::Array(_) => Category::Array,
-            _ => Category::Alone(self),
+            Self::Array(_) | Self::Int2Vector | Self::OidVector => 'A',
+            Self::Bool => 'B',
+            Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => 'D',
+            Self::Inet => 'I',
+            Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 | Self::Real | Self::Oid => 'N',
+            Self::Regclass | Self::Regtype | Self::Regproc => 'N',
+            Self::Regprocedure | Self::Regnamespace | Self::Regrole => 'N',
+            Self::Void | Self::Numbered(_) => 'P',
+            Self::Text | Self::Varchar | Self::Bpchar | Self::Name => 'S',
+            Self::Interval => 'T',
+            Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => 'U',
+            Self::Unknown => 'X',
+            Self::Char => 'Z',
         }
     }
 
+    pub fn is_string(self) -> bool {
+        self.category() == 'S'
+    }
+
     /// Whether ties within its category go to this type.
-    pub(crate) fn is_preferred(self) -> bool {
-        matches!(self, Self::Bool | Self::Float8 | Self::Text | Self::Timestamptz | Self::Interval)
+    pub fn is_preferred(self) -> bool {
+        use Type::{Bool, Float8, Inet, Interval, Oid, Text, Timestamptz};
+        matches!(self, Bool | Float8 | Text | Timestamptz | Interval | Oid | Inet)
     }
 
     fn facts(self) -> Option<&'static Facts> {
-        let scalar = self.element().unwrap_or(self);
-        FACTS.iter().find(|facts| facts.of == scalar)
+        match self {
+            Self::Array(element) => Some(&FACTS[element as usize]),
+            scalar => FACTS.iter().find(|facts| facts.of == scalar),
+        }
     }
 }
 
@@ -254,18 +369,8 @@ impl From<Element> for Type {
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.facts().map_or(self.short_name(), |facts| facts.name))?;
-        formatter.write_str(if self.element().is_some() { "[]" } else { "" })
+        formatter.write_str(if matches!(self, Self::Array(_)) { "[]" } else { "" })
     }
-}
-
-/// PostgreSQL's grouping of types, which steers the resolution of overloads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Category {
-    Number,
-    Time,
-    Array,
-    Other,
-    Alone(Type),
 }
 
 struct Facts {
@@ -291,7 +396,7 @@ macro_rules! facts {
 }
 
 /// In the order of `Element`.
-static FACTS: [Facts; 15] = facts! {
+static FACTS: [Facts; 29] = facts! {
     Bool 16 1000 "bool" "boolean",
     Int2 21 1005 "int2" "smallint",
     Int4 23 1007 "int4" "integer",
@@ -307,21 +412,36 @@ static FACTS: [Facts; 15] = facts! {
     Jsonb 3802 3807 "jsonb" "jsonb",
     Date 1082 1182 "date" "date",
     Timestamp 1114 1115 "timestamp" "timestamp without time zone",
+    Real 700 1021 "float4" "real",
+    Varchar 1043 1015 "varchar" "character varying",
+    Bpchar 1042 1014 "bpchar" "character",
+    Name 19 1003 "name" "name",
+    Char 18 1002 "char" "\"char\"",
+    Time 1083 1183 "time" "time without time zone",
+    Inet 869 1041 "inet" "inet",
+    Oid 26 1028 "oid" "oid",
+    Regclass 2205 2210 "regclass" "regclass",
+    Regtype 2206 2211 "regtype" "regtype",
+    Regproc 24 1008 "regproc" "regproc",
+    Regprocedure 2202 2207 "regprocedure" "regprocedure",
+    Regnamespace 4089 4090 "regnamespace" "regnamespace",
+    Regrole 4096 4097 "regrole" "regrole",
 };
 
 fn missing_type(name: &str) -> SqlError {
     let hint = match name {
-        "time" | "timetz" | "time with time zone" | "time without time zone" => {
-            "Use timestamp, or an interval since midnight."
-        }
-        "char" | "character" | "bpchar" | "inet" | "cidr" | "macaddr" | "xml" | "tsvector" => "Use text.",
-        "real" | "float4" | "money" => "Use numeric or double precision.",
+        "timetz" | "time with time zone" => "Use time, or timestamptz.",
+        "cidr" => "Use inet.",
+        "macaddr" | "macaddr8" | "xml" | "tsvector" | "tsquery" | "jsonpath" | "pg_lsn" | "aclitem" => "Use text.",
+        "money" => "Use numeric.",
         "smallserial" | "serial" | "bigserial" | "serial2" | "serial4" | "serial8" => {
             "Use uuid with DEFAULT gen_random_uuid(), or a number that the client chooses."
         }
         "bit" | "varbit" | "bit varying" => "Use bytea.",
-        "oid" | "regclass" | "regtype" | "regproc" | "record" | "point" | "int4range" | "int8range" | "numrange"
-        | "tstzrange" | "daterange" => "Use boolean, integer, bigint, numeric, text, uuid, timestamptz or bytea.",
+        "record" | "point" | "line" | "lseg" | "box" | "path" | "polygon" | "circle" | "int4range" | "int8range"
+        | "numrange" | "tsrange" | "tstzrange" | "daterange" => "Use one column for each part.",
+        "xid" | "xid8" | "cid" | "tid" | "regoper" | "regoperator" | "regconfig" | "regdictionary" | "regcollation"
+        | "refcursor" | "anyelement" | "anyarray" | "trigger" => "docs/sql.md lists the types.",
         _ => return SqlError::new(sqlstate::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")),
     };
     SqlError::unsupported(format_args!("type {name}"), hint)

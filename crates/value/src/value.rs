@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, cbor, sqlstate, work};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, cbor, json, sqlstate, work};
 
 /// A string that is held inline up to 23 bytes, and shared beyond that.
 pub type Text = smol_str::SmolStr;
@@ -33,7 +33,7 @@ pub enum Value {
     Numeric(#[n(0)] Numeric),
     #[n(4)]
     Float(#[n(0)] f64),
-    /// Any of text, json, jsonb, unknown and void. Never contains a zero byte.
+    /// Any of text, varchar, name, "char", unknown and void. Never contains a zero byte.
     #[n(5)]
     Text(#[cbor(n(0), encode_with = "cbor::encode_text", decode_with = "cbor::decode_text")] Text),
     #[n(6)]
@@ -52,6 +52,39 @@ pub enum Value {
     /// A timestamp without a time zone.
     #[n(12)]
     WallTime(#[n(0)] Timestamp),
+    #[n(13)]
+    Real(#[n(0)] f32),
+    /// A `character(n)`, whose trailing spaces count for nothing in comparisons.
+    #[n(14)]
+    Padded(#[cbor(n(0), encode_with = "cbor::encode_text", decode_with = "cbor::decode_text")] Arc<str>),
+    /// Microseconds since midnight, up to a whole day.
+    #[n(15)]
+    Time(#[n(0)] i64),
+    #[n(16)]
+    Inet(#[n(0)] Inet),
+    /// As it was written.
+    #[n(17)]
+    Json(#[cbor(n(0), encode_with = "cbor::encode_text", decode_with = "cbor::decode_text")] Arc<str>),
+    /// In [normal form](crate::json).
+    #[n(18)]
+    Jsonb(#[cbor(n(0), encode_with = "cbor::encode_text", decode_with = "cbor::decode_text")] Arc<str>),
+    #[n(19)]
+    Reference(#[cbor(n(0), encode_with = "cbor::encode_shared", decode_with = "cbor::decode_shared")] Arc<Reference>),
+    /// An `int2vector` or an `oidvector`, which is numbered from 0.
+    #[n(20)]
+    Vector(#[cbor(n(0), encode_with = "cbor::encode_array", decode_with = "cbor::decode_array")] Arc<[Value]>),
+    /// The array that a vector was cast to, which is still numbered from 0.
+    #[n(21)]
+    ZeroBased(#[cbor(n(0), encode_with = "cbor::encode_array", decode_with = "cbor::decode_array")] Arc<[Value]>),
+}
+
+/// An object of the catalog, which compares by its OID and is shown by its name. See [`Type::is_reference`].
+#[derive(Debug, Encode, Decode)]
+pub struct Reference {
+    #[n(0)]
+    pub oid: u32,
+    #[n(1)]
+    pub name: String,
 }
 
 /// Which allocation a value is in, and how many values are in that one.
@@ -90,7 +123,36 @@ impl Value {
 
     #[inline]
     pub fn as_array(&self) -> Option<&[Value]> {
-        if let Self::Array(value) = self { Some(value) } else { None }
+        if let Self::Array(elements) | Self::Vector(elements) | Self::ZeroBased(elements) = self {
+            Some(elements)
+        } else {
+            None
+        }
+    }
+
+    /// An `int2vector` or an `oidvector`.
+    pub fn vector(numbers: impl IntoIterator<Item = i64>) -> Self {
+        Self::Vector(numbers.into_iter().map(Self::Int).collect())
+    }
+
+    pub fn reference(oid: u32, name: impl Into<String>) -> Self {
+        Self::Reference(Arc::new(Reference { oid, name: name.into() }))
+    }
+
+    /// A value of type `of` that was read from a row. Rows that older releases wrote hold JSON as plain text.
+    #[inline]
+    pub fn upgraded(self, of: Type) -> Self {
+        use crate::Element::{Json, Jsonb};
+        if matches!(of, Type::Json | Type::Jsonb | Type::Array(Json | Jsonb)) { self.as_json(of) } else { self }
+    }
+
+    fn as_json(&self, of: Type) -> Self {
+        match (self, of) {
+            (Self::Text(text), Type::Json) => Self::Json(text.as_str().into()),
+            (Self::Text(text), Type::Jsonb) => Self::Jsonb(text.as_str().into()),
+            (Self::Array(all), Type::Array(of)) => Self::Array(all.iter().map(|one| one.as_json(of.into())).collect()),
+            _ => self.clone(),
+        }
     }
 
     /// Roughly the memory that this value takes if it shares none, for enforcing limits.
@@ -100,9 +162,37 @@ impl Value {
                 Self::Text(text) => text.len(),
                 Self::Bytea(bytes) => bytes.len(),
                 Self::Numeric(number) => number.extra_bytes(),
-                Self::Array(elements) => elements.iter().map(Self::footprint).sum(),
+                Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => text.len(),
+                Self::Reference(reference) => reference.name.len(),
+                Self::Array(elements) | Self::Vector(elements) | Self::ZeroBased(elements) => {
+                    elements.iter().map(Self::footprint).sum()
+                }
                 _ => 0,
             }
+    }
+
+    /// Of any type that is held as characters.
+    #[inline]
+    pub(crate) fn str(&self) -> Result<&str> {
+        match self {
+            Self::Text(text) => Ok(text),
+            Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => Ok(text),
+            _ => Err(mistyped("str")),
+        }
+    }
+
+    /// Also of a `real`.
+    #[inline]
+    pub(crate) fn float(&self) -> Result<f64> {
+        match self {
+            Self::Float(number) => Ok(*number),
+            Self::Real(number) => Ok((*number).into()),
+            _ => Err(mistyped("float")),
+        }
+    }
+
+    pub(crate) fn elements(&self) -> Result<&[Value]> {
+        self.as_array().ok_or_else(|| mistyped("elements"))
     }
 
     /// Also of a date, or of a timestamp without a time zone.
@@ -125,6 +215,7 @@ impl Value {
                 Some(Sharing { holders: sharing.holders - 1, ..sharing })
             }
             Self::Bytea(bytes) => Some(of(bytes)),
+            Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => Some(of(text)),
             Self::Array(elements) => Some(of(elements)),
             _ => None,
         }
@@ -141,10 +232,38 @@ impl Value {
             Self::Timestamp(_) => 6,
             Self::Interval(_) => 7,
             Self::Bytea(_) => 8,
-            Self::Array(_) => 9,
+            Self::Array(_) | Self::Vector(_) | Self::ZeroBased(_) => 9,
             Self::Date(_) => 10,
             Self::WallTime(_) => 11,
-            Self::Null => 12,
+            Self::Real(_) => 12,
+            Self::Padded(_) => 13,
+            Self::Time(_) => 14,
+            Self::Inet(_) => 15,
+            Self::Json(_) => 16,
+            Self::Jsonb(_) => 17,
+            Self::Reference(..) => 18,
+            Self::Null => 19,
+        }
+    }
+
+    #[inline(never)]
+    fn compare_uncommon(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Real(left), Self::Real(right)) => ordered_bits((*left).into()).cmp(&ordered_bits((*right).into())),
+            (Self::Padded(left), Self::Padded(right)) => {
+                compare_bytes(unpadded(left).as_bytes(), unpadded(right).as_bytes())
+            }
+            (Self::Time(left), Self::Time(right)) => left.cmp(right),
+            (Self::Inet(left), Self::Inet(right)) => left.cmp(right),
+            (Self::Json(left), Self::Json(right)) => compare_bytes(left.as_bytes(), right.as_bytes()),
+            (Self::Jsonb(left), Self::Jsonb(right)) => json::compare(left, right),
+            (Self::Reference(left), Self::Reference(right)) => left.oid.cmp(&right.oid),
+            _ if let Some((left, right)) = self.as_array().zip(other.as_array()) => {
+                work::note_bytes(size_of::<Self>() * left.len().min(right.len()));
+                let start = |array| crate::array::lower_bound(array).filter(|_| !left.is_empty());
+                left.cmp(right).then_with(|| start(self).cmp(&start(other)))
+            }
+            _ => self.rank().cmp(&other.rank()),
         }
     }
 }
@@ -164,13 +283,15 @@ impl Ord for Value {
             | (Self::WallTime(left), Self::WallTime(right)) => left.cmp(right),
             (Self::Interval(left), Self::Interval(right)) => left.cmp(right),
             (Self::Bytea(left), Self::Bytea(right)) => compare_bytes(left, right),
-            (Self::Array(left), Self::Array(right)) => {
-                work::note_bytes(size_of::<Self>() * left.len().min(right.len()));
-                left.cmp(right)
-            }
-            _ => self.rank().cmp(&other.rank()),
+            _ => self.compare_uncommon(other),
         }
     }
+}
+
+/// What counts of a `character(n)`.
+pub(crate) fn unpadded(text: &str) -> &str {
+    work::note_bytes(text.len());
+    text.trim_end_matches(' ')
 }
 
 #[inline]
@@ -210,7 +331,14 @@ impl Hash for Value {
             Self::Timestamp(value) | Self::Date(value) | Self::WallTime(value) => value.hash(state),
             Self::Interval(value) => value.hash(state),
             Self::Bytea(value) => value.hash(state),
-            Self::Array(value) => value.hash(state),
+            Self::Array(elements) | Self::Vector(elements) | Self::ZeroBased(elements) => elements.hash(state),
+            Self::Real(value) => ordered_bits((*value).into()).hash(state),
+            Self::Padded(value) => unpadded(value).hash(state),
+            Self::Time(value) => value.hash(state),
+            Self::Inet(value) => value.hash(state),
+            Self::Json(value) => value.hash(state),
+            Self::Jsonb(value) => json::sort_key(value).hash(state),
+            Self::Reference(reference) => reference.oid.hash(state),
         }
     }
 }
@@ -231,11 +359,10 @@ accessors! {
     bool: Bool(inner) => *inner, bool;
     int: Int(inner) => *inner, i64;
     numeric: Numeric(inner) => inner, &Numeric;
-    float: Float(inner) => *inner, f64;
-    str: Text(inner) => inner.as_str(), &str;
+    time: Time(inner) => *inner, i64;
+    inet: Inet(inner) => *inner, Inet;
     interval: Interval(inner) => *inner, Interval;
     bytes: Bytea(inner) => inner, &[u8];
-    elements: Array(inner) => inner, &[Value];
 }
 
 macro_rules! conversions {
@@ -253,6 +380,8 @@ conversions! {
     bool => Bool,
     i32 => Int,
     i64 => Int,
+    u32 => Int,
+    Inet => Inet,
     Numeric => Numeric,
     f64 => Float,
     &str => Text,

@@ -103,10 +103,8 @@ pub(crate) fn charge(nanoseconds: usize) -> Result<()> {
 #[inline]
 pub(crate) fn charge_for(value: &Value, rate: Rate) -> Result<()> {
     match (value, rate) {
-        (Value::Text(_) | Value::Bytea(_) | Value::Numeric(_) | Value::Array(_), _) if rate as usize > 0 => {
-            charge((value.footprint() - size_of::<Value>()) * rate as usize)
-        }
-        _ => Ok(()),
+        (Value::Int(_) | Value::Bool(_) | Value::Null, _) | (_, Rate::Constant) => Ok(()),
+        _ => charge((value.footprint() - size_of::<Value>()) * rate as usize),
     }
 }
 

@@ -64,14 +64,11 @@ fn what_we_lack_is_refused_as_unsupported() {
             "'2027-01-04 10:00 Europe/Paris'::timestamptz",
             "'Jan 4 2027'::timestamptz",
             "'now'::timestamptz",
-            "'10:00'::time",
             "timezone('+08', now())",
-            "'a' ~ 'b'",
-            "'[1]'::jsonb || '[2]'",
-            "\"substring\"('abc', 'b')",
-            "regexp_replace('a', 'b', 'c')",
             "to_char(now(), 'DDth')",
-            "'1'::jsonb = '1'::jsonb",
+            "'aa' ~ '(a)\\1'",
+            "'10:00'::timetz",
+            "to_date('1 of 2027', 'DDD of YYYY')",
         ],
     );
 }

@@ -4,7 +4,8 @@
 mod extremes;
 
 use tidemark_value::{
-    Cast, CastContext, Context, Modifier, Result, Timestamp, Type, Value, array, json, resolve_function, sqlstate, wire,
+    Cast, CastContext, Context, Modifier, Result, SqlError, Timestamp, Type, Value, array, json, resolve_function,
+    sqlstate, wire,
 };
 
 fn integers(text: &str) -> Value {
@@ -65,15 +66,18 @@ fn subscripts_out_of_range_are_not_errors() {
 #[test]
 fn a_row_becomes_an_object() {
     let (port, at, slots) = ("a\"b".into(), Timestamp(500_000).into(), integers("{1,NULL}"));
-    let columns =
-        [("port", Type::Text, &port), ("at", Type::Timestamptz, &at), ("slots", Type::Int4.array().unwrap(), &slots)];
-    let render = |of| json::object(of, columns).to_string();
-    assert_eq!(render(Type::Json), r#"{"port":"a\"b","at":"2000-01-01T00:00:00.5+00:00","slots":[1,null]}"#);
-    assert_eq!(render(Type::Jsonb), r#"{"at": "2000-01-01T00:00:00.5+00:00", "port": "a\"b", "slots": [1, null]}"#);
+    let object = json::object([("port", &port), ("at", &at), ("slots", &slots)]);
+    assert_eq!(object.to_string(), r#"{"port":"a\"b","at":"2000-01-01T00:00:00.5+00:00","slots":[1,null]}"#);
 }
 
 #[test]
-fn parameters_of_types_that_we_lack_widen() {
+fn json_that_an_older_release_stored_as_text_compares_as_jsonb() {
+    let stored = |text: &str| Value::text(text).upgraded(Type::Jsonb);
+    assert_eq!(stored("[1.0]"), stored("[1.00]"));
+}
+
+#[test]
+fn binary_parameters_are_read_by_their_oids() {
     let read = |oid, bytes: &[u8]| wire::read_parameter(oid, true, bytes).unwrap().to_string();
     assert_eq!(read(700, &1.5_f32.to_be_bytes()), "1.5");
     assert_eq!(read(26, &[0xff; 4]), "4294967295");
@@ -86,7 +90,7 @@ fn no_built_in_makes_a_large_value_or_a_large_error_without_paying_first() {
     extremes::for_each_call(100_000, 40, |(name, call)| {
         let refuse = |_| {
             asked += 1;
-            Err(tidemark_value::SqlError::invalid_parameter("it cannot pay"))
+            Err(SqlError::invalid_parameter("it cannot pay"))
         };
         match tidemark_value::work::metered(call, refuse) {
             Ok(value) => assert!(value.footprint() < 500_000, "{}", name()),
@@ -95,4 +99,14 @@ fn no_built_in_makes_a_large_value_or_a_large_error_without_paying_first() {
         calls += 1;
     });
     assert!(calls > 4000 && asked > 1000, "{calls} calls, of which {asked} asked to pay");
+}
+
+#[test]
+fn a_search_that_cannot_pay_stops_midway() {
+    let arguments = ["a".repeat(10_000).into(), "(.?){255}(.?){255}b".into()];
+    let search = resolve_function("regexp_like", &[Type::Text; 2]).unwrap();
+    let call = || search.call(&mut Context::new(Timestamp(0), 0), &arguments);
+    // The arguments alone cost less than this.
+    let pay = |nanoseconds| if nanoseconds < 5_000_000 { Ok(()) } else { Err(SqlError::division_by_zero()) };
+    assert_eq!(tidemark_value::work::metered(call, pay), Err(SqlError::division_by_zero()));
 }

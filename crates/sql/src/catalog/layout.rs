@@ -56,7 +56,7 @@ impl Table {
             if wanted && reader.is_empty() {
                 row[column] = self.absent.get(column).cloned().unwrap_or_default();
             } else if wanted {
-                row[column] = reader.read()?;
+                row[column] = reader.read()?.upgraded(self.columns[column].of);
             } else {
                 reader.skip()?;
             }

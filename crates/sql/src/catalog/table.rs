@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use tidemark_base::TableId;
-use tidemark_value::{Modifier, Type, Value};
+use tidemark_value::{Element, Modifier, Type, Value};
 
 use super::Index;
 
@@ -61,6 +61,17 @@ pub struct Check {
     pub name: String,
     #[n(1)]
     pub source: String,
+}
+
+impl TableColumn {
+    /// Older releases had no type `varchar`, and stored such a column as text with a length.
+    pub(super) fn upgrade(&mut self) {
+        self.of = match (self.of, self.modifier) {
+            (Type::Text, Modifier::Length(_)) => Type::Varchar,
+            (Type::Array(Element::Text), Modifier::Length(_)) => Type::Array(Element::Varchar),
+            (of, _) => of,
+        };
+    }
 }
 
 impl Table {

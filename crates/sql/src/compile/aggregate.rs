@@ -22,7 +22,6 @@ impl Compiler<'_> {
         self.scope().clause = Some("the arguments of an aggregate");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let arguments = self.exprs(&call.arguments)?;
-        super::operator::refuse_real_only(&arguments)?;
         let aggregate = resolve_aggregate(&call.name.name, &types_of(&arguments))?;
         let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
         let sort = self.aggregate_order(call, &aggregate.arguments, &mut arguments)?;

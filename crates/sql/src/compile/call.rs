@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use tidemark_value::{
-    CastContext, Type, Value, choose_user_function, is_aggregate, is_function, parameter_names, resolve_function,
-    resolve_operator,
+    CastContext, Type, Value, choose_user_function, is_aggregate, is_function, is_set_function, parameter_names,
+    resolve_function, resolve_operator,
 };
 
 use super::{Compiler, Typed, types_of};
@@ -115,6 +115,7 @@ impl Compiler<'_> {
             }
             ("nullif", [_, _]) => self.null_if(arguments.remove(0), arguments.remove(0))?,
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
+            _ if is_set_function(name) => return Err(only_in_from(written).into()),
             ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
             ("pg_typeof", [of]) => {
                 self.with_value(arguments.remove(0), |_, _| Ok(Typed::constant(of.to_string(), Type::Text)))?
@@ -188,8 +189,8 @@ impl Compiler<'_> {
         if !call.named.is_empty() || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Ok(false);
         }
-        if matches!(call.name.name.as_str(), "generate_series" | "unnest") {
-            return Ok(true);
+        if matches!(call.name.name.as_str(), "generate_series" | "unnest") || is_set_function(&call.name.name) {
+            return Ok(!call.name.name.contains("_each"));
         }
         let functions = self.catalog.functions(&call.name.name)?;
         Ok(!functions.is_empty()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{Cast, CastContext, Type, common_type, resolve_operator};
+use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, resolve_function, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
@@ -169,6 +169,15 @@ impl Compiler<'_> {
                 let columns = types.iter().map(|of| Some(Column::new(label, of.element()?))).collect::<Option<_>>();
                 let arrays = arguments.into_iter().map(|array| array.expr).collect();
                 Ok((Generator::Unnest, arrays, columns.ok_or_else(missing)?))
+            }
+            builtin if is_builtin_schema(name) && is_set_function(builtin) => {
+                let function = resolve_function(builtin, &types)?;
+                let column = |&(name, of): &(&str, Option<Type>)| {
+                    Column::new(if name.is_empty() { label } else { name }, of.unwrap_or(function.result))
+                };
+                let columns = function.set.unwrap_or_default().iter().map(column).collect();
+                let arguments = self.convert_all(arguments, &function.arguments)?;
+                Ok((Generator::Builtin(function), arguments, columns))
             }
             _ => {
                 let Typed { expr, of, .. } = self.builtin_call(name, arguments)?;

@@ -166,9 +166,6 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         }
         Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
     };
-    if columns.iter().flatten().any(|column| column.of == Type::Real) {
-        return Err(Type::real_unsupported().into());
-    }
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
     if let Some(index) = parameters.iter().position(|&of| of == Type::Unknown) {
         let message = format!("could not determine data type of parameter ${}", index + 1);

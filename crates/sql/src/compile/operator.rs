@@ -6,7 +6,7 @@ use tidemark_value::{Cast, CastContext, Function, Type, Value, Volatility, commo
 
 use super::summary::Compared;
 use super::{Compiler, Typed, types_of};
-use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Builtin, Comparison, Expr, SubqueryKind};
 use crate::syntax::tree::{Expr as Written, Set};
 
@@ -14,9 +14,6 @@ impl Compiler<'_> {
     pub fn operator(&mut self, name: &str, operands: Vec<Typed>) -> Result<Typed> {
         let function = resolve_operator(name, &types_of(&operands))?;
         let Some(comparison) = Comparison::named(name) else { return self.builtin(name, function, operands) };
-        if operands.iter().any(|operand| operand.of == Type::Unknown) {
-            refuse_real_only(&operands)?;
-        }
         let operands = self.pair(operands, &function)?;
         if function.arguments[0].is_integer() {
             self.comparisons.extend(Compared::of(comparison, &operands));
@@ -25,12 +22,6 @@ impl Compiler<'_> {
     }
 
     pub fn builtin(&mut self, name: &str, function: Function, arguments: Vec<Typed>) -> Result<Typed> {
-        if function.arguments.contains(&Type::Real) {
-            return Err(Type::real_unsupported().into());
-        }
-        if matches!(name, "+" | "-" | "*" | "/" | "@" | "abs") {
-            refuse_real_only(&arguments)?;
-        }
         self.volatile_calls += usize::from(function.volatility == Volatility::Volatile);
         let (arguments, of) = (self.convert_all(arguments, &function.arguments)?, function.result);
         Ok(Typed::new(
@@ -153,12 +144,6 @@ impl Compiler<'_> {
         let operands = self.convert_all(operands, &function.arguments)?;
         operands.try_into().map_err(|_| syntax_error("a comparison takes two operands").into())
     }
-}
-
-/// PostgreSQL computes in `real` unless an operand has another type, and we have no such arithmetic.
-pub fn refuse_real_only(operands: &[Typed]) -> Checked<()> {
-    let mut known = operands.iter().map(|operand| operand.of).filter(|&of| of != Type::Unknown).peekable();
-    if known.peek().is_some() && known.all(|of| of == Type::Real) { Err(Type::real_unsupported()) } else { Ok(()) }
 }
 
 /// Drops the operands of an operation that a constant decides, as PostgreSQL does: `book(id) AND false` books nothing.

@@ -121,7 +121,6 @@ pub fn default_name(written: &Written) -> Option<String> {
 /// The name of an expression that has no firm one.
 fn fallback_name(written: &Written) -> Option<String> {
     match written {
-        Written::Cast(_, to) if to.name.contains("char") => Some("varchar".to_owned()),
         Written::Cast(_, to) => resolve_type(to).ok().map(|(of, _)| of.short_name().to_owned()),
         Written::Case { .. } => Some("case".to_owned()),
         Written::Element { array, .. } | Written::Slice { array, .. } => fallback_name(array),

@@ -85,7 +85,7 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
             let message = format!("column \"{name}\" appears twice in unique constraint");
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
         }
-        if !table.columns[column].of.is_ordered() {
+        if !table.columns[column].of.is_indexable() {
             return Err(unsupported(format!("an index on a column of type {}", table.columns[column].of), "Use text."));
         }
         columns.push(column);

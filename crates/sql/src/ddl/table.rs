@@ -53,6 +53,12 @@ pub fn column(written: &ColumnDefinition, earlier: &[TableColumn]) -> Checked<Ta
     if of == Type::Void {
         return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
     }
+    if !of.is_storable() {
+        return Err(unsupported(
+            format_args!("a column of type {of}"),
+            "Store the name as text, or the number as oid.",
+        ));
+    }
     Ok(TableColumn { name, of, modifier, not_null: written.not_null, default: written.default.clone() })
 }
 
@@ -79,12 +85,12 @@ fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(Strin
             let message = format!("column \"{name}\" appears twice in primary key constraint");
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
         }
-        if !columns[column].of.is_ordered() {
+        if !columns[column].of.is_indexable() {
             return Err(unsupported(format!("a key column of type {}", columns[column].of), "Use text."));
         }
         key.push(column);
     }
-    if key.first().is_none_or(|&owner| columns[owner].of != Type::Text) {
+    if key.first().is_none_or(|&owner| !matches!(columns[owner].of, Type::Text | Type::Varchar)) {
         return Err(unsupported("a primary key whose first column is not text", OWNER_HINT));
     }
     Ok((constraint.clone().unwrap_or_else(|| made_up_name(&written.name.name, "", "pkey", 0)), key))

@@ -107,6 +107,8 @@ pub enum Generator {
     /// `generate_series`, with the addition that it steps by.
     Series(Function),
     Unnest,
+    /// Any other built-in function that returns a set.
+    Builtin(Function),
     /// Its one argument, as one row.
     Single,
     Copies,

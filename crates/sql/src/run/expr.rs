@@ -175,7 +175,9 @@ impl Machine<'_> {
     }
 
     fn quantified(&mut self, all: bool, element: Slot, [array, test]: &[Expr; 2]) -> Result<Option<bool>> {
-        let Value::Array(elements) = self.value(array)? else { return Ok(None) };
+        let (Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements)) = self.value(array)? else {
+            return Ok(None);
+        };
         self.connect(!all, elements.len(), |machine, index| {
             machine.set(element, elements[index].clone());
             machine.truth(test)

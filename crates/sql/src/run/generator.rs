@@ -24,6 +24,7 @@ impl<'run> Machine<'run> {
         match (generator, &values[..]) {
             (Generator::Single, _) => offer(self, &mut values).map(drop),
             (Generator::Unnest, arrays) => self.unnest(arrays, offer),
+            (Generator::Builtin(function), arguments) => self.builtin_rows(function, arguments, offer),
             (Generator::Copies, _) => self.copies(offer),
             (Generator::Indexes, _) => self.indexes(offer),
             (Generator::Tables, _) => self.describe_schema(describe_table, offer),
@@ -101,6 +102,16 @@ impl<'run> Machine<'run> {
                 Err(error) if error.code == sqlstate::NUMERIC_VALUE_OUT_OF_RANGE => break,
                 sum => sum?,
             };
+        }
+        Ok(())
+    }
+
+    fn builtin_rows(&mut self, function: &Function, arguments: &[Value], offer: Offer<'_, 'run>) -> Result {
+        let all = self.metered(|context| function.call(context, arguments))?;
+        for row in all.as_array().unwrap_or_default().chunks(function.set.map_or(1, <[_]>::len)) {
+            if !offer(self, &mut Values::from(row))? {
+                break;
+            }
         }
         Ok(())
     }

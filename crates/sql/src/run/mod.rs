@@ -319,7 +319,7 @@ pub fn pay(access: &mut dyn Access, nanoseconds: usize) -> Result {
 fn effort(value: &Value) -> usize {
     match value {
         Value::Text(text) => text.len() / BYTES_PER_EIGHTH,
-        Value::Bytea(_) | Value::Numeric(_) | Value::Array(_) => value.footprint() / BYTES_PER_EIGHTH,
-        _ => 0,
+        Value::Null | Value::Bool(_) | Value::Int(_) => 0,
+        _ => (value.footprint() - size_of::<Value>()) / BYTES_PER_EIGHTH,
     }
 }

@@ -212,7 +212,9 @@ impl<'run> Machine<'run> {
                 })
             }
             Head::Elements { target, array, found } => {
-                let Value::Array(elements) = self.value(array)? else {
+                let (Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements)) =
+                    self.value(array)?
+                else {
                     return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null").into());
                 };
                 let mut elements = elements.iter();

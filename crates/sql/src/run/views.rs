@@ -88,8 +88,8 @@ impl<'run> Machine<'run> {
         table.decode_key(&change.key, self.access.placement(), &mut row)?;
         // The key is made first, so that it reads the same for a delete, which has no stored columns.
         let object = |row: &[Value], columns: &mut dyn Iterator<Item = usize>| {
-            let field = |index: usize| (table.columns[index].name.as_str(), table.columns[index].of, &row[index]);
-            json::object(Type::Json, columns.map(field))
+            let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
+            json::object(columns.map(field))
         };
         let key = object(&row, &mut table.key.iter().copied());
         let mut new_row = Value::Null;

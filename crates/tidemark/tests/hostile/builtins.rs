@@ -62,10 +62,17 @@ fn extreme(of: Type, size: usize, random: &mut ChaCha8Rng) -> String {
             let value = extreme(element, 20, random);
             vec![format!("array_fill({value}, ARRAY[{}])", size / each), format!("ARRAY[{value}]")]
         }
-        Type::Text => {
+        Type::Text | Type::Bpchar => {
             let mut texts: Vec<_> = ["a", "%a", "%2$*1$s", "%1$I", "9", " ", "\\", "1 day ", "é"].map(many).into();
             texts.extend([list("[", "1e1999", "]"), list("{", "0e1999", "}"), format!("{} || 0", many(" "))]);
-            texts.extend(plain(&["'%' || repeat('a', 900) || 'b'", "repeat('Y', 4000)", "'a'", "''", "'escape'"]));
+            texts.extend(plain(&[
+                "'%' || repeat('a', 900) || 'b'",
+                "repeat('Y', 4000)",
+                "'a'",
+                "''",
+                "'escape'",
+                "'(a*)*(.?){200}b'",
+            ]));
             texts
         }
         Type::Json | Type::Jsonb => vec![list("[", "1", "]"), list("{", "\"a\":1", "}")],
@@ -75,6 +82,9 @@ fn extreme(of: Type, size: usize, random: &mut ChaCha8Rng) -> String {
         }
         Type::Int2 => plain(&["32767", "1"]),
         Type::Int4 | Type::Int8 => plain(&["1000000", "30000000", "2147483647", "-2147483647", "1999", "1"]),
+        Type::Oid | Type::Name | Type::Char => plain(&["'1'"]),
+        Type::Time => plain(&["'24:00'"]),
+        Type::Inet => plain(&["'::1/100'"]),
         Type::Bool => plain(&["true"]),
         Type::Uuid => plain(&["gen_random_uuid()"]),
         Type::Interval => plain(&["'100000 years'", "'1 microsecond'"]),

@@ -20,10 +20,15 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("&&", &[SameArray, SameArray], BOOL, |_, a| Ok(found_in(&a[0], &a[1]).any(|found| found).into()));
 
     catalog.add("cardinality", &[SameArray], INT4, |_, a| Ok((elements(&a[0]).len() as i64).into()));
-    catalog.add("array_length array_upper", &[SameArray, INT4], INT4, |_, a| Ok(length(a).into()));
-    catalog.add("array_lower", &[SameArray, INT4], INT4, |_, a| Ok(length(a).map(|_| 1).into()));
+    catalog.add("array_length", &[SameArray, INT4], INT4, |_, a| Ok(length(a).into()));
+    catalog.add("array_lower", &[SameArray, INT4], INT4, |_, a| Ok(bounds(a).map(|(lower, _)| lower).into()));
+    catalog.add("array_upper", &[SameArray, INT4], INT4, |_, a| Ok(bounds(a).map(|(_, upper)| upper).into()));
+    catalog.add_set("generate_subscripts", &[SameArray, INT4], INT4, subscripts);
+    catalog.add_set("generate_subscripts", &[SameArray, INT4, BOOL], INT4, subscripts);
     catalog.add("array_ndims", &[SameArray], INT4, |_, a| Ok(length(a).map(|_| 1).into()));
-    catalog.add("array_dims", &[SameArray], TEXT, |_, a| Ok(length(a).map(|length| format!("[1:{length}]")).into()));
+    catalog.add("array_dims", &[SameArray], TEXT, |_, a| {
+        Ok(bounds(a).map(|(lower, upper)| format!("[{lower}:{upper}]")).into())
+    });
 
     catalog.add_lenient("array_position", search, INT4, |_, a| Ok(positions(a).next().into()));
     catalog.add_lenient("array_position", &[CommonArray, CommonElement, INT4], INT4, position_from);
@@ -44,6 +49,12 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add_lenient("array_to_string", &[SameArray, TEXT, TEXT], TEXT, to_string);
     catalog.add_lenient("string_to_array", &[TEXT, TEXT], TEXT_ARRAY, from_string);
     catalog.add_lenient("string_to_array", &[TEXT, TEXT, TEXT], TEXT_ARRAY, from_string);
+    for parameters in [&[TEXT, TEXT][..], &[TEXT, TEXT, TEXT]] {
+        catalog.add_with("string_to_table", parameters, TEXT, from_string, |signature| {
+            signature.payload.strict = false;
+            signature.payload.set = Some(&[("", None)]);
+        });
+    }
 }
 
 /// A NULL array has none.
@@ -68,8 +79,21 @@ fn length(a: &[Value]) -> Option<i64> {
     Some(elements(&a[0]).len() as i64).filter(|&length| length > 0 && a.get(1).is_none_or(|it| *it == Value::Int(1)))
 }
 
+fn bounds(a: &[Value]) -> Option<(i64, i64)> {
+    array::lower_bound(&a[0]).zip(length(a)).map(|(lower, length)| (lower, lower + length - 1))
+}
+
+fn subscripts(_: &mut Context, a: &[Value]) -> Result<Value> {
+    let (lower, upper) = bounds(a).unwrap_or((1, 0));
+    let is_reversed = a.get(2) == Some(&Value::Bool(true));
+    array::collect((lower..=upper).map(|index| Ok(if is_reversed { lower + upper - index } else { index }.into())))
+}
+
 fn positions(a: &[Value]) -> impl Iterator<Item = i64> {
-    elements(&a[0]).iter().zip(1..).filter_map(|(element, position)| (*element == a[1]).then_some(position))
+    elements(&a[0])
+        .iter()
+        .zip(array::lower_bound(&a[0]).unwrap_or(1)..)
+        .filter_map(|(element, position)| (*element == a[1]).then_some(position))
 }
 
 fn position_from(_: &mut Context, a: &[Value]) -> Result<Value> {

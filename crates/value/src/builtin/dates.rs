@@ -14,6 +14,25 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("date", &[TIMESTAMP], DATE, |_, a| Ok(Value::Date(a[0].timestamp()?.midnight())));
     catalog.add("date", &[TEXT], DATE, |_, a| Timestamp::read(a[0].str()?, Type::Date).map(Value::Date));
     catalog.add("age", &[WALL_TIME, WALL_TIME], INTERVAL, |_, a| Ok(a[0].timestamp()?.age(a[1].timestamp()?)?.into()));
+    catalog.add_with(
+        "age",
+        &[TIMESTAMP],
+        INTERVAL,
+        |context, a| Ok(context.now.midnight().age(a[0].timestamp()?)?.into()),
+        |signature| {
+            signature.payload.volatility = Volatility::Stable;
+        },
+    );
+    catalog.add("to_date", &[TEXT, TEXT], DATE, |_, a| {
+        Ok(Value::Date(Timestamp::scan(a[0].str()?, a[1].str()?)?.0.midnight()))
+    });
+    catalog.add("to_timestamp", &[TEXT, TEXT], TIMESTAMP, |_, a| {
+        let (shown, offset) = Timestamp::scan(a[0].str()?, a[1].str()?)?;
+        Ok(Timestamp::checked(i128::from(shown.0) - i128::from(offset))?.into())
+    });
+    catalog.add("date_trunc", &[TEXT, TIMESTAMP, TEXT], TIMESTAMP, |_, a| {
+        Ok(a[1].timestamp()?.truncate_in(a[0].str()?, a[2].str()?)?.into())
+    });
     catalog.add("make_date", &[INT4, INT4, INT4], DATE, |_, a| {
         Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, 0, 0], 0.0).map(Value::Date)
     });

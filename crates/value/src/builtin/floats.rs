@@ -1,9 +1,9 @@
-//! Operators and functions on `double precision`. A finite calculation that overflows or underflows is an error.
+//! Operators and functions on `double precision` and `real`. A finite calculation that overflows or underflows is an error.
 
 use std::f64::consts::PI;
 
 use super::Catalog;
-use super::slots::FLOAT;
+use super::slots::{FLOAT, INT4, REAL};
 use crate::numeric::{check_logarithm, check_power, check_root};
 use crate::{Result, SqlError, Value, sqlstate};
 
@@ -42,6 +42,51 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("acos", one, FLOAT, |_, a| trigonometric(a, f64::acos));
     catalog.add("atan", one, FLOAT, |_, a| trigonometric(a, f64::atan));
     catalog.add("atan2", two, FLOAT, |_, a| Ok(a[0].float()?.atan2(a[1].float()?).into()));
+    catalog.add("cot", one, FLOAT, |_, a| trigonometric(a, |angle| angle.tan().recip()));
+    catalog.add("sinh", one, FLOAT, |_, a| plain(a, f64::sinh));
+    catalog.add("cosh", one, FLOAT, |_, a| plain(a, f64::cosh));
+    catalog.add("tanh", one, FLOAT, |_, a| plain(a, f64::tanh));
+    catalog.add("width_bucket", &[FLOAT, FLOAT, FLOAT, INT4], INT4, |_, a| {
+        width_bucket(a[0].float()?, a[1].float()?, a[2].float()?, a[3].int()?)
+    });
+    register_reals(catalog);
+}
+
+/// A double has more than twice the digits of a real, so rounding its result gives what arithmetic in reals would.
+fn register_reals(catalog: &mut Catalog) {
+    let two = &[REAL, REAL];
+    catalog.add("+", two, REAL, |_, a| narrowed(a[0].float()? + a[1].float()?));
+    catalog.add("-", two, REAL, |_, a| narrowed(a[0].float()? - a[1].float()?));
+    catalog.add("*", two, REAL, |_, a| narrowed(a[0].float()? * a[1].float()?));
+    catalog.add("/", two, REAL, |_, a| narrowed(divide(a[0].float()?, a[1].float()?)?.float()?));
+    catalog.add("+", &[REAL], REAL, |_, a| Ok(a[0].clone()));
+    catalog.add("-", &[REAL], REAL, |_, a| narrowed(-a[0].float()?));
+    catalog.add("@ abs", &[REAL], REAL, |_, a| narrowed(a[0].float()?.abs()));
+}
+
+/// The nearest `real`.
+pub(crate) fn narrowed(number: f64) -> Result<Value> {
+    in_range((number as f32).into(), [number; 2]).map(|_| Value::Real(number as f32))
+}
+
+fn width_bucket(number: f64, first: f64, last: f64, count: i64) -> Result<Value> {
+    let problem = match () {
+        () if count <= 0 => "count must be greater than zero",
+        () if [number, first, last].iter().any(|each| each.is_nan()) => {
+            "operand, lower bound, and upper bound cannot be NaN"
+        }
+        () if first.is_infinite() || last.is_infinite() => "lower and upper bounds must be finite",
+        () if first == last => "lower bound cannot equal upper bound",
+        () => {
+            let sign = (last - first).signum();
+            return crate::Type::Int4.fit(match () {
+                () if sign * number < sign * first => 0,
+                () if sign * number >= sign * last => count + 1,
+                () => (count as f64 * (number - first) / (last - first) + 1.0) as i64,
+            });
+        }
+    };
+    Err(SqlError::new(sqlstate::INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, problem))
 }
 
 pub(crate) fn add_floats(left: f64, right: f64) -> Result<Value> {

@@ -1,15 +1,18 @@
-//! Comparisons, randomness, and taking JSON apart.
+//! Comparisons and randomness.
 
 use super::Catalog;
 use super::slots::{
-    BOOL, BYTEA, DATE, FLOAT, INT2, INT4, INT8, INTERVAL, JSON, JSONB, NUMERIC, TEXT, TIMESTAMP, UUID, WALL_TIME,
+    BOOL, BPCHAR, BYTEA, CHAR, DATE, FLOAT, INET, INT2, INT4, INT8, INTERVAL, JSONB, NAME, NUMERIC, OID, REAL, TEXT,
+    TIME, TIMESTAMP, UUID, WALL_TIME,
 };
 use crate::overload::Slot;
-use crate::{Context, Result, SqlError, Value, Volatility, json};
+use crate::{Context, Result, Value, Volatility};
 
 pub(super) fn register(catalog: &mut Catalog) {
-    let (numbers, times) = ([INT2, INT4, INT8, NUMERIC, FLOAT], [DATE, WALL_TIME, TIMESTAMP, INTERVAL]);
-    for slot in [BOOL, TEXT, UUID, BYTEA, Slot::SameArray].into_iter().chain(numbers).chain(times) {
+    let (numbers, times) =
+        ([INT2, INT4, INT8, NUMERIC, REAL, FLOAT, OID], [DATE, TIME, WALL_TIME, TIMESTAMP, INTERVAL]);
+    let others = [BOOL, TEXT, BPCHAR, NAME, CHAR, UUID, BYTEA, INET, JSONB, Slot::SameArray];
+    for slot in others.into_iter().chain(numbers).chain(times) {
         catalog.add("=", &[slot, slot], BOOL, |_, a| Ok((a[0] == a[1]).into()));
         catalog.add("<>", &[slot, slot], BOOL, |_, a| Ok((a[0] != a[1]).into()));
         catalog.add("<", &[slot, slot], BOOL, |_, a| Ok((a[0] < a[1]).into()));
@@ -24,23 +27,6 @@ pub(super) fn register(catalog: &mut Catalog) {
         Ok(Value::Float((u128::from_le_bytes(context.draw()) >> 76) as f64 / (1_u64 << 52) as f64))
     });
     catalog.add_impure("gen_random_uuid", Volatility::Volatile, UUID, random_uuid);
-
-    // Without this, a literal beside a jsonb would be joined to it as text.
-    catalog.add("||", &[JSONB, JSONB], JSONB, |_, _| {
-        Err(SqlError::unsupported("operator jsonb || jsonb", "Build the value in the client."))
-    });
-    for key in [TEXT, INT4] {
-        catalog.add("->", &[JSON, key], JSON, |_, a| Ok(json::member(a[0].str()?, &a[1]).into()));
-        catalog.add("->", &[JSONB, key], JSONB, |_, a| Ok(json::jsonb_member(a[0].str()?, &a[1]).into()));
-        catalog
-            .add("->>", &[JSON, key], TEXT, |_, a| json::unquote(json::member(a[0].str()?, &a[1]).unwrap_or("null")));
-        catalog.add("->>", &[JSONB, key], TEXT, |_, a| {
-            json::unquote(json::jsonb_member(a[0].str()?, &a[1]).unwrap_or("null"))
-        });
-    }
-    for (slot, type_of) in [(JSON, "json_typeof"), (JSONB, "jsonb_typeof")] {
-        catalog.add(type_of, &[slot], TEXT, |_, a| Ok(json::kind(a[0].str()?).into()));
-    }
 }
 
 fn count_nulls(values: &[Value]) -> usize {

@@ -4,7 +4,7 @@
 //! proportional to the text's length times its own. A budget of steps ends that.
 
 use super::Catalog;
-use super::slots::{BOOL, BYTEA, TEXT};
+use super::slots::{BOOL, BPCHAR, BYTEA, TEXT};
 use crate::value::check_size;
 use crate::{Context, Result, SqlError, Value, sqlstate, work};
 
@@ -21,10 +21,13 @@ enum Mode {
 }
 
 pub(super) fn register(catalog: &mut Catalog) {
-    catalog.add("~~", &[TEXT, TEXT], BOOL, |_, a| Ok(like(a, Mode::Text)?.into()));
-    catalog.add("!~~", &[TEXT, TEXT], BOOL, |_, a| Ok((!like(a, Mode::Text)?).into()));
-    catalog.add("~~*", &[TEXT, TEXT], BOOL, |_, a| Ok(like(a, Mode::IgnoreCase)?.into()));
-    catalog.add("!~~*", &[TEXT, TEXT], BOOL, |_, a| Ok((!like(a, Mode::IgnoreCase)?).into()));
+    // Here the padding of a `character(n)` counts.
+    for two in [&[TEXT, TEXT], &[BPCHAR, TEXT]] {
+        catalog.add("~~", two, BOOL, |_, a| Ok(like(a, Mode::Text)?.into()));
+        catalog.add("!~~", two, BOOL, |_, a| Ok((!like(a, Mode::Text)?).into()));
+        catalog.add("~~*", two, BOOL, |_, a| Ok(like(a, Mode::IgnoreCase)?.into()));
+        catalog.add("!~~*", two, BOOL, |_, a| Ok((!like(a, Mode::IgnoreCase)?).into()));
+    }
     catalog.add("~~", &[BYTEA, BYTEA], BOOL, |_, a| Ok(like(a, Mode::Bytes)?.into()));
     catalog.add("!~~", &[BYTEA, BYTEA], BOOL, |_, a| Ok((!like(a, Mode::Bytes)?).into()));
     catalog.add("like_escape", &[TEXT, TEXT], TEXT, like_escape);

@@ -5,12 +5,16 @@
 
 mod arrays;
 mod bytes;
+mod clock;
 mod dates;
 mod floats;
 mod general;
 mod integers;
+mod json;
 mod like;
+mod network;
 mod numerics;
+mod regex;
 mod text;
 mod text_format;
 mod times;
@@ -18,10 +22,11 @@ mod times;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-pub(crate) use floats::add_floats;
+pub(crate) use floats::{add_floats, narrowed};
 pub use text_format::quote_identifier;
 
 use crate::overload::{Signature, Slot};
+use crate::resolve::SetColumns;
 use crate::work::Rate;
 use crate::{Body, Volatility};
 
@@ -29,11 +34,15 @@ pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
     arrays::register(&mut catalog);
     bytes::register(&mut catalog);
+    clock::register(&mut catalog);
     dates::register(&mut catalog);
     floats::register(&mut catalog);
     general::register(&mut catalog);
     integers::register(&mut catalog);
+    json::register(&mut catalog);
     like::register(&mut catalog);
+    network::register(&mut catalog);
+    regex::register(&mut catalog);
     numerics::register(&mut catalog);
     text::register(&mut catalog);
     text_format::register(&mut catalog);
@@ -60,6 +69,13 @@ pub(crate) mod slots {
     pub const BYTEA: Slot = Slot::Is(Type::Bytea);
     pub const JSON: Slot = Slot::Is(Type::Json);
     pub const JSONB: Slot = Slot::Is(Type::Jsonb);
+    pub const REAL: Slot = Slot::Is(Type::Real);
+    pub const BPCHAR: Slot = Slot::Is(Type::Bpchar);
+    pub const NAME: Slot = Slot::Is(Type::Name);
+    pub const CHAR: Slot = Slot::Is(Type::Char);
+    pub const TIME: Slot = Slot::Is(Type::Time);
+    pub const INET: Slot = Slot::Is(Type::Inet);
+    pub const OID: Slot = Slot::Is(Type::Oid);
     pub const INT4_ARRAY: Slot = Slot::Is(Type::Array(Element::Int4));
     pub const TEXT_ARRAY: Slot = Slot::Is(Type::Array(Element::Text));
 }
@@ -72,6 +88,7 @@ pub(crate) struct Catalog(HashMap<&'static str, Vec<Signature<Definition>>>);
 pub(crate) struct Definition {
     pub strict: bool,
     pub volatility: Volatility,
+    pub set: Option<SetColumns>,
     pub body: Body,
     pub rate: Rate,
 }
@@ -102,6 +119,22 @@ impl Catalog {
         });
     }
 
+    /// Adds one that returns a set of one column. Its body gives all the rows as an array.
+    fn add_set(&mut self, names: &'static str, parameters: &[Slot], result: Slot, body: Body) {
+        self.add_rows(names, parameters, (&[("", None)], result), body);
+    }
+
+    /// The same with any columns.
+    fn add_rows(
+        &mut self,
+        names: &'static str,
+        parameters: &[Slot],
+        (columns, result): (SetColumns, Slot),
+        body: Body,
+    ) {
+        self.add_with(names, parameters, result, body, |signature| signature.payload.set = Some(columns));
+    }
+
     /// Adds one that reads the context.
     fn add_impure(&mut self, names: &'static str, volatility: Volatility, result: Slot, body: Body) {
         self.add_with(names, &[], result, body, |signature| signature.payload.volatility = volatility);
@@ -116,8 +149,13 @@ impl Catalog {
         adjust: impl Fn(&mut Signature<Definition>),
     ) {
         for name in names.split(' ') {
-            let definition =
-                Definition { strict: true, volatility: Volatility::Immutable, body, rate: rate_of(name, parameters) };
+            let definition = Definition {
+                strict: true,
+                volatility: Volatility::Immutable,
+                set: None,
+                body,
+                rate: rate_of(name, parameters),
+            };
             let mut signature = Signature::new(parameters, result, definition);
             adjust(&mut signature);
             self.0.entry(name).or_default().push(signature);
@@ -129,6 +167,7 @@ impl Catalog {
 fn rate_of(name: &str, parameters: &[Slot]) -> Rate {
     match name {
         _ if parameters.contains(&slots::NUMERIC) => Rate::Parse,
+        _ if parameters.contains(&slots::JSONB) => Rate::Parse,
         "=" | "<>" | "<" | "<=" | ">" | ">=" | "octet_length" | "bit_length" | "get_byte" | "num_nulls"
         | "num_nonnulls" | "cardinality" | "array_length" | "array_upper" | "array_lower" | "array_ndims" => {
             Rate::Constant
@@ -136,20 +175,18 @@ fn rate_of(name: &str, parameters: &[Slot]) -> Rate {
         "||" | "array_append" | "array_prepend" | "array_cat" | "length" | "char_length" | "character_length"
         | "lower" | "upper" | "left" | "right" | "substr" | "substring" | "repeat" | "md5" | "sha256" | "^@"
         | "starts_with" => Rate::Copy,
-        "to_char" => Rate::Keywords,
+        "to_char" | "to_date" | "to_timestamp" => Rate::Keywords,
         _ => Rate::Parse,
     }
 }
 
 /// Whether PostgreSQL has forms of `name` that we lack, so that a call is unsupported rather than mistaken.
 pub(crate) fn is_known_to_be_missing(name: &str) -> bool {
-    const NAMES: &str = "~ ~* !~ !~* @@ #> #>> age array_agg array_fill array_to_json bit_and bit_or bit_xor corr \
-        currval date generate_series generate_subscripts get_bit lag lastval lead make_time current_time localtime \
-        make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident quote_ident rank dense_rank \
-        row_number row_to_json to_regclass set_bit setseed setval similar_to_escape string_to_table substring timeofday timezone \
-        to_char to_date to_json to_jsonb to_number to_timestamp to_tsquery to_tsvector unnest variance width_bucket \
-        sinh cosh tanh cot factorial convert unistr date_trunc current_timestamp localtimestamp";
-    const PREFIXES: [&str; 9] =
-        ["pg_", "json_", "jsonb_", "regexp_", "regr_", "percentile_", "stddev", "var_", "txid_"];
+    const NAMES: &str = "@@ @? age array_agg array_fill array_to_json corr covar_pop covar_samp currval date generate_series \
+        get_bit lag lastval lead current_time make_timestamptz mode nextval normalize ntile overlaps overlay parse_ident rank \
+        dense_rank row_number row_to_json set_bit setseed setval substring timeofday timezone to_char to_number to_tsquery \
+        to_tsvector plainto_tsquery unnest width_bucket convert unistr date_trunc current_timestamp localtimestamp network \
+        broadcast netmask hostmask set_masklen abbrev sind cosd tand cotd asind acosd atand atan2d";
+    const PREFIXES: [&str; 6] = ["pg_", "json_", "jsonb_", "regr_", "percentile_", "txid_"];
     NAMES.split(' ').any(|known| known == name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }

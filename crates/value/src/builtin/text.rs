@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smol_str::{SmolStrBuilder, StrExt};
 
 use super::Catalog;
-use super::slots::{BOOL, INT4, TEXT};
+use super::slots::{BOOL, BPCHAR, INT4, TEXT};
 use crate::cast::to_text;
 use crate::overload::Slot;
 use crate::value::check_size;
@@ -18,7 +18,9 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("||", &[TEXT, Slot::NonArray], TEXT, |_, a| join(&[a[0].str()?, to_text(&a[1])?.str()?]));
     catalog.add("||", &[Slot::NonArray, TEXT], TEXT, |_, a| join(&[to_text(&a[0])?.str()?, a[1].str()?]));
     catalog.add("length char_length character_length", one, INT4, |_, a| Ok(length(a[0].str()?).into()));
-    catalog.add("octet_length", one, INT4, |_, a| Ok((a[0].str()?.len() as i64).into()));
+    for parameters in [one, &[BPCHAR]] {
+        catalog.add("octet_length", parameters, INT4, |_, a| Ok((a[0].str()?.len() as i64).into()));
+    }
     catalog.add("bit_length", one, INT4, |_, a| Ok((a[0].str()?.len() as i64 * 8).into()));
     catalog.add("lower", one, TEXT, |_, a| Ok(a[0].str()?.to_ascii_lowercase_smolstr().into()));
     catalog.add("upper", one, TEXT, |_, a| Ok(a[0].str()?.to_ascii_uppercase_smolstr().into()));
@@ -37,10 +39,6 @@ pub(super) fn register(catalog: &mut Catalog) {
             Ok(characters(a[0].str()?, skip, take).into())
         });
     }
-    // Without this, `substring(text, 'pattern')` would try to read the pattern as a position.
-    catalog.add("substring", two, TEXT, |_, _| {
-        Err(SqlError::unsupported("substring with a regular expression", "Use strpos or split_part."))
-    });
     catalog.add("left", &[TEXT, INT4], TEXT, |_, a| {
         let (text, count) = (a[0].str()?, a[1].int()?);
         Ok(characters(text, 0, if count < 0 { length(text) + count } else { count }).into())

@@ -1,7 +1,7 @@
 //! Building text from values of any type: `concat`, `format` and quoting.
 
 use super::Catalog;
-use super::slots::TEXT;
+use super::slots::{INT8, TEXT};
 use crate::cast::to_text;
 use crate::overload::Slot;
 use crate::value::check_size;
@@ -32,6 +32,7 @@ pub(super) fn register(catalog: &mut Catalog) {
     });
     catalog.add_lenient("format", &[TEXT], TEXT, format);
     catalog.add_variadic("format", &[TEXT, Slot::Any], TEXT, format);
+    catalog.add("pg_size_pretty", &[INT8], TEXT, |_, a| Ok(size_in_words(a[0].int()?).into()));
     catalog.add("quote_ident", &[TEXT], TEXT, |_, a| Ok(quote_identifier(a[0].str()?)?.into()));
     catalog.add("quote_literal", &[Slot::Any], TEXT, |_, a| Ok(quote_literal(&to_text(&a[0])?)?.into()));
     catalog.add_lenient("quote_nullable", &[Slot::Any], TEXT, |_, a| {
@@ -128,6 +129,18 @@ fn bad_specifier(found: Option<char>) -> SqlError {
         None => "unterminated format() type specifier".to_owned(),
     };
     SqlError::invalid_parameter(message).with_hint("For a single \"%\" use \"%%\".")
+}
+
+/// In the largest unit of which there are at least ten.
+fn size_in_words(bytes: i64) -> String {
+    if bytes.unsigned_abs() < 10 << 10 {
+        return format!("{bytes} bytes");
+    }
+    let (mut halves, mut units) = (bytes / 512, ["kB", "MB", "GB", "TB", "PB"].as_slice());
+    while halves.abs() >= (20 << 10) - 1 && units.len() > 1 {
+        (halves, units) = (halves / 1024, &units[1..]);
+    }
+    format!("{} {}", (halves + halves.signum()) / 2, units[0])
 }
 
 fn quote_literal(value: &Value) -> Result<String> {

@@ -14,11 +14,14 @@ const SERIES_DIGITS_MAX: u32 = 500;
 
 impl Numeric {
     pub(crate) fn sqrt(&self) -> Result<Self> {
+        self.sqrt_at(inexact_scale(self.digits().weight() * 2 + 1, &[self]))
+    }
+
+    pub(crate) fn sqrt_at(&self, scale: u32) -> Result<Self> {
         check_root(self.outline())?;
         if !self.is_finite() {
             return Ok(self.clone());
         }
-        let scale = inexact_scale(self.digits().weight() * 2 + 1, &[self]);
         let root = (self.coefficient() * power_of_ten(2 * (scale + 1)) / power_of_ten(self.scale())).sqrt();
         Self::new(quotient(root, 10.into(), Rounding::Nearest), scale)
     }

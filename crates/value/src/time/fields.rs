@@ -61,6 +61,16 @@ impl Timestamp {
         Self::on(start.ok_or_else(|| out_of_range("timestamp"))?, 0)
     }
 
+    /// Truncates what a clock in `zone` shows. Below a day the offset stays as it was, even if the clock has changed since.
+    pub(crate) fn truncate_in(self, field: &str, zone: &str) -> Result<Self> {
+        let shown = self.wall_time(zone)?;
+        let start = shown.truncate(field)?;
+        match Unit::named(&field.to_ascii_lowercase()) {
+            Some(unit) if unit < Unit::Day && self.is_finite() => Self::checked((self.0 - (shown.0 - start.0)).into()),
+            _ => start.moment(zone),
+        }
+    }
+
     /// `date_bin`: the last step of `stride` from `origin` that is not after this.
     pub(crate) fn bin(self, stride: Interval, origin: Self) -> Result<Self> {
         if !self.is_finite() {
@@ -108,6 +118,15 @@ impl Interval {
             }
             _ => Err(bad_unit(&field, Type::Interval)),
         }
+    }
+}
+
+pub(crate) fn extract_from_time(micros: i64, field: &str) -> Result<Numeric> {
+    let field = field.to_ascii_lowercase();
+    match Unit::named(&field) {
+        Some(unit) if unit < Unit::Day => clock_field(micros, unit),
+        None if field == "epoch" => Numeric::scaled(micros.into(), 6),
+        _ => Err(bad_unit(&field, Type::Time)),
     }
 }
 

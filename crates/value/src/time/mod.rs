@@ -5,15 +5,17 @@ mod fields;
 mod interval;
 mod interval_input;
 mod pattern;
+mod pattern_input;
 mod timestamp;
 mod timestamp_input;
 mod unit;
 
 use std::fmt;
 
-pub(crate) use fields::require_calendar_field;
+pub(crate) use fields::{extract_from_time, require_calendar_field};
 pub use interval::Interval;
 pub use timestamp::Timestamp;
+pub(crate) use timestamp_input::read_time;
 pub(crate) use unit::{DAY, HOUR, MINUTE, SECOND};
 
 use crate::{SqlError, sqlstate};
@@ -24,7 +26,7 @@ pub(crate) fn out_of_range(what: &str) -> SqlError {
 }
 
 /// Writes `HH:MM:SS`, and as much of a fraction as is not zero.
-fn write_clock(formatter: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Result {
+pub(crate) fn write_clock(formatter: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Result {
     let (seconds, mut fraction, mut width) = (micros / 1_000_000, micros % 1_000_000, 6);
     write!(formatter, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
     if fraction == 0 {

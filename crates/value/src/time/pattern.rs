@@ -5,7 +5,7 @@ use chrono::Datelike;
 use super::{HOUR, MINUTE, SECOND, Timestamp};
 use crate::{Result, SqlError, sqlstate};
 
-const PATTERN_BYTES_MAX: usize = 4096;
+pub(super) const PATTERN_BYTES_MAX: usize = 4096;
 const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 /// Where one keyword starts another, the longer comes first. Each is taken in capitals or in lower case.
 const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD ID \
@@ -91,7 +91,7 @@ impl Timestamp {
     }
 }
 
-fn keyword_at(text: &str) -> Option<&str> {
+pub(super) fn keyword_at(text: &str) -> Option<&str> {
     KEYWORDS.split(' ').find_map(|keyword| {
         let found = text.get(..keyword.len())?;
         let lower_case = found.eq_ignore_ascii_case(keyword) && !found.contains(|c: char| c.is_ascii_uppercase());

@@ -92,7 +92,7 @@ impl Timestamp {
         NaiveDate::from_num_days_from_ce_opt(days as i32).expect("the range lies within the calendar's")
     }
 
-    pub(super) fn time_of_day(self) -> i64 {
+    pub(crate) fn time_of_day(self) -> i64 {
         self.0.rem_euclid(DAY)
     }
 }

@@ -61,6 +61,25 @@ impl Timestamp {
     }
 }
 
+/// A `time`, in microseconds since midnight. A date before it and an offset after it are checked and ignored.
+pub(crate) fn read_time(input: &str) -> Result<i64> {
+    let text = trim(input).to_ascii_lowercase();
+    let (text, afternoon) = match (text.strip_suffix("am"), text.strip_suffix("pm")) {
+        (Some(clock), _) => (clock, Some(false)),
+        (_, Some(clock)) => (clock, Some(true)),
+        _ => (text.as_str(), None),
+    };
+    let fields = Fields::read(&format!("2000-01-01 {text}")).or_else(|| Fields::read(text));
+    let mut fields = fields.filter(|_| text.contains(':')).ok_or_else(|| unreadable(input, Type::Time))?;
+    if let Some(afternoon) = afternoon {
+        let hours = fields.clock.0;
+        fields.clock.0 = if hours > 12 { -1 } else { hours % 12 + 12 * i64::from(afternoon) };
+    }
+    fields.date().and(fields.offset).and(fields.time_of_day()).ok_or_else(|| {
+        SqlError::new(sqlstate::DATETIME_FIELD_OVERFLOW, format!("date/time field value out of range: \"{input}\""))
+    })
+}
+
 struct Fields {
     date: [i64; 3],
     before_common_era: bool,
@@ -130,7 +149,7 @@ fn unreadable(input: &str, of: Type) -> SqlError {
         let hint = "Write it as 2027-01-31 14:30:00+08, with a numeric offset or none.";
         return SqlError::unsupported(format_args!("the form of the timestamp \"{input}\""), hint);
     }
-    let name = if of == Type::Timestamp { of.short_name().to_owned() } else { of.to_string() };
+    let name = if matches!(of, Type::Timestamp | Type::Time) { of.short_name().to_owned() } else { of.to_string() };
     let message = format!("invalid input syntax for type {name}: \"{input}\"");
     SqlError::new(sqlstate::INVALID_DATETIME_FORMAT, message)
 }

@@ -1,10 +1,14 @@
 //! The binary format of each type.
 
-use super::{parameter_type, read_text, read_utf8};
+use super::{byte_of_char, char_of_byte, read_text, read_utf8};
 use crate::numeric::{DIGITS_MAX, Rounding};
-use crate::{Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, oid, sqlstate};
+use crate::time::{DAY, out_of_range};
+use crate::{Inet, Interval, Numeric, Result, SqlError, Timestamp, Type, Value, array, sqlstate};
 
 const JSONB_VERSION: u8 = 1;
+
+const IPV4: u8 = 2;
+const IPV6: u8 = 3;
 
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
@@ -20,9 +24,32 @@ pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
         Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes)?)),
         Type::Numeric => Value::Numeric(read_numeric(bytes)?),
         Type::Float8 => Value::Float(f64::from_be_bytes(exactly(bytes)?)),
-        Type::Real => Value::Float(f32::from_be_bytes(exactly(bytes)?).into()),
-        Type::Text | Type::Unknown => read_utf8(bytes)?.into(),
-        Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,
+        Type::Real => Value::Real(f32::from_be_bytes(exactly(bytes)?)),
+        Type::Text | Type::Varchar | Type::Unknown => read_utf8(bytes)?.into(),
+        Type::Char => char_of_byte(u8::from_be_bytes(exactly(bytes)?)),
+        Type::Oid
+        | Type::Regclass
+        | Type::Regtype
+        | Type::Regproc
+        | Type::Regprocedure
+        | Type::Regnamespace
+        | Type::Regrole => u32::from_be_bytes(exactly(bytes)?).into(),
+        Type::Time => match i64::from_be_bytes(exactly(bytes)?) {
+            micros @ 0..=DAY => Value::Time(micros),
+            _ => return Err(out_of_range("time")),
+        },
+        Type::Inet => match *bytes {
+            [IPV4, bits, _, length @ 4, ref octets @ ..] | [IPV6, bits, _, length @ 16, ref octets @ ..]
+                if octets.len() == usize::from(length) =>
+            {
+                Inet::new(octets, bits).ok_or_else(malformed)?.into()
+            }
+            _ => return Err(malformed()),
+        },
+        Type::Int2Vector | Type::OidVector | Type::Numbered(_) => {
+            return Err(SqlError::unsupported(format_args!("binary input of type {of}"), "Send it as text."));
+        }
+        Type::Bpchar | Type::Name | Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,
         Type::Jsonb => read_text(of, read_utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?)?,
         Type::Uuid => Value::Uuid(exactly(bytes)?),
         Type::Timestamptz => Value::Timestamp(read_timestamp(bytes)?),
@@ -39,31 +66,35 @@ pub fn write_binary(value: &Value, of: Type, out: &mut Vec<u8>) {
         Value::Null => {}
         Value::Bool(truth) => out.push(u8::from(*truth)),
         Value::Int(number) if of == Type::Int2 => out.extend((*number as i16).to_be_bytes()),
-        Value::Int(number) if of == Type::Int4 => out.extend((*number as i32).to_be_bytes()),
-        Value::Int(number) | Value::Timestamp(Timestamp(number)) | Value::WallTime(Timestamp(number)) => {
-            out.extend(number.to_be_bytes())
-        }
+        Value::Int(number) if of.size() == 4 => out.extend((*number as i32).to_be_bytes()),
+        Value::Reference(reference) => out.extend(reference.oid.to_be_bytes()),
+        Value::Int(number)
+        | Value::Time(number)
+        | Value::Timestamp(Timestamp(number))
+        | Value::WallTime(Timestamp(number)) => out.extend(number.to_be_bytes()),
         Value::Date(midnight) => out.extend(midnight.days().to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
         Value::Float(number) => out.extend(number.to_be_bytes()),
-        Value::Text(text) => {
+        Value::Real(number) => out.extend(number.to_be_bytes()),
+        Value::Text(text) if of == Type::Char => out.push(byte_of_char(text)),
+        Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Padded(text) | Value::Json(text) | Value::Jsonb(text) => {
             out.extend((of == Type::Jsonb).then_some(JSONB_VERSION));
             out.extend_from_slice(text.as_bytes());
+        }
+        Value::Inet(inet) => {
+            let family = if inet.address().is_ipv6() { IPV6 } else { IPV4 };
+            out.extend([family, inet.prefix_bits(), 0, inet.octets().len() as u8]);
+            out.extend_from_slice(inet.octets());
+        }
+        Value::Vector(elements) | Value::ZeroBased(elements) => {
+            write_array(elements, 0, of.element().unwrap_or(Type::Text), out)
         }
         Value::Uuid(bytes) => out.extend(bytes),
         Value::Interval(interval) => out.extend(interval.to_bytes()),
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
-        Value::Array(elements) => write_array(elements, of.element().unwrap_or(Type::Text), out),
+        Value::Array(elements) => write_array(elements, 1, of.element().unwrap_or(Type::Text), out),
     }
-}
-
-/// Reads a value of the type `oid`, which may be one that only maps onto ours.
-pub(super) fn read(oid: u32, bytes: &[u8]) -> Result<Value> {
-    Ok(match oid {
-        oid::OID => Value::Int(u32::from_be_bytes(exactly(bytes)?).into()),
-
-        _ => read_binary(parameter_type(oid)?, bytes)?,
-    })
 }
 
 fn read_timestamp(bytes: &[u8]) -> Result<Timestamp> {
@@ -123,15 +154,15 @@ fn read_array(of: Type, mut bytes: &[u8]) -> Result<Value> {
     }
     let array = array::collect((0..count).map(|_| match u32::from_be_bytes(take(&mut bytes)?) {
         u32::MAX => Ok(Value::Null),
-        length => read(oid, bytes.split_off(..length as usize).ok_or_else(malformed)?),
+        length => read_binary(of, bytes.split_off(..length as usize).ok_or_else(malformed)?),
     }))?;
     exactly::<0>(bytes)?;
     Ok(array)
 }
 
-fn write_array(elements: &[Value], of: Type, out: &mut Vec<u8>) {
+fn write_array(elements: &[Value], lower_bound: u32, of: Type, out: &mut Vec<u8>) {
     let has_nulls = elements.iter().any(Value::is_null);
-    let header = [u32::from(!elements.is_empty()), u32::from(has_nulls), of.oid(), elements.len() as u32, 1];
+    let header = [u32::from(!elements.is_empty()), u32::from(has_nulls), of.oid(), elements.len() as u32, lower_bound];
     out.extend(header[..if elements.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
     for element in elements {
         out.extend(u32::MAX.to_be_bytes());

@@ -11,20 +11,16 @@ pub use text_input::{read_number_literal, read_text};
 pub use text_output::write_text;
 
 use crate::work::{self, Rate};
-use crate::{Result, SqlError, Type, Value, array, oid, sqlstate};
+use crate::{Result, SqlError, Type, Value, sqlstate};
 
-/// A Bind parameter that the client declared as `oid` (or was told is `oid`). Gives a `Type::from_oid(oid)`.
+/// A Bind parameter that the client declared as `oid` (or was told is `oid`).
 pub fn read_parameter(oid: u32, binary: bool, bytes: &[u8]) -> Result<Value> {
-    let is_copied = matches!(Type::from_oid(oid), Some(Type::Text)) || binary && oid == Type::Bytea.oid();
+    let of = Type::from_oid(oid).ok_or_else(|| {
+        SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"), "Send it as text.")
+    })?;
+    let is_copied = of.is_string() || binary && of == Type::Bytea;
     work::charge(bytes.len() * if is_copied { 1 } else { Rate::Parse as usize })?;
-    let value = if binary { binary::read(oid, bytes) } else { read_text(parameter_type(oid)?, read_utf8(bytes)?) }?;
-    // A char(n) loses its padding when it becomes text.
-    let unpadded = |value: &Value| value.as_str().map_or(Value::Null, |text| text.trim_end_matches(' ').into());
-    match oid {
-        oid::BPCHAR => Ok(unpadded(&value)),
-        oid::BPCHAR_ARRAY => array::collect(value.elements()?.iter().map(|element| Ok(unpadded(element)))),
-        _ => Ok(value),
-    }
+    if binary { read_binary(of, bytes) } else { read_text(of, read_utf8(bytes)?) }
 }
 
 /// Checks that bytes from a client are UTF-8 without a zero byte.
@@ -47,8 +43,21 @@ pub(crate) fn trim(text: &str) -> &str {
     text.trim_matches(is_space)
 }
 
-fn parameter_type(oid: u32) -> Result<Type> {
-    Type::from_oid(oid).ok_or_else(|| {
-        SqlError::unsupported(format_args!("a parameter of the type with OID {oid}"), "Send it as text.")
-    })
+/// A `"char"` is held as it is shown: zero as nothing, and a byte beyond ASCII in octal.
+pub(crate) fn char_of_byte(byte: u8) -> Value {
+    match byte {
+        0 => "".into(),
+        1..0x80 => Value::text(char::from(byte).encode_utf8(&mut [0])),
+        _ => format!("\\{byte:o}").into(),
+    }
+}
+
+pub(crate) fn byte_of_char(text: &str) -> u8 {
+    match *text.as_bytes() {
+        [b'\\', high @ b'0'..=b'7', middle @ b'0'..=b'7', low @ b'0'..=b'7'] => {
+            (high & 3) << 6 | (middle & 7) << 3 | low & 7
+        }
+        [first, ..] => first,
+        [] => 0,
+    }
 }

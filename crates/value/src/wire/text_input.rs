@@ -2,26 +2,49 @@
 
 use std::num::IntErrorKind;
 
-use super::{array_text, is_space, read_utf8, trim};
-use crate::{Result, SqlError, Timestamp, Type, Value, json, sqlstate};
+use super::{array_text, byte_of_char, char_of_byte, is_space, read_utf8, trim};
+use crate::{Result, SqlError, Timestamp, Type, Value, json, sqlstate, time};
+
+const NAME_BYTES_MAX: usize = 63;
 
 pub fn read_text(of: Type, text: &str) -> Result<Value> {
     match of {
-        Type::Text | Type::Unknown if text.contains('\0') => read_utf8(text.as_bytes()).map(Value::from),
-        Type::Text | Type::Unknown => Ok(text.into()),
+        _ if (of.is_string() || of == Type::Unknown) && text.contains('\0') => {
+            read_utf8(text.as_bytes()).map(Value::from)
+        }
+        Type::Text | Type::Varchar | Type::Unknown => Ok(text.into()),
+        Type::Bpchar => Ok(Value::Padded(text.into())),
+        Type::Name => Ok(text[..text.floor_char_boundary(NAME_BYTES_MAX)].into()),
+        Type::Char => Ok(char_of_byte(byte_of_char(text))),
+        Type::Oid => read_oid(text),
+        Type::Regclass | Type::Regtype | Type::Regproc | Type::Regprocedure | Type::Regnamespace | Type::Regrole => {
+            match text {
+                "-" => Ok(Value::Int(0)),
+                _ if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit()) => read_oid(text),
+                name => read_text(Type::Text, name),
+            }
+        }
+        Type::Int2Vector | Type::OidVector => {
+            let element = if of == Type::OidVector { Type::Oid } else { Type::Int2 };
+            let numbers = crate::array::collect(text.split_ascii_whitespace().map(|word| read_text(element, word)))?;
+            Ok(Value::Vector(numbers.elements()?.into()))
+        }
+        Type::Numbered(_) => Err(SqlError::unsupported("input of a record", "Pass its fields one by one.")),
+        Type::Time => time::read_time(text).map(Value::Time),
+        Type::Inet => text.parse().map(Value::Inet),
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(of, text),
         Type::Bool => read_bool(text).map(Value::Bool).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Numeric => text.parse().map(Value::Numeric),
-        Type::Float8 => read_float::<f64>(of, text),
-        Type::Real => read_float::<f32>(of, text),
+        Type::Float8 => read_float::<f64>(of, text).map(Value::Float),
+        Type::Real => read_float::<f32>(of, text).map(|number| Value::Real(number as f32)),
         Type::Uuid => read_uuid(text).map(Value::Uuid).ok_or_else(|| SqlError::invalid_input(of, text)),
         Type::Timestamptz => text.parse().map(Value::Timestamp),
         Type::Timestamp => Timestamp::read(text, of).map(Value::WallTime),
         Type::Date => Timestamp::read(text, of).map(Value::Date),
         Type::Interval => text.parse().map(Value::Interval),
         Type::Bytea => text.strip_prefix("\\x").map_or_else(|| read_bytea_escaped(text), read_hex).map(Value::from),
-        Type::Json => json::validate(text).map(|()| text.into()),
-        Type::Jsonb => json::normalize(text).map(Value::from),
+        Type::Json => json::validate(text).map(|()| Value::Json(text.into())),
+        Type::Jsonb => json::jsonb(text),
         Type::Void => Ok(Value::VOID),
         Type::Array(element) => array_text::read(element.into(), text),
     }
@@ -35,14 +58,26 @@ pub fn read_number_literal(text: &str) -> Result<(Value, Type)> {
     })
 }
 
-fn read_float<Float: std::str::FromStr + Into<f64>>(of: Type, text: &str) -> Result<Value> {
+fn read_float<Float: std::str::FromStr + Into<f64>>(of: Type, text: &str) -> Result<f64> {
     let number: f64 = trim(text).parse::<Float>().map_err(|_| SqlError::invalid_input(of, text))?.into();
     let has_digits = || text.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     if (number == 0.0 || number.is_infinite()) && has_digits() {
         let message = format!("\"{text}\" is out of range for type {of}");
         return Err(SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message));
     }
-    Ok(Value::Float(number))
+    Ok(number)
+}
+
+/// A negative integer stands for the unsigned one with the same bits.
+fn read_oid(text: &str) -> Result<Value> {
+    match read_integer(Type::Oid, text)?.int()? {
+        number @ -0x8000_0000..=0xffff_ffff => Ok((number as u32).into()),
+        _ => Err(too_large(Type::Oid, text)),
+    }
+}
+
+fn too_large(of: Type, text: &str) -> SqlError {
+    SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, format!("value \"{text}\" is out of range for type {of}"))
 }
 
 pub(crate) fn read_hex(text: &str) -> Result<Vec<u8>> {
@@ -81,12 +116,9 @@ pub(crate) fn read_bytea_escaped(text: &str) -> Result<Vec<u8>> {
 }
 
 fn read_integer(of: Type, text: &str) -> Result<Value> {
-    let too_large = || {
-        SqlError::new(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, format!("value \"{text}\" is out of range for type {of}"))
-    };
     match trim(text).parse::<i64>().map_err(|error| *error.kind()) {
-        Ok(number) => of.fit(number).map_err(|_| too_large()),
-        Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => Err(too_large()),
+        Ok(number) => of.fit(number).map_err(|_| too_large(of, text)),
+        Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => Err(too_large(of, text)),
         Err(_) => Err(SqlError::invalid_input(of, text)),
     }
 }

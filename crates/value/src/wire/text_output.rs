@@ -22,7 +22,21 @@ impl fmt::Display for Value {
             Self::Bool(truth) => formatter.write_str(if *truth { "t" } else { "f" }),
             Self::Int(number) => number.fmt(formatter),
             Self::Numeric(number) => number.fmt(formatter),
-            Self::Float(number) => write_float(*number, formatter),
+            Self::Float(number) => write_float(*number, f64::DIGITS, formatter),
+            Self::Real(number) => write_float(*number, f32::DIGITS, formatter),
+            Self::Padded(text) | Self::Json(text) | Self::Jsonb(text) => text.fmt(formatter),
+            Self::Reference(reference) => reference.name.fmt(formatter),
+            Self::Time(micros) => crate::time::write_clock(formatter, micros.unsigned_abs()),
+            Self::Inet(inet) => inet.fmt(formatter),
+            Self::Vector(elements) => {
+                formatter.write_str(&elements.iter().map(Self::to_string).collect::<Vec<_>>().join(" "))
+            }
+            Self::ZeroBased(elements) => {
+                if let Some(last) = elements.len().checked_sub(1) {
+                    write!(formatter, "[0:{last}]=")?;
+                }
+                array_text::write(elements, formatter)
+            }
             Self::Text(text) => text.fmt(formatter),
             Self::Uuid(bytes) => {
                 let all = hex::encode(bytes);
@@ -38,14 +52,21 @@ impl fmt::Display for Value {
     }
 }
 
-/// The fewest digits that read back as the same number.
-fn write_float(number: f64, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-    if number.is_infinite() {
-        return formatter.write_str(if number < 0.0 { "-Infinity" } else { "Infinity" });
+/// The fewest digits that read back as the same number, with an exponent if there are more than `whole_digits_max` before
+/// the point.
+fn write_float(
+    number: impl Into<f64> + Copy + fmt::Display + fmt::LowerExp,
+    whole_digits_max: u32,
+    formatter: &mut fmt::Formatter<'_>,
+) -> fmt::Result {
+    if number.into().is_infinite() {
+        return formatter.write_str(if number.into() < 0.0 { "-Infinity" } else { "Infinity" });
     }
     let scientific = format!("{number:e}");
     match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
-        Some((digits, exponent)) if !(-4..15).contains(&exponent) => write!(formatter, "{digits}e{exponent:+03}"),
+        Some((digits, exponent)) if !(-4..whole_digits_max.cast_signed()).contains(&exponent) => {
+            write!(formatter, "{digits}e{exponent:+03}")
+        }
         _ => write!(formatter, "{number}"),
     }
 }

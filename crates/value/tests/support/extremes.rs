@@ -59,12 +59,18 @@ fn extremes(of: Type, bytes: usize) -> Vec<Value> {
             let singles = elements.iter().take(2).map(|each| vec![each.clone()].into());
             return elements.iter().take(3).map(array).chain(singles).chain([mixed]).collect();
         }
-        Type::Text => {
+        Type::Text | Type::Bpchar => {
             let long = ["a", "%a", "%2$*1$s", "%1$I", "9", " ", "\\", "'", "1 day ", "é"].map(many);
             let distinct = ('\u{100}'..).take(bytes / 3).collect();
             let lists = [list("[", "1e1999", "]"), list("{", "0e1999", "}"), list("{", "1", "}"), list("[", "1", "]")];
             let short = ["", "a", "escape"].map(str::to_owned);
-            let others = [distinct, many(" ") + "0", format!("%{}b", "a".repeat(900)), "Y".repeat(4000)];
+            let others = [
+                distinct,
+                many(" ") + "0",
+                format!("%{}b", "a".repeat(900)),
+                "Y".repeat(4000),
+                "(a*)*(.?){200}b".into(),
+            ];
             long.into_iter().chain(lists).chain(short).chain(others).collect()
         }
         Type::Json | Type::Jsonb => {
@@ -87,6 +93,9 @@ fn extremes(of: Type, bytes: usize) -> Vec<Value> {
             ["1000000", "30000000", "2147483647", "-2147483647", "1999", "1"].map(Into::into).into()
         }
         Type::Float8 => ["1e308", "1e-300"].map(Into::into).into(),
+        Type::Real | Type::Oid | Type::Name | Type::Char => vec!["1".into()],
+        Type::Time => vec!["24:00".into()],
+        Type::Inet => vec!["::1/100".into()],
         Type::Bool => vec!["true".into()],
         Type::Uuid => vec!["0".repeat(32)],
         Type::Interval => ["100000 years", "1 microsecond"].map(Into::into).into(),

@@ -1,12 +1,20 @@
-//! JSON, held as its text: enough to return the change feed's rows and to pick them apart.
+//! JSON, held as its text. An operation reads one level of that at a time, and never builds a tree of the whole.
 //!
 //! A `json` value keeps the text that it was given. A `jsonb` value is in PostgreSQL's normal form: one space after
 //! commas and colons, each key once, shorter keys first, and numbers as numerics.
+
+mod build;
+pub(crate) mod edit;
+mod order;
 
 use std::collections::BTreeMap;
 
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
+
+pub use build::object;
+pub(crate) use build::{Layout, array_of, object_of, render};
+pub(crate) use order::{compare, contains, sort_key};
 
 use crate::value::check_size;
 use crate::work::{self, Rate};
@@ -18,27 +26,47 @@ const NORMALIZED_VALUE_NANOSECONDS: usize = 200;
 /// What a member of an object takes while the members are being sorted, at least.
 const MEMBER_BYTES: usize = 32;
 
-/// A row as an object by column name. `of` is `Type::Json` or `Type::Jsonb`, which differ in spacing and key order.
-pub fn object<'a>(of: Type, columns: impl IntoIterator<Item = (&'a str, Type, &'a Value)>) -> Value {
-    let binary = of == Type::Jsonb;
-    let mut columns: Vec<_> = columns.into_iter().collect();
-    if binary {
-        columns.sort_by_key(|&(name, ..)| (name.len(), name));
-    }
-    let (comma, colon) = if binary { (", ", ": ") } else { (",", ":") };
-    let members =
-        columns.iter().map(|&(name, of, value)| format!("{}{colon}{}", quote(name), render(value, of, binary)));
-    format!("{{{}}}", members.collect::<Vec<_>>().join(comma)).into()
-}
-
 pub(crate) fn validate(text: &str) -> Result<()> {
     serde_json::from_str::<&RawValue>(text).map(drop).map_err(invalid)
 }
 
-pub(crate) fn normalize(text: &str) -> Result<String> {
+/// The `jsonb` that `text` spells.
+pub(crate) fn jsonb(text: &str) -> Result<Value> {
     let mut out = String::new();
     write_normal(serde_json::from_str(text).map_err(invalid)?, 0, &mut out)?;
-    Ok(out)
+    Ok(Value::Jsonb(out.into()))
+}
+
+/// A part of `whole`, as a value of the same type.
+pub(crate) fn part_of(whole: &Value, part: &str) -> Value {
+    if matches!(whole, Value::Jsonb(_)) { Value::Jsonb(part.into()) } else { Value::Json(part.into()) }
+}
+
+/// The members of an object, or the elements of an array, which have empty names. Anything else has none.
+pub(crate) fn members(json: &str) -> Result<Vec<(String, &str)>> {
+    let (mut all, mut outcome) = (Vec::new(), Ok(()));
+    if matches!(kind(json), "object" | "array") {
+        work::charge(json.len() * Rate::Copy as usize)?;
+        for_each_member(json, |name, member| {
+            if outcome.is_ok() {
+                all.push((name, member.get()));
+                outcome = work::charge(NORMALIZED_VALUE_NANOSECONDS).and(check_size(all.len() * MEMBER_BYTES));
+            }
+        })?;
+    }
+    outcome.map(|()| all)
+}
+
+/// `json #> path`
+pub(crate) fn follow<'a>(mut json: &'a str, path: &[Value]) -> Result<Option<&'a str>> {
+    for step in path {
+        work::charge(json.len() * Rate::Parse as usize)?;
+        let index =
+            step.as_str().filter(|_| kind(json) == "array").and_then(|step| step.trim_start().parse::<i32>().ok());
+        let Some(next) = member(json, &index.map_or_else(|| step.clone(), Value::from)) else { return Ok(None) };
+        json = next;
+    }
+    Ok(Some(json))
 }
 
 /// `json -> key`, where the key is text or an index from 0 (or from the end, if negative).
@@ -135,28 +163,6 @@ pub(crate) fn to_scalar(json: &Value, to: Type) -> Result<Value> {
     }
 }
 
-fn render(value: &Value, of: Type, binary: bool) -> String {
-    match value {
-        Value::Null | Value::Int(_) => value.to_string(),
-        Value::Bool(truth) => truth.to_string(),
-        Value::Numeric(number) if number.is_finite() => number.to_string(),
-        Value::Float(number) if number.is_finite() => renormalize(value.to_string(), binary),
-        Value::Text(text) if matches!(of, Type::Json | Type::Jsonb) => renormalize(text.to_string(), binary),
-        Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),
-        Value::WallTime(_) => quote(&value.to_string().replacen(' ', "T", 1)),
-        Value::Array(elements) => {
-            let elements = elements.iter().map(|element| render(element, of.element().unwrap_or(of), binary));
-            format!("[{}]", elements.collect::<Vec<_>>().join(if binary { ", " } else { "," }))
-        }
-        _ => quote(&value.to_string()),
-    }
-}
-
-/// JSON that has no normal form stays as it is: a stored row must never make the change feed unreadable.
-fn renormalize(json: String, binary: bool) -> String {
-    if binary { normalize(&json).unwrap_or(json) } else { json }
-}
-
 fn write_normal(json: &RawValue, depth: usize, out: &mut String) -> Result<()> {
     if depth > DEPTH_MAX {
         return Err(SqlError::new(sqlstate::STATEMENT_TOO_COMPLEX, "jsonb value is nested too deeply"));
@@ -202,7 +208,7 @@ fn write_normal(json: &RawValue, depth: usize, out: &mut String) -> Result<()> {
     check_size(out.len())
 }
 
-fn read_string(json: &str) -> Result<String> {
+pub(crate) fn read_string(json: &str) -> Result<String> {
     let text: String = serde_json::from_str(json).map_err(invalid)?;
     if text.contains('\0') {
         return Err(SqlError::new(sqlstate::UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence"));

@@ -1,0 +1,83 @@
+//! Making JSON of SQL values.
+
+use super::{jsonb, quote};
+use crate::value::check_size;
+use crate::{Result, SqlError, Type, Value, work};
+
+const RENDERED_VALUE_NANOSECONDS: usize = 100;
+
+/// The text around and between the members of an object. A `json` value shows which function made it by its spaces.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    pub open: &'static str,
+    pub colon: &'static str,
+    pub comma: &'static str,
+    pub close: &'static str,
+}
+
+impl Layout {
+    pub const ROW: Self = Self { open: "{", colon: ":", comma: ",", close: "}" };
+    pub const BUILT: Self = Self { open: "{", colon: " : ", comma: ", ", close: "}" };
+    pub const AGGREGATED: Self = Self { open: "{ ", close: " }", ..Self::BUILT };
+}
+
+/// A row as an object by column name. It has no limit on its size: a stored row must never make the change feed unreadable.
+pub fn object<'a>(columns: impl IntoIterator<Item = (&'a str, &'a Value)>) -> Value {
+    let members: Vec<_> =
+        columns.into_iter().map(|(name, value)| format!("{}:{}", quote(name), render(value))).collect();
+    Value::Json(format!("{{{}}}", members.join(",")).into())
+}
+
+/// From keys and values by turns. `of` is `Json` or `Jsonb`.
+pub(crate) fn object_of(of: Type, layout: Layout, keys_and_values: &[Value]) -> Result<Value> {
+    let mut out = layout.open.to_owned();
+    for (index, pair) in keys_and_values.chunks(2).enumerate() {
+        let [key, value] = pair else {
+            return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
+        };
+        if key.as_array().is_some() || matches!(key, Value::Json(_) | Value::Jsonb(_)) {
+            return Err(SqlError::invalid_parameter("key value must be scalar, not array, composite, or json"));
+        }
+        if key.is_null() {
+            return Err(SqlError::invalid_parameter(match of {
+                Type::Jsonb => format!("argument {}: key must not be null", 2 * index + 1),
+                _ => format!("argument {} cannot be null", 2 * index + 1),
+            }));
+        }
+        let key = render(key);
+        let key = if key.starts_with('"') { key } else { quote(&key) };
+        out.extend([if index > 0 { layout.comma } else { "" }, &key, layout.colon, &render(value)]);
+        check_size(out.len())?;
+    }
+    finish(of, out + layout.close)
+}
+
+pub(crate) fn array_of(of: Type, comma: &str, elements: &[Value]) -> Result<Value> {
+    let mut out = "[".to_owned();
+    for (index, element) in elements.iter().enumerate() {
+        out.extend([if index > 0 { comma } else { "" }, &render(element)]);
+        check_size(out.len())?;
+    }
+    finish(of, out + "]")
+}
+
+/// As `to_json` gives it.
+pub(crate) fn render(value: &Value) -> String {
+    work::note(RENDERED_VALUE_NANOSECONDS);
+    match value {
+        Value::Null | Value::Int(_) | Value::Json(_) | Value::Jsonb(_) => value.to_string(),
+        Value::Bool(truth) => truth.to_string(),
+        Value::Numeric(number) if number.is_finite() => number.to_string(),
+        Value::Float(_) | Value::Real(_) if value.float().is_ok_and(f64::is_finite) => value.to_string(),
+        Value::Timestamp(timestamp) => quote(&timestamp.to_iso_8601()),
+        Value::WallTime(_) => quote(&value.to_string().replacen(' ', "T", 1)),
+        Value::Array(elements) | Value::Vector(elements) | Value::ZeroBased(elements) => {
+            format!("[{}]", elements.iter().map(render).collect::<Vec<_>>().join(","))
+        }
+        _ => quote(&value.to_string()),
+    }
+}
+
+fn finish(of: Type, text: String) -> Result<Value> {
+    if of == Type::Jsonb { jsonb(&text) } else { Ok(Value::Json(text.into())) }
+}
