@@ -42,6 +42,9 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// When it last was paused, or had a disk that was slow, hung or over its quota.
     pub was_slow_until: Duration,
+    /// When it last led, and when it last was of no use to a majority for a reason other than slowness.
+    pub led_until: Duration,
+    pub was_absent_until: Duration,
     /// Since when it has led with a hung disk, and since when it has been out of room, without an excuse.
     pub hung_leader_since: Option<Duration>,
     pub full_since: Option<Duration>,

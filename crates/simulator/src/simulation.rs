@@ -331,7 +331,15 @@ impl Simulation {
                 self.note_slow(node);
             }
             self.watch_disk(node)?;
-            let Some(status) = self.status(node) else { continue };
+            let (status, until) = (self.status(node), self.now + WATCH_INTERVAL);
+            let is_cut = self.placement().nodes(node.site).any(|other| self.network.is_cut(node, other));
+            if is_cut || self.machine(node).disk.is_full || status.as_ref().is_none_or(|it| !it.serving || !it.voter) {
+                self.machine_mut(node).was_absent_until = until;
+            }
+            let Some(status) = status else { continue };
+            if status.role == Role::Leader {
+                self.machine_mut(node).led_until = until;
+            }
             self.members.check_status(node, &status)?;
             self.check_for_false_alarms(&status)?;
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {

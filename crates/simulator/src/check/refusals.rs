@@ -7,6 +7,7 @@ use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
 use crate::history::Submission;
+use crate::machine::Machine;
 use crate::network::links;
 use crate::program::{Op, Transcript, decode};
 use crate::simulation::Simulation;
@@ -52,7 +53,7 @@ impl Simulation {
         self.check_punctuality(submission, outcome)
     }
 
-    /// Nothing is promised while a site's own nodes are paused or its disks are slow, or for time spent computing.
+    /// Nothing is promised while a site depends on a node that is paused or has a slow disk, or for time spent computing.
     fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
         let Submission { node, began, timeout, program, .. } = submission;
         let wait_max = self.mix.tuning.wait_max;
@@ -61,7 +62,7 @@ impl Simulation {
         if program.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. })) {
             limit += wait_max;
         }
-        let is_excused = self.machines[self.rank_of(node.site)].iter().any(|machine| machine.was_slow_until >= *began)
+        let is_excused = self.had_to_wait_for_slow_node(*node, *began)
             || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))
             || self.mix.weather.loss + self.mix.weather.straggling > 0.0;
         let took = self.now - *began;
@@ -80,6 +81,15 @@ impl Simulation {
             self.name(*node)
         );
         Ok(())
+    }
+
+    /// One slow follower is no excuse, unless it is the client's own `node`, or the others were no majority without it.
+    fn had_to_wait_for_slow_node(&self, node: NodeId, since: Duration) -> bool {
+        let members = &self.machines[self.rank_of(node.site)];
+        let was_slow = |machine: &Machine| machine.was_slow_until >= since;
+        let sound = members.iter().filter(|it| !was_slow(it) && it.was_absent_until < since).count();
+        was_slow(self.machine(node))
+            || members.iter().any(|it| was_slow(it) && (it.led_until >= since || sound <= members.len() / 2))
     }
 
     /// The longest time, since `submission` began, in which no transaction of its site that had queued for memory ended.
