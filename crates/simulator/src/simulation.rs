@@ -171,7 +171,8 @@ impl Simulation {
         let recovery = self.recover();
         if recovery.is_err() {
             // The receipt of a large update is seen only once that is installed, which is after its client has the answer.
-            let _ = self.run_for(Duration::from_secs(2));
+            // A failure may have cut a node's outputs short, so a panic from here on says nothing, and would hide it.
+            let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.run_for(Duration::from_secs(2))));
         }
         match self.mix.has_sql {
             true => self.check_sql()?,

@@ -198,8 +198,11 @@ impl LongRuns {
             // What it saw above the present, the late clock will soon pass.
             match ran.take().filter(|ran| ran.newest_seen < pending.frontier.next_position(Lane::Early)) {
                 Some(mut ran) => {
-                    ran.limit = ran.reads.limit(&self.context, &pending.frontier, at);
-                    return Next::Judge(ran);
+                    ran.limit = ran.reads.row_limit(&self.context, &pending.frontier, at);
+                    if ran.limit.is_some() || !ran.reads.has_outdated_feed(&pending.frontier) {
+                        return Next::Judge(ran);
+                    }
+                    long.stage = Stage::New;
                 }
                 None => long.stage = Stage::Conflicted,
             }

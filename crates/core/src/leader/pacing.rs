@@ -33,6 +33,8 @@ pub(super) struct Stager {
     /// In the order in which they are served.
     transactions: Vec<Staging>,
     unstored: Unstored,
+    /// Of committed large updates, at the last poll.
+    uninstalled_bytes: usize,
 }
 
 struct Staging {
@@ -40,6 +42,8 @@ struct Staging {
     origin: Origin,
     stage: StageId,
     began: Moment,
+    /// Until its first piece is logged: how long the bytes that were ahead of it may take.
+    queue_allowance: Option<Duration>,
     /// Still to be logged.
     pieces: VecDeque<Piece>,
     answer_parts: VecDeque<Bytes>,
@@ -61,7 +65,7 @@ struct Unstored(VecDeque<(LogIndex, usize)>);
 impl Stager {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         let next_stage = StageId { term, serial: 0 };
-        Self { context, next_stage, transactions: Vec::new(), unstored: Unstored::default() }
+        Self { context, next_stage, transactions: Vec::new(), unstored: Unstored::default(), uninstalled_bytes: 0 }
     }
 
     pub fn has_work(&self) -> bool {
@@ -73,11 +77,13 @@ impl Stager {
         if let Some(staging) = self.transactions.iter().find(|staging| staging.id == id) {
             return staging.is_complete();
         }
+        let ahead: usize = self.transactions.iter().flat_map(|staging| &staging.pieces).map(Piece::weight).sum();
         self.transactions.push(Staging {
             id,
             origin,
             stage: self.next_stage,
             began: now,
+            queue_allowance: Some(time_to_carry(ahead + self.uninstalled_bytes, &self.context.tuning)),
             pieces: std::mem::take(&mut packed.pieces).into(),
             answer_parts: std::mem::take(&mut packed.answer_parts).into(),
             fragments: Vec::new(),
@@ -87,20 +93,32 @@ impl Stager {
         false
     }
 
-    /// Logs as many pieces as the pace allows. If that completes a transaction, returns it and when it began. `exclusive`
-    /// is the one that has the site to itself, which goes first since all others are waiting for it.
+    /// Whether the transaction has waited to begin for longer than what was ahead of it can explain.
+    pub fn is_overdue(&self, now: Moment, origin: Origin) -> bool {
+        let is_late = |it: &Staging| it.queue_allowance.is_some_and(|allowance| now.since(it.began) >= allowance);
+        self.transactions.iter().any(|staging| staging.origin == origin && is_late(staging))
+    }
+
+    /// Logs as many pieces as the pace allows. If that completes a transaction, returns it and when it began, not counting
+    /// any time for which it was overdue. `exclusive` is the one that has the site to itself, which goes first since all
+    /// others are waiting for it.
     pub fn poll(
         &mut self,
+        now: Moment,
         replica: &Replica,
         pending: &mut Pending,
         exclusive: Option<TransactionId>,
     ) -> Option<(TransactionId, Moment)> {
         let tuning = &self.context.tuning;
-        let is_store_behind = replica.state.installs.backlog_bytes() > tuning.uninstalled_bytes_max;
+        self.uninstalled_bytes = replica.state.installs.backlog_bytes();
+        let is_store_behind = self.uninstalled_bytes > tuning.uninstalled_bytes_max;
         let is_served = |staging: &Staging| exclusive.map_or(!is_store_behind, |id| id == staging.id);
         let staging = self.transactions.iter_mut().find(|staging| !staging.is_complete() && is_served(staging))?;
         self.unstored.note_stored(replica.stored);
         while !staging.is_complete() && may_stage_more(&self.unstored, pending, tuning) {
+            if let Some(allowance) = staging.queue_allowance.take() {
+                staging.began = staging.began.max(now - allowance);
+            }
             let (event, weight) = staging.next_step();
             self.unstored.0.push_back((pending.next_index(), weight));
             pending.record(event);
@@ -178,7 +196,10 @@ impl Unstored {
 
 /// How long `pieces` may take to reach another site and be taken in there, on a busy day.
 pub(super) fn transfer_time(pieces: &[Piece], tuning: &Tuning) -> Duration {
-    let weight: usize = pieces.iter().map(Piece::weight).sum();
+    time_to_carry(pieces.iter().map(Piece::weight).sum(), tuning)
+}
+
+fn time_to_carry(weight: usize, tuning: &Tuning) -> Duration {
     Duration::from_secs_f64(weight as f64 / SLOW_BYTES_PER_SECOND).min(tuning.background_time_max / 2)
 }
 

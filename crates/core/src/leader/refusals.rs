@@ -40,7 +40,7 @@ impl Outlook<'_> {
     }
 
     /// The refusal for a transaction whose time is up. One that is running in the background stops by itself, and
-    /// staging is work, not a wait for another site.
+    /// staging has its own bound.
     pub fn overdue(&self, transaction: &Transaction) -> Option<Refusal> {
         if self.now < transaction.deadline {
             return None;

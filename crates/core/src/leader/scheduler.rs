@@ -232,7 +232,8 @@ impl Scheduler {
 
     /// Logs the next pieces of large transactions, and says whether there are more.
     pub fn stage(&mut self, env: &mut Environment, replica: &Replica) -> bool {
-        if let Some((id, began)) = self.stager.poll(replica, env.pending, self.execution.long.staging_alone()) {
+        if let Some((id, began)) = self.stager.poll(env.now, replica, env.pending, self.execution.long.staging_alone())
+        {
             let mut taken = self.transactions.take_to_run(id).expect("a transaction that ends stops staging");
             let (it, took) = (&mut taken.transaction, env.now.since(began));
             it.extend_deadline(took);
@@ -362,7 +363,7 @@ impl Scheduler {
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
-        let limit = it.last_run.reads.limit(&self.context, &env.pending.frontier, at);
+        let limit = it.last_run.reads.row_limit(&self.context, &env.pending.frontier, at);
         let known = match it.lane {
             Lane::Early => {
                 self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting)
@@ -577,7 +578,13 @@ impl Scheduler {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
         self.transactions.waiting.wake(Blocker::Capacity);
-        self.refuse_where(env, |_, outlook, it| outlook.hopeless(it).or_else(|| outlook.overdue(it)));
+        self.refuse_where(env, |this, outlook, it| {
+            let has_queued_too_long = || outlook.now >= it.deadline && this.stager.is_overdue(outlook.now, it.origin);
+            outlook
+                .hopeless(it)
+                .or_else(|| outlook.overdue(it))
+                .or_else(|| has_queued_too_long().then_some(Refusal::TimedOut))
+        });
         self.execution.long.note_time(env.now);
         for id in self.execution.long.overdue(env.now) {
             let taken = self.transactions.take(id).expect("a long run is forgotten with its transaction");

@@ -81,13 +81,25 @@ impl Reads {
 
     /// The lowest obstacle to the first of these reads that the read rule forbids at `at`.
     pub fn limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
-        let limit = |(read, holding)| frontier.limit(context.placement(), holding, read, at);
-        let of_rows = self.to_check(context, frontier, at).find_map(limit);
-        of_rows.or_else(|| {
-            let FeedRead { fragment, writer, .. } =
-                *self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)?;
+        self.row_limit(context, frontier, at).or_else(|| {
+            let &FeedRead { fragment, writer, .. } = self.outdated_feed(frontier)?;
             Some(Limit { through: frontier.present(), writer, fence: None, lane: Lane::Early, fragment })
         })
+    }
+
+    /// The same, without the feeds that a reseed has changed since they were read. Waiting can end this obstacle, while
+    /// only another run can end those.
+    pub fn row_limit(&self, context: &Context, frontier: &Frontier, at: Position) -> Option<Limit> {
+        let limit = |(read, holding)| frontier.limit(context.placement(), holding, read, at);
+        self.to_check(context, frontier, at).find_map(limit)
+    }
+
+    pub fn has_outdated_feed(&self, frontier: &Frontier) -> bool {
+        self.outdated_feed(frontier).is_some()
+    }
+
+    fn outdated_feed(&self, frontier: &Frontier) -> Option<&FeedRead> {
+        self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)
     }
 
     /// Every obstacle in a writer's late lane that these reads meet at `at`.

@@ -194,3 +194,17 @@ fn load(place: Place) -> Vec<Op> {
 fn is_anywhere(cluster: &Simulation, is_so: impl Fn(&tidemark_core::Status) -> bool) -> bool {
     cluster.nodes().into_iter().filter_map(|node| cluster.status(node)).any(|status| is_so(&status))
 }
+
+#[test]
+fn a_large_update_does_not_wait_without_bound_for_its_turn_to_be_staged() -> Script {
+    let mut mix = mix();
+    (mix.tuning.piece_bytes, mix.tuning.uninstalled_bytes_max, mix.sync_time) = (500, 1000, millis(15));
+    let mut cluster = start_with(mix)?;
+    let (notes, [leader, ..]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
+    // Together these would take many seconds, and every outcome is checked for punctuality.
+    for key in 0..200 {
+        cluster.submit(leader, vec![Op::Put { place: notes, key, padding: 3000 }])?;
+    }
+    cluster.run_for(millis(10_000))?;
+    cluster.finish().map(drop)
+}

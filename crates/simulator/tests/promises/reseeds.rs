@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tidemark_base::encoding;
+use tidemark_base::{Placement, PlacementSpec, Plan, encoding};
 use tidemark_core::Outcome;
-use tidemark_simulator::{Mix, Op, Path, Simulation};
+use tidemark_simulator::{Mix, Op, Path, Simulation, Terms};
 
-use crate::cluster::{LOW, Script, TOP, Words, everyone_but, members, millis, mix, start_with};
+use crate::cluster::{LOW, Script, TOP, Words, everyone_but, members, millis, mix, plan, start_with};
 
 #[test]
 fn a_reseed_ends_although_its_writer_fills_the_stream_many_times_meanwhile() -> Script {
@@ -24,6 +24,33 @@ fn a_reseed_ends_although_the_stream_is_trimmed_while_its_window_is_full() -> Sc
     (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (300, 2000, 4000);
     mix.tuning.window = millis(600);
     reseed_while_writing(mix)
+}
+
+#[test]
+fn a_write_that_reads_a_feed_as_its_reseed_ends_runs_again() -> Script {
+    let at_low = || [("TOP".into(), ["LOW".into()].into())].into();
+    let spec = PlacementSpec {
+        sites: ["TOP", "MIDDLE", "LOW"].map(|site| (site.into(), 3)).into(),
+        copies: [("berths".into(), at_low()), ("slots".into(), at_low())].into(),
+        ..PlacementSpec::default()
+    };
+    let mut mix = Mix::quiet(Plan { placement: Placement::new(spec), relays: Default::default(), ..plan() });
+    (mix.tuning.stream_bytes_max, mix.tuning.packet_bytes, mix.tuning.in_flight_bytes_max) = (3000, 500, 4000);
+    let mut cluster = start_with(mix)?;
+    let (berths, notes) = (cluster.place("berths", "TOP"), cluster.place("notes", "LOW"));
+    cluster.separate(members(LOW), everyone_but(LOW))?;
+    for key in 0..=250 {
+        cluster.write(members(TOP)[0], vec![Op::Put { place: berths, key, padding: 100 }])?;
+    }
+    cluster.run_for(millis(6000))?;
+    cluster.heal()?;
+    // It reads another table's feed at once, and is still computing when the reseed has ended.
+    let feed = Op::Changes { place: cluster.place("slots", "TOP"), after_seq: 0, limit: 1 };
+    let ops = vec![Op::Compute(50_000), feed, Op::Stall(millis(5000)), Op::put(notes, 0)];
+    let id = cluster.submit_with(members(LOW)[0], ops, Terms::within(millis(20_000)))?;
+    assert!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), "{:?}", cluster.outcome(id));
+    assert!(cluster.coverage().count(Path::Reseeded) > 0);
+    cluster.finish().map(drop)
 }
 
 fn reseed_while_writing(mix: Mix) -> Script {
