@@ -170,13 +170,25 @@ Five checks were themselves wrong, and were changed:
 | 21a9946 | 54,000 | 2, one of them the summary read |
 | be1d517 | 78,000 | 4 |
 | 31edc17 | 20,400 | none |
+| 31edc17, new seeds | 120,000 | 6 |
 
-These kinds are not mended, and come about once in 20,000 seeds together:
+That left failures at about one seed in 20,000. None was a wrong answer. Each has a script that fails without its fix.
 
-- A log entry passes its bound. In the case that was examined, many waiting transactions ended at once, and lifted their fences and discarded their pieces.
-- A write ends up to 1.6 s after the check's limit. The causes are not known.
-- A read waits for ever for a position from a site that shares no rows with its own, and whose clock is ahead. Such sites exchange no time.
-- An early write's outcome is unknown, shortly after the heal.
+| what went wrong | cause and fix | script in |
+| --- | --- | --- |
+| A log entry passed its bound. | Transactions that end together lift their fences and discard their pieces. Holding refusals back had been a special case for the same thing. Now a full entry ends before any lift, discard or refusal, and that special case is gone. | `within_a_site.rs` |
+| A site could not commit for 4 s, with a majority up. | The follower that it needed was catching up over a link that reorders. Raft rejects a message that comes early, so each window of 128 gained one or two. The follower now keeps such messages until they fit. | `within_a_site.rs` |
+| A large write ended seconds late. | Its wait for other updates to be staged and installed counted as work, without limit. It is now allowed what the bytes ahead of it should take. | `large_updates.rs` |
+| A write never ran again. | It had read a change feed during a reseed. The scheduler took that for an obstacle that waiting would end, but only another run can. | `reseeds.rs` |
+| A read waited for ever for another site's position. | The two sites shared no rows, and so exchanged no time. The plan now joins every site to the first. | `clocks.rs` |
+| An early write's outcome was unknown, 14 s before its timeout. | Its node was briefly out of touch when a shorter limit, meant for other waits, ran out. | `lanes.rs` |
+
+The first guess at the second was that the late clock had been held back by one fault after another, and a rule to force it on was nearly
+written. The trace showed that the site's marks had stopped at the very moment when a follower was killed. And two seeds seemed to show a gap
+in a log. The simulator had made that itself, by running on after a failure had cut a node's outputs short; it now reports the first failure.
+
+One check was made stricter. Any slow or paused node used to excuse every late outcome at its site. Now it does so only if it led, was
+the client's own node, or was needed for a majority.
 
 ## What it cannot see
 
