@@ -48,6 +48,8 @@ fn the_page_shows_the_cluster_and_explains_the_faults_that_its_buttons_cause() {
     );
     assert!(browser.texts("#mismatches").is_empty());
 
+    assert!(browser.fits_width(390) && browser.fits_width(1440));
+
     press("A-1", "Kill");
     browser.await_text("#health", "4 of 5 nodes serve");
     assert_eq!(cluster.node_status("A-1")["process"], "stopped");

@@ -50,6 +50,13 @@ impl Browser {
         self.runtime.block_on(self.client.goto(address)).unwrap();
     }
 
+    /// Whether, in a window of this width, the page fits without scrolling sideways.
+    pub fn fits_width(&self, pixels: u32) -> bool {
+        self.runtime.block_on(self.client.set_window_size(pixels, 900)).unwrap();
+        let script = "const page = document.documentElement; return page.scrollWidth <= page.clientWidth";
+        self.runtime.block_on(self.client.execute(script, Vec::new())).unwrap() == true
+    }
+
     pub fn address(&self) -> String {
         self.runtime.block_on(self.client.current_url()).unwrap().into()
     }

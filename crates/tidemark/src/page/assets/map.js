@@ -4,7 +4,12 @@ import { count, duration, find, shape, sum } from "./text.js";
 
 /** Around a port, best first. */
 const CAPTION_PLACES = [[0, 47], [0, -39], [80, 4], [-80, 4], [62, 38], [-62, 38], [62, -30], [-62, -30]];
+const EDGES_SHOWN_MAX = 16;
 const CAPTION_HALF = { width: 48, height: 12 };
+
+/** The port under the pointer, and the one that was last clicked. */
+let pointedAt = null;
+let clicked = null;
 
 const all = (selector) => document.querySelectorAll(`#map ${selector}`);
 
@@ -13,18 +18,19 @@ export function drawMap(picture, choose) {
   const note = find("#map .legend > :last-child");
   // It fills its line, in whatever font the browser has.
   note.setAttribute("textLength", 956);
-  note.append(" The green one leads. Labels: commits a second, and write p99.");
+  note.append(" Green leads. Labels: commits a second, write p99. Click a port for its edges.");
   const ink = [...all(".edge[data-from]")].flatMap(pointsOn);
   for (const site of all(".site")) {
     const name = site.dataset.site;
     site.append(shape("text", { class: "caption", ...placeCaption(site, ink) }));
     site.setAttribute("tabindex", 0);
     site.setAttribute("role", "button");
-    site.onclick = () => choose(name);
-    site.onkeydown = (event) => event.key === "Enter" && choose(name);
-    site.onmouseenter = site.onfocus = () => pickOutEdges(name);
-    site.onmouseleave = site.onblur = () => pickOutEdges(null);
+    site.onclick = () => choose((clicked = name));
+    site.onkeydown = (event) => event.key === "Enter" && choose((clicked = name));
+    site.onmouseenter = site.onfocus = () => pointAt(name);
+    site.onmouseleave = site.onblur = () => pointAt(null);
   }
+  pickOutEdges();
 }
 
 export function updateMap({ sites, troubles }, chosen) {
@@ -41,6 +47,7 @@ export function updateMap({ sites, troubles }, chosen) {
   for (const edge of all(".edge[data-from]")) {
     edge.classList.toggle("broken", isBroken(byName.get(edge.dataset.from), byName.get(edge.dataset.to)));
   }
+  pickOutEdges();
 }
 
 /** A tree edge may only relay, and then neither end has a stream to report on. */
@@ -52,9 +59,18 @@ function isBroken(from, to) {
   return stream ? !stream.reachable : isLost(from) || isLost(to);
 }
 
-function pickOutEdges(name) {
-  for (const edge of all(".edge[data-from]")) {
-    edge.classList.toggle("faint", name !== null && edge.dataset.from !== name && edge.dataset.to !== name);
+function pointAt(name) {
+  pointedAt = name;
+  pickOutEdges();
+}
+
+/** A small network shows all its edges. A larger one shows its tree, and the other edges of one port at a time. */
+function pickOutEdges() {
+  const [edges, name] = [all(".edge[data-from]"), pointedAt ?? clicked];
+  for (const edge of edges) {
+    const isOwn = edge.dataset.from === name || edge.dataset.to === name;
+    const isAlwaysShown = edge.matches(".tree") || edges.length <= EDGES_SHOWN_MAX;
+    edge.classList.toggle("faint", !isOwn && (pointedAt !== null || !isAlwaysShown));
   }
 }
 
