@@ -48,3 +48,46 @@ fn fits(printed: &str, expected: &str) -> bool {
     let Some(printed) = printed.strip_prefix(start) else { return false };
     (0..=printed.len()).any(|skipped| printed.get(skipped..).is_some_and(|printed| fits(printed, rest)))
 }
+
+/// The text of each block of `language` in a page.
+fn blocks(page: &str, language: &str) -> Vec<String> {
+    page.split(&format!("```{language}\n")).skip(1).map(|rest| rest.split("```").next().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn the_readmes_first_example_runs() {
+    let readme = include_str!("../../../README.md");
+    let sql = blocks(readme, "sql").remove(0);
+    let (table, sale) = sql.split_once('\n').unwrap();
+    let cluster = support::Cluster::start(&blocks(readme, "toml")[0], table);
+    for port in ["SGSIN", "NLRTM"] {
+        cluster.await_rows(port, &format!("INSERT INTO sailings VALUES ('{port}', 7, 1) ON CONFLICT DO NOTHING"), "");
+    }
+    let _ = support::eventually(
+        || cluster.try_sql("SGSIN", sale).and(cluster.try_sql("SGSIN", "SELECT sum(free) FROM sailings")),
+        |free| free.as_deref() == Ok("1"),
+    );
+}
+
+#[test]
+fn the_modelling_guides_shops_sell_without_head_office_only_if_they_do_not_leave_it_behind() {
+    let guide = include_str!("../../../docs/modelling.md");
+    let sites = "[sites]\nHQ = 1\nLYON = 1\nOSLO = 1\n[links]\nHQ = { LYON = 9, OSLO = 9 }\nLYON = { OSLO = 9 }\n";
+    let sale =
+        "INSERT INTO sales SELECT 'LYON', gen_random_uuid(), sku, cents FROM prices WHERE owner = 'HQ' RETURNING cents";
+    let [leaving, staying] = [true, false].map(|leave_behind| {
+        let file = format!("{sites}{}[settings]\nleave_behind = {leave_behind}\n", blocks(guide, "toml")[0]);
+        let cluster = support::Cluster::start(&file, &blocks(guide, "sql")[0]);
+        cluster.await_rows("HQ", "INSERT INTO prices VALUES ('HQ', 1, 250) ON CONFLICT DO NOTHING", "");
+        cluster.await_rows("LYON", sale, "250");
+        cluster.run("fault partition HQ rest");
+        cluster
+    });
+    let is_refused = |answer: &Result<_, String>| answer.as_ref().is_err_and(|error| error.starts_with("55T02"));
+    let _ = support::eventually(|| leaving.try_sql("LYON", sale), is_refused);
+    let _ = support::eventually(
+        || staying.report("status"),
+        |screen| screen.contains("HQ has copies that are over 2 s old"),
+    );
+    staying.await_rows("LYON", sale, "250");
+}
