@@ -75,3 +75,14 @@ tests:
           - { labels: '{alertname="TidemarkCopiesDiffer",site="B",table="t",owner="A"}', value: 1 }
           - { labels: '{alertname="TidemarkScrubOverdue",site="C"}', value: 1 }
           - { labels: '{alertname="TidemarkCompareOverdue",site="C"}', value: 1 }
+
+  - name: a certificate raises its alert 30 days before it expires
+    interval: 15s
+    input_series:
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="A",node="A-1",certificate="node"}', values: 2500000x10 }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{site="H",node="H-1",certificate="node"}', values: 2700000x10 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpiring",site="A"}', value: 1 }

@@ -138,3 +138,10 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has not compared all of its copies for three days"
           runbook: Finding damage early
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate at {{ $labels.node }} expires within 30 days"
+          runbook: A certificate is about to expire

@@ -45,7 +45,10 @@ impl Control {
     }
 
     pub async fn status(&self) -> Result<Value> {
-        Ok(serde_json::from_slice(&run(self.command("status")?.arg("--json")).await?)?)
+        // It fails while a site is down, but reports all the same.
+        let output = self.command("status")?.arg("--json").output().await?;
+        let said = || format!("`tidemark status` failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+        serde_json::from_slice(&output.stdout).with_context(said)
     }
 
     /// The name of the node that leads a site now.

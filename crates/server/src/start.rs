@@ -110,6 +110,7 @@ impl Parts {
             token: config.secrets.admin_token_sha256.clone(),
             fault_token: config.secrets.fault_token_sha256.clone(),
             tls: config.tls.as_ref().map(|tls| tls.public.config.clone().into()),
+            certificates: config.tls.as_ref().map(|tls| tls.expiries),
             mailbox: mailbox.clone(),
             injector: injector.clone(),
             views: views.clone(),

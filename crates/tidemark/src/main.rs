@@ -16,7 +16,7 @@ mod watched;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::commands::{backup, check, demo, deploy, down, fault, guard, load, plan, status, up};
 
@@ -35,7 +35,7 @@ enum Command {
     Up(up::Arguments),
     /// Stop all that `up` started, and keep the data
     Down(down::Arguments),
-    /// Show leaders, voters, the lag of every copy, routes, queues and open fences
+    /// Show what is wrong, and a line for each site. Fails if a site is down
     Status(status::Arguments),
     /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
     Check(check::Arguments),
@@ -57,6 +57,8 @@ enum Command {
     Deploy(deploy::Arguments),
     /// Run one node, for real machines
     Node(tidemark_server::NodeArguments),
+    /// Print a shell's completions for this program
+    Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
     Guard(guard::Arguments),
 }
@@ -78,6 +80,12 @@ fn main() -> ExitCode {
         Command::Verify(options) => tidemark_verify::run(options),
         Command::Deploy(arguments) => deploy::run(arguments),
         Command::Node(arguments) => tidemark_server::run(arguments),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "tidemark", &mut script);
+            output::say!("{}", String::from_utf8_lossy(&script));
+            Ok(())
+        }
         Command::Guard(arguments) => guard::run(arguments),
     };
     match outcome {

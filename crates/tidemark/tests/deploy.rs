@@ -76,7 +76,13 @@ fn deployed_nodes_serve_only_over_tls_and_obey_the_operator() {
     }
     drop(nodes.pop());
     std::fs::remove_dir_all(cluster.path("disk/A-3")).unwrap();
-    cluster.run(deploy);
+    let script = || std::fs::read_to_string(cluster.path("out/nodes/A-3/start")).unwrap();
+    let with_flags = script();
+    cluster.run("deploy cluster.toml --out out");
+    assert_eq!(script(), with_flags, "the flags are remembered");
+    let expiry = cluster.node_status("A-1")["certificates"]["node"].as_u64().unwrap();
+    let days_left = (expiry - std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()) / (24 * 3600);
+    assert!((1090..=1095).contains(&days_left), "{days_left}");
     nodes.push(start("A-3"));
     await_value(&Target { addresses: a.addresses[2..].to_vec(), ..a }, "SELECT count(*) FROM notes", "30");
 

@@ -107,7 +107,11 @@ fn the_demo_leaves_a_cluster_to_try() {
     for words in ["booked", "slot taken", "ERROR 55T0", &format!("psql {}", cluster.dsn("SGSIN"))] {
         assert!(tour.contains(words), "no `{words}` in:\n{tour}");
     }
-    cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN'", "2");
+    cluster.await_rows("CNSZX", "SELECT count(*) FROM bookings WHERE port = 'SGSIN' AND voyage = 1", "2");
+    let screen = support::eventually(|| cluster.report("status"), |screen| screen.contains("s were local."));
+    assert!(screen.lines().count() <= 24, "{screen}");
+    // The demo's own light load goes on.
+    cluster.await_rows("BRSSZ", "SELECT count(*) > 0 FROM bookings WHERE port = 'BRSSZ'", "t");
 
     let (page, key) = tour.rsplit_once("http://").unwrap().1.trim().split_once("/#key=").unwrap();
     assert_eq!(
@@ -123,10 +127,32 @@ fn a_misspelt_table_is_named_by_status_and_a_time_zone_is_not_ignored() {
     let file = "[sites]\nA = 1\nB = 1\n[links]\nA = { B = 2 }\n[copies.notes]\nA = ['B']\n[copies.stok]\nA = ['B']\n";
     let cluster = Cluster::start(file, support::NOTES);
     support::eventually(
-        || cluster.run("status"),
+        || cluster.report("status"),
         |shown| shown.contains("table stok") && !shown.contains("table notes"),
     );
     let mut login: postgres::Config = cluster.dsn("A").parse().unwrap();
     let refusal = login.options("-c timezone=Asia/Singapore").connect(postgres::NoTls).map(drop).unwrap_err();
     assert_eq!(refusal.code().unwrap().code(), "0A000");
+}
+
+#[test]
+fn status_puts_trouble_first_and_fails_while_a_site_is_down() {
+    let cluster = Cluster::start(support::THREE_SITES, NOTES);
+    let await_first_line = |words: &str| {
+        support::eventually(|| cluster.report("status"), |screen| screen.lines().next().unwrap().starts_with(words))
+    };
+    await_first_line("All is well.");
+    cluster.run("fault kill A-3");
+    await_first_line("! A-3 STOPPED.");
+    support::eventually(|| cluster.command("status").output().unwrap().status, |status| status.success());
+
+    cluster.run("fault kill B");
+    await_first_line("! B is DOWN");
+    support::eventually(|| cluster.report("status"), |screen| screen.contains("! B cannot be reached from A."));
+    cluster.check_fails("status", "down: B");
+    cluster.check_fails("status --json", "down: B");
+    assert!(cluster.status()["sites"]["B"]["leader"].is_null());
+    let details = cluster.report("status C");
+    assert!(details.contains("C: led by C-1") && !details.contains("A: led by"), "{details}");
+    cluster.check_fails("status D", "there is no site or node `D`");
 }

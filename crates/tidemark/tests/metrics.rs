@@ -42,10 +42,16 @@ fn metrics_count_transactions_and_show_a_site_that_is_cut_off() {
     await_metric("tidemark_refusals_blamed_total", &[r#"sqlstate="55T01""#, r#"blamed="A""#], 1.0);
     let metrics = await_metric("tidemark_copy_lag_seconds", &[r#"owner="B""#, r#"table="notes""#], 1.0);
 
-    let rules = include_str!("../../../deploy/alerts.yml");
-    for word in rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_') {
-        assert!(!word.starts_with("tidemark_") || metrics.contains(&format!("\n{word}{{")), "no metric {word}");
+    let known = |name: &str| {
+        let families = ["", "_total", "_bucket"].map(|ending| name.strip_suffix(ending));
+        families.into_iter().flatten().any(|family| metrics.contains(&format!("# TYPE {family} ")))
+    };
+    for text in [include_str!("../../../deploy/alerts.yml"), include_str!("../../../deploy/grafana.json")] {
+        for word in text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_') {
+            assert!(!word.starts_with("tidemark_") || known(word), "no metric {word}");
+        }
     }
+    assert_eq!(sum(&metrics, "tidemark_build_info", &[concat!(r#"version=""#, env!("CARGO_PKG_VERSION"), '"')]), 1.0);
 }
 
 /// Over the samples that have all of these labels.

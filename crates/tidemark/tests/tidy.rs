@@ -2,6 +2,8 @@
 
 #[path = "tidy/imports.rs"]
 mod imports;
+#[path = "tidy/licences.rs"]
+mod licences;
 
 use std::collections::BTreeSet;
 use std::fs;

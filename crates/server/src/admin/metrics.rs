@@ -210,7 +210,11 @@ impl Reading {
     }
 
     fn machine(&self, out: &mut Metrics) -> Result {
-        let NodeStatus { disk, uptime_seconds, .. } = &self.status;
+        let NodeStatus { disk, uptime_seconds, version, certificates, .. } = &self.status;
+        out.gauges("tidemark_build_info", "The version of the program.", [([("version", &version[..])], 1.0)])?;
+        let expiries = certificates.iter().flat_map(|it| [("node", it.node), ("authority", it.authority)]);
+        let expiries = expiries.map(|(certificate, at)| ([("certificate", certificate)], at as f64));
+        out.gauges("tidemark_certificate_expiry_timestamp_seconds", "When it expires, since 1970.", expiries)?;
         out.gauge("tidemark_disk_free_bytes", "Room on the data folder's disk.", disk.free_bytes as f64)?;
         out.gauge("tidemark_disk_full", "Whether writes are refused for lack of room.", disk.full)?;
         out.gauge("tidemark_uptime_seconds", "Time since this node started.", *uptime_seconds as f64)?;

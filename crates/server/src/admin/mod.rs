@@ -19,4 +19,4 @@ mod status;
 pub use client::AdminClient;
 pub use monitor::{Activity, HotRow, Monitor};
 pub use routes::Admin;
-pub use status::{DiskStatus, NodeStatus, PeerStatus, ScrubStatus};
+pub use status::{DiskStatus, Expiries, NodeStatus, PeerStatus, ScrubStatus};

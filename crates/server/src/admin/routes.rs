@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
-use super::{Monitor, monitor};
+use super::{Expiries, Monitor, monitor};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::scrub::Scrubber;
@@ -33,6 +33,7 @@ pub struct Admin {
     pub token: TokenDigest,
     pub fault_token: Option<TokenDigest>,
     pub tls: Option<TlsAcceptor>,
+    pub certificates: Option<Expiries>,
     pub mailbox: Arc<Mailbox>,
     pub injector: Arc<Injector>,
     pub views: watch::Receiver<Option<Arc<View>>>,
@@ -74,6 +75,8 @@ impl Admin {
         NodeStatus {
             core,
             pid: std::process::id(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            certificates: self.certificates,
             uptime_seconds: self.started.elapsed().as_secs(),
             client_connections: self.clients.count(),
             peers,

@@ -8,12 +8,31 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub core: Status,
     pub pid: u32,
+    /// Of the program.
+    #[serde(default)]
+    pub version: String,
+    /// `None` without TLS.
+    pub certificates: Option<Expiries>,
     pub uptime_seconds: u64,
     pub client_connections: usize,
     /// The nodes that this one has sent to or heard from.
     pub peers: Vec<PeerStatus>,
     pub disk: DiskStatus,
     pub scrub: ScrubStatus,
+}
+
+/// When the certificates that the node uses expire, in seconds since 1970.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Expiries {
+    pub node: u64,
+    /// The last to expire, if the node trusts several while one replaces another.
+    pub authority: u64,
+}
+
+impl Expiries {
+    pub fn first_expiry(self) -> u64 {
+        self.node.min(self.authority)
+    }
 }
 
 /// How far the node has got, since it started, with reading its own files back. What that finds is in `storage`.

@@ -21,7 +21,9 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName,
 use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
+use x509_cert::der::Decode;
 
+use crate::admin::Expiries;
 use crate::private_files;
 
 pub const AUTHORITY_FILE: &str = "authority.pem";
@@ -35,6 +37,7 @@ pub struct Credentials {
     /// For other nodes, which must show a certificate too.
     pub peers: TlsAcceptor,
     pub dialer: Trust,
+    pub expiries: Expiries,
 }
 
 /// What it takes to know a node when calling it.
@@ -58,6 +61,10 @@ impl Credentials {
             let verifier = verifier::of_callers(roots.clone())?;
             let now = UnixTime::now();
             verifier.verify_client_cert(&chain[0], &[], now).context("run `tidemark deploy` again to renew it")?;
+            let mut expiries = Expiries { node: expiry(&chain[0])?, authority: 0 };
+            for authority in CertificateDer::pem_file_iter(folder.join(AUTHORITY_FILE))? {
+                expiries.authority = expiries.authority.max(expiry(&authority?)?);
+            }
 
             let listening = |verifier| {
                 let config = ServerConfig::builder_with_provider(provider())
@@ -71,7 +78,7 @@ impl Credentials {
             let public = Tls { config: listening(WebPkiClientVerifier::no_client_auth())?, certificate_pem };
             let peers = listening(verifier)?.into();
             let dialer = calling(roots)?.with_client_auth_cert(chain, key)?;
-            anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer) })
+            anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer), expiries })
         };
         load().with_context(|| format!("cannot use the certificate in {}", folder.display()))
     }
@@ -99,6 +106,11 @@ pub fn check_identity(chain: &[CertificateDer], node: &str) -> anyhow::Result<()
     let certificate = ParsedCertificate::try_from(chain.first().context("it has no certificate")?)?;
     ensure!(verify_server_name(&certificate, &server_name(node)).is_ok(), "its certificate is not that of {node}");
     Ok(())
+}
+
+/// In seconds since 1970.
+fn expiry(certificate: &CertificateDer) -> anyhow::Result<u64> {
+    Ok(x509_cert::Certificate::from_der(certificate)?.tbs_certificate.validity.not_after.to_unix_duration().as_secs())
 }
 
 /// A digest, because a DNS name is shorter than a node's may be, and blind to case.

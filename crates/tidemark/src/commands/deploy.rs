@@ -1,10 +1,11 @@
-//! `tidemark deploy`. Run again on the same folder, it keeps the authority, the secrets and the placement.
+//! `tidemark deploy`. Run again on the same folder, it keeps the authority, the secrets, the placement and the flags.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidemark_plan::Cluster;
 use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
@@ -24,17 +25,41 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 
-    /// Where each node keeps its data, on its own machine. The node's name is added
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/tidemark")]
-    data_dir: PathBuf,
+    #[command(flatten)]
+    flags: Flags,
+}
 
-    /// Each node's memory budget
-    #[arg(long, value_name = "MIB", default_value_t = 4096, value_parser = clap::value_parser!(u64).range(16..1 << 30))]
-    memory: u64,
+/// One that is not given keeps the value that it had in the last `deploy` to the same folder.
+#[derive(clap::Args, Default, Serialize, Deserialize)]
+#[command(next_help_heading = "Remembered from one run to the next")]
+struct Flags {
+    /// Where each node keeps its data, on its own machine. The node's name is added [at first: /var/lib/tidemark]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 
-    /// For trials: nodes add the cluster file's delays to their links, and obey `tidemark fault`
-    #[arg(long)]
-    inject_faults: bool,
+    /// Each node's memory budget [at first: 4096]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..1 << 30))]
+    memory: Option<u64>,
+
+    /// For trials: nodes add the cluster file's delays to their links, and obey `tidemark fault`. `=false` ends that
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    inject_faults: Option<bool>,
+}
+
+impl Flags {
+    fn or_remembered(self, file: &Path) -> anyhow::Result<Self> {
+        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&fs::read(file)?)?);
+        let earlier = if file.exists() { read().with_context(|| file.display().to_string())? } else { Self::default() };
+        Ok(Self {
+            data_dir: self.data_dir.or(earlier.data_dir),
+            memory: self.memory.or(earlier.memory),
+            inject_faults: self.inject_faults.or(earlier.inject_faults),
+        })
+    }
+
+    fn injects_faults(&self) -> bool {
+        self.inject_faults == Some(true)
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -43,13 +68,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_empty = out_folder::is_missing_or_empty(out);
     ensure!(is_empty || home.exists(), "{shown} holds other files, or has lost `authority`; give a new folder");
     let cluster = resolve(&Source::read(&arguments.cluster)?, &home.join("cluster.toml"))?;
+    let flags = arguments.flags.or_remembered(&home.join("flags.json"))?;
     // Nothing is written for a file that lacks addresses.
     Roster::new(cluster.clone(), Secrets::generate(), None)?;
 
     out_folder::make_private(&home)?;
+    private_files::replace(&home.join("flags.json"), &serde_json::to_string_pretty(&flags)?)?;
     let authority = Authority::load_or_generate(&home)?;
     let mut secrets = Secrets::load_or_generate(&home.join("secrets.toml"))?;
-    if !arguments.inject_faults {
+    if !flags.injects_faults() {
         secrets.fault_token.clear();
     }
     // The only record of the order of sites, and of the ids, that a later `deploy` can find.
@@ -57,7 +84,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let roster = Roster::new(cluster, secrets, None)?;
     for member in &roster.members {
         let folder = out.join("nodes").join(&member.name);
-        let written = write_node(&folder, &arguments, &authority, &roster, member);
+        let written = write_node(&folder, &flags, &authority, &roster, member);
         written.with_context(|| format!("cannot write {}", folder.display()))?;
     }
     let count = roster.members.len();
@@ -94,7 +121,7 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
 
 fn write_node(
     folder: &Path,
-    arguments: &Arguments,
+    flags: &Flags,
     authority: &Authority,
     roster: &Roster,
     member: &Member,
@@ -104,9 +131,10 @@ fn write_node(
     roster.secrets.for_node().save(&folder.join("secrets.toml"))?;
     authority.issue(&folder.join("tls"), &member.name, &member.hosts())?;
 
-    let (name, memory) = (&member.name, arguments.memory);
-    let data = format!("'{}'", arguments.data_dir.join(name).to_string_lossy().replace('\'', "'\\''"));
-    let faults = if arguments.inject_faults { r#" --inject-faults "$data.faults.json""# } else { "" };
+    let (name, memory) = (&member.name, flags.memory.unwrap_or(4096));
+    let data_dir = flags.data_dir.as_deref().unwrap_or(Path::new("/var/lib/tidemark"));
+    let data = format!("'{}'", data_dir.join(name).to_string_lossy().replace('\'', "'\\''"));
+    let faults = if flags.injects_faults() { r#" --inject-faults "$data.faults.json""# } else { "" };
     let script = format!(
         r#"#!/bin/sh
 # Runs {name}. More flags for `tidemark node` may follow. TIDEMARK names the program, if it is not on the path.

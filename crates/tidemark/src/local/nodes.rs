@@ -120,7 +120,8 @@ pub fn stop_all(folder: &Folder, lock: Option<&Lock>) -> anyhow::Result<usize> {
         node.signal(Signal::CONT)?;
     }
     wait_until_gone(&nodes, STOP_PATIENCE);
-    let others = Process::find(|arguments| (is_guard(folder, arguments) || is_page(folder, arguments)).then_some(()));
+    let others =
+        Process::find(|arguments| (is_guard(folder, arguments) || is_companion(folder, arguments)).then_some(()));
     let others = others.into_iter().map(|((), other)| other).filter(|other| other.pid != std::process::id());
     let all: Vec<_> = nodes.iter().copied().chain(others).collect();
     all.iter().try_for_each(|process| process.signal(Signal::KILL))?;
@@ -155,6 +156,7 @@ fn is_guard(folder: &Folder, arguments: &[OsString]) -> bool {
     matches!(arguments, [command, flag, path, ..] if command == "guard" && flag == "--dir" && *path == folder.path)
 }
 
-fn is_page(folder: &Folder, arguments: &[OsString]) -> bool {
-    matches!(arguments, [command, _, path, flag, ..] if command == "page" && *path == folder.path && flag == "--until-down")
+/// The live page or the demo's load.
+fn is_companion(folder: &Folder, arguments: &[OsString]) -> bool {
+    matches!(arguments, [command, _, path, flag, ..] if (command == "page" || command == "demo") && *path == folder.path && flag == "--until-down")
 }

@@ -114,7 +114,7 @@ fn check_rebuilds_a_wrong_member_and_keeps_a_holders_rows_for_the_operator() {
 
     let (has_passed, printed) = check(&cluster, "check");
     assert!(!has_passed && printed.contains("table notes, owner B: the copy at C differs from B's"), "{printed}");
-    support::eventually(|| cluster.run("status"), |status| status.contains("MISMATCH table notes, owner B"));
+    support::eventually(|| cluster.report("status"), |status| status.contains("MISMATCH table notes, owner B"));
     let metrics = || http::request(cluster.node("C-1")["admin"].as_str().unwrap(), "GET /metrics", &[], "").1;
     let is_raised = |line: &str| line.starts_with("tidemark_copy_differs") && line.ends_with(r#"owner="B"} 1.0"#);
     support::eventually(metrics, |metrics| metrics.lines().any(is_raised));

@@ -53,7 +53,7 @@ fn steady_bookings_turn_the_lanes_on_and_become_local() {
 
         let lanes = eventually(|| lanes(&cluster, "B"), |lanes| lanes["recent_local_share"].as_f64() > Some(0.5));
         assert!(lanes["lead_ms"].as_u64() > Some(0) && lanes["fenced_commits"].as_u64() > Some(0), "{lanes}");
-        let status = cluster.run("status");
+        let status = cluster.report("status --details");
         for words in ["lanes    two, the early one", "| sailings late, with a summary", "% local, of ", "s were local."]
         {
             assert!(status.contains(words), "no {words:?} in {status}");
@@ -78,7 +78,7 @@ fn the_cluster_file_can_pin_one_lane() {
         assert_eq!([&lanes["has_late_lane"], &lanes["late_tables"]], [&json!(false), &json!([])], "{lanes}");
         assert_eq!([&lanes["lead_ms"], &lanes["early_commits"]], [&json!(0); 2], "{lanes}");
     }
-    assert!(pinned.run("status").contains("lanes    one\n"));
+    assert!(pinned.report("status --details").contains("lanes    one\n"));
 
     let (mut client, book) = (Client::connect(&pinned, "B"), booking("B", "A", SPARE_VOYAGE));
     assert_eq!(eventually(|| client.waited_for(&book), Result::is_ok).unwrap(), "A");

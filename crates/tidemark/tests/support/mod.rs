@@ -99,7 +99,12 @@ impl Cluster {
     }
 
     pub fn status(&self) -> Value {
-        serde_json::from_str(&self.run("status --json")).unwrap()
+        serde_json::from_str(&self.report("status --json")).unwrap()
+    }
+
+    /// What a command prints, though it may fail, as `status` does while a site is down.
+    pub fn report(&self, words: &str) -> String {
+        String::from_utf8(self.command(words).output().unwrap().stdout).unwrap()
     }
 
     /// A node's entry in endpoints.json.

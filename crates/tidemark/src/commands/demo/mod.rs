@@ -1,6 +1,8 @@
 //! `tidemark demo`: a tour of the freight cluster. Every answer that it shows comes from the running nodes, and it
 //! fails if one is not what the text says.
 
+mod traffic;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -29,15 +31,23 @@ pub struct Arguments {
     /// Stop the cluster at the end, rather than leave it running for you to try
     #[arg(long)]
     stop: bool,
+
+    /// Only send the light load, until `down` stops it.
+    #[arg(long, hide = true)]
+    until_down: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.until_down {
+        return traffic::run(&Folder::at(&arguments.dir)?).await;
+    }
     until_interrupted(async {
         say!("Tidemark Freight has 14 ports, 20 to 150 ms apart. Each runs 3 nodes, which are processes here.\n");
         let running = start(arguments.dir).await?;
         let page = page::start_in_background(&running.folder)?;
         say!("Watch it live at {page}\n");
         let tour = Tour::load(&running).await?;
+        traffic::start_in_background(&running.folder)?;
         let position = tour.book_a_slot().await?;
         tour.read_the_copy(&position).await?;
         tour.sell_it_twice().await?;
@@ -85,7 +95,10 @@ impl<'a> Tour<'a> {
     async fn load(running: &'a Running) -> anyhow::Result<Self> {
         let roster = &running.roster;
         let home = Connection::open(&roster.dsn(HOME)).await?;
-        let next = format!("SELECT coalesce(max(voyage), 0) + 1 FROM berth_plans WHERE port = '{HOME}'");
+        let next = format!(
+            "SELECT coalesce(max(voyage), 0) + 1 FROM berth_plans WHERE port = '{HOME}' AND voyage < {}",
+            traffic::VOYAGES.start
+        );
         let voyage: u32 = home.value(&next).await?.parse()?;
         let mut positions = Vec::new();
         for port in roster.cluster.sites.iter().map(|site| &site.name) {
@@ -177,7 +190,7 @@ impl<'a> Tour<'a> {
 
     fn hand_over(&self, page: &str) {
         let Running { folder, roster, .. } = self.running;
-        say!("\nYour turn. The cluster is still running; book slot 3:\n");
+        say!("\nYour turn. The cluster is still running, with a light load for the next hour. Book slot 3:\n");
         say!("   psql {} \\\n        -c \"{}\"\n", roster.dsn(HOME), self.booking(3, 1004));
         say!("   {}", folder.command("status"));
         say!("   {}", folder.command(&format!("fault kill {HOME}-1")));

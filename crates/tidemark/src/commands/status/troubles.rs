@@ -1,0 +1,104 @@
+//! What is wrong, in one line for each cause, the gravest first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidemark_core::Status;
+use tidemark_server::{Faults, NodeStatus};
+
+use super::details::describe_node;
+use super::site::{Node, Site};
+
+/// As long as a write waits for a copy before it is refused.
+const STALLED_MS: u64 = 2000;
+const CERTIFICATE_WARNING_DAYS: i64 = 30;
+const NAMES_SHOWN: usize = 5;
+
+pub fn list(sites: &[Site], faults: &Faults) -> Vec<String> {
+    let down = sites.iter().filter(|site| site.is_down());
+    let mut lines: Vec<_> = down
+        .map(|it| format!("{} is DOWN: {} of its {} nodes answer.", it.name, it.statuses().count(), it.nodes.len()))
+        .collect();
+    for site in sites {
+        let comparisons = site.statuses().map(|status| &status.core.comparison);
+        let mismatches = comparisons.flat_map(|it| it.mismatches.iter().chain(&it.last_outvoted));
+        lines.extend(BTreeSet::from_iter(mismatches.map(|found| format!("{}: MISMATCH {found}", site.name))));
+    }
+    for site in sites {
+        let advice = site.statuses().filter_map(|status| status.core.advice.as_ref());
+        lines.extend(BTreeSet::from_iter(advice.map(|advice| format!("{}: WAITING {advice}", site.name))));
+    }
+    lines.extend(between_sites(sites));
+    // A site that is wholly silent has had its line.
+    let nodes = sites.iter().filter(|site| site.statuses().next().is_some()).flat_map(|site| &site.nodes);
+    lines.extend(nodes.filter(|node| is_unwell(node)).map(|node| format!("{}.", describe_node(node))));
+    lines.extend(expiring_certificates(sites));
+    lines.extend(injected(faults));
+    lines
+}
+
+/// One site's trouble shows at many others, so these are gathered under the site that they concern.
+fn between_sites(sites: &[Site]) -> Vec<String> {
+    let gather = |words: &str, concerned: &dyn Fn(&Status) -> Vec<&String>| {
+        let mut reporters: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
+        for (site, status) in sites.iter().filter_map(|site| Some((site, site.leader_status()?))) {
+            for other in concerned(status) {
+                reporters.entry(other).or_default().insert(&site.name);
+            }
+        }
+        // A site that is cut off complains of all its neighbours, so those with the same reporters share a line.
+        let mut lines: BTreeMap<BTreeSet<&str>, BTreeSet<&str>> = BTreeMap::new();
+        for (other, reporters) in reporters {
+            lines.entry(reporters).or_default().insert(other);
+        }
+        let mut lines = Vec::from_iter(lines);
+        lines.sort_by_key(|(reporters, _)| std::cmp::Reverse(reporters.len()));
+        Vec::from_iter(
+            lines.into_iter().map(|(reporters, others)| format!("{} {words} {}.", names(others), names(reporters))),
+        )
+    };
+    let unreachable = gather("cannot be reached from", &|status| {
+        status.streams.iter().filter(|stream| !stream.reachable).map(|stream| &stream.holder).collect()
+    });
+    let stalled = gather("has copies that are over 2 s old at", &|status| {
+        status.copies.iter().filter(|copy| copy.lag_ms > STALLED_MS).map(|copy| &copy.owner).collect()
+    });
+    let reseeding = gather("is being reseeded by", &|status| {
+        status.streams.iter().filter(|stream| stream.reseeding).map(|stream| &stream.holder).collect()
+    });
+    [unreachable, stalled, reseeding].concat()
+}
+
+fn is_unwell(node: &Node) -> bool {
+    node.status.as_ref().is_none_or(|NodeStatus { core, disk, .. }| {
+        let storage = &core.storage;
+        let has_bad_disk = disk.full || storage.hung || storage.set_aside || storage.rebuilding;
+        !core.voter || !core.serving || has_bad_disk || storage.damage_found > 0
+    })
+}
+
+fn expiring_certificates(sites: &[Site]) -> Option<String> {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    let days_left = |status: &NodeStatus| Some((status.certificates?.first_expiry() as i64 - now) / (24 * 3600));
+    let expiring = sites.iter().flat_map(Site::statuses).filter_map(|it| Some((days_left(it)?, &it.core.node)));
+    let expiring: Vec<_> = expiring.filter(|&(days, _)| days < CERTIFICATE_WARNING_DAYS).collect();
+    let &(days, _) = expiring.iter().min()?;
+    let nodes = names(expiring.iter().map(|(_, node)| node.as_str()));
+    Some(format!("Certificates of {nodes} expire, the first in {days} days. Run `tidemark deploy` again."))
+}
+
+fn injected(faults: &Faults) -> Vec<String> {
+    let list = |side: &BTreeSet<String>| names(side.iter().map(String::as_str));
+    let cuts =
+        faults.cuts.iter().map(|cut| format!("Fault: nothing gets from {} to {}.", list(&cut.from), list(&cut.to)));
+    let slow = faults.slow_ms.iter().map(|(site, ms)| format!("Fault: {site} sends with {ms} ms of extra delay."));
+    let jitter =
+        (faults.jitter_ms > 0.0).then(|| format!("Fault: links have up to {} ms of jitter.", faults.jitter_ms));
+    cuts.chain(slow).chain(jitter).collect()
+}
+
+fn names<'a>(all: impl IntoIterator<Item = &'a str>) -> String {
+    match &Vec::from_iter(all)[..] {
+        few if few.len() <= NAMES_SHOWN => few.join(", "),
+        many => format!("{} and {} more", many[..NAMES_SHOWN - 1].join(", "), many.len() + 1 - NAMES_SHOWN),
+    }
+}
