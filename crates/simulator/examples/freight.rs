@@ -1,7 +1,7 @@
 //! The freight workload's writers on simulated ports, to see what the lanes' policy makes of a mix of traffic.
 //!
-//! There is no fault, the timers are the real ones, and the sites choose their lanes themselves. CPU is free, so the waits
-//! are those of the links, the syncs and the protocol. Every answer is checked, as in any other run.
+//! The timers are the real ones, and the sites choose their lanes themselves. CPU is free, so the waits are those of the
+//! links, the syncs and the protocol. The only fault on offer is one sick port. Every answer is checked, as in any other run.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -41,9 +41,17 @@ struct Arguments {
     /// Answers a replan only when every holder can see it.
     #[arg(long)]
     await_holders: bool,
-    /// Slows this port by 200 ms.
+    /// The port that is sick while the waits are measured. Its transactions, and those that read its rows, are shown apart.
     #[arg(long)]
-    slow: Option<String>,
+    sick: Option<String>,
+    /// What is added to all that the sick port sends, and to each sync of its disks.
+    #[arg(long, default_value_t = 0)]
+    link_ms: u64,
+    #[arg(long, default_value_t = 0)]
+    sync_ms: u64,
+    /// Shows this many seconds after the measured ones, or after the sick port's cure, one by one.
+    #[arg(long, default_value_t = 0)]
+    after: u32,
     /// Shows the first site's lanes and tides after each second of the warm-up.
     #[arg(long)]
     watch: bool,
@@ -73,6 +81,8 @@ struct Port {
 struct Sent {
     id: u64,
     kind: &'static str,
+    /// How it is connected with the sick port, if it is.
+    contact: &'static str,
     at: Duration,
 }
 
@@ -91,9 +101,6 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     let mut terminals = Terminals::new(&simulation, cluster, arguments);
     simulation.settle()?;
     terminals.load(&mut simulation)?;
-    if let Some(site) = arguments.slow.as_ref().and_then(|name| simulation.placement().site_named(name)) {
-        simulation.inject(Fault::SlowSite(site, Duration::from_millis(200)))?;
-    }
     let mut sent = Vec::new();
     for second in 1..=arguments.warmup {
         sent.extend(terminals.send_for(&mut simulation, 1)?);
@@ -109,31 +116,51 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
         }
     }
     let first = sent.len();
+    set_health(&mut simulation, arguments, false)?;
     sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
+    set_health(&mut simulation, arguments, true)?;
     let status = simulation
         .leader(simulation.placement().site_at(Rank(0)))
         .and_then(|leader| simulation.status(leader))
         .expect("it has a leader");
+    let later: Vec<_> = (0..arguments.after).map(|_| terminals.send_for(&mut simulation, 1)).collect::<Result<_, _>>()?;
     // The load goes on, so that the last of them wait as the others did.
     terminals.send_for(&mut simulation, 2)?;
-    let mut waits: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for Sent { id, kind, at } in &sent[first..] {
-        let is_done = matches!(simulation.await_outcome(*id)?, Outcome::Finished(_));
-        waits
-            .entry(kind)
-            .or_default()
-            .push(simulation.ended_at(*id).filter(|_| is_done).map_or(Duration::MAX, |it| it - *at));
-    }
+    let waits = describe_waits(&mut simulation, &sent[first..], true)?;
     let (lanes, period) = (status.lanes, status.tides.period_ms);
-    print!("lanes {} lead {} period {period};", 1 + u8::from(lanes.has_late_lane), lanes.lead_ms);
-    for (kind, mut waits) in waits {
+    print!("lanes {} lead {} period {period};{waits}", 1 + u8::from(lanes.has_late_lane), lanes.lead_ms);
+    println!(" stale {:.2}%", 100.0 * stale_share(&simulation, &sent, first));
+    for (second, sent) in later.iter().enumerate() {
+        println!("  from {second} s after:{}", describe_waits(&mut simulation, sent, false)?);
+    }
+    simulation.finish().map(drop)
+}
+
+fn set_health(simulation: &mut Simulation, arguments: &Arguments, is_well: bool) -> Result<(), Violation> {
+    let Some(name) = &arguments.sick else { return Ok(()) };
+    let site = simulation.placement().site_named(name).expect("the sick port is in the cluster file");
+    let delay = |millis| Duration::from_millis(if is_well { 0 } else { millis });
+    simulation.inject(Fault::SlowSite(site, delay(arguments.link_ms)))?;
+    let nodes: Vec<_> = simulation.placement().nodes(site).collect();
+    nodes.into_iter().try_for_each(|node| simulation.inject(Fault::SlowDisk(node, delay(arguments.sync_ms))))
+}
+
+/// The p50 and p99 of each kind of transaction, in ms. One that is refused counts as 9999.
+fn describe_waits(simulation: &mut Simulation, sent: &[Sent], shows_contact: bool) -> Result<String, Violation> {
+    let mut waits: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for Sent { id, kind, contact, at } in sent {
+        let is_done = matches!(simulation.await_outcome(*id)?, Outcome::Finished(_));
+        let wait = simulation.ended_at(*id).filter(|_| is_done).map_or(Duration::MAX, |it| it - *at);
+        waits.entry((if shows_contact { contact } else { "" }, kind)).or_default().push(wait);
+    }
+    let describe = |((contact, kind), mut waits): (_, Vec<Duration>)| {
         waits.sort();
         let refused = waits.iter().filter(|&&wait| wait == Duration::MAX).count();
         let [p50, p99] = [50, 99].map(|rank| waits[waits.len() * rank / 100].as_millis().min(9999));
-        print!(" {kind} {p50}/{p99}{};", if refused > 0 { format!(" ({refused} refused)") } else { String::new() });
-    }
-    println!(" stale {:.2}%", 100.0 * stale_share(&simulation, &sent, first));
-    simulation.finish().map(drop)
+        let refusals = if refused > 0 { format!(" ({refused} of {} refused)", waits.len()) } else { String::new() };
+        format!(" {kind}{contact} {p50}/{p99}{refusals};")
+    };
+    Ok(waits.into_iter().map(describe).collect())
 }
 
 /// The share of the bookings from `first` on that used a plan whose replacement had been acknowledged before they began.
@@ -195,10 +222,27 @@ impl<'a> Terminals<'a> {
         let mean_gap = Duration::from_secs(1) / self.arguments.rate;
         while simulation.now() < end {
             let (node, kind, ops) = self.draw(simulation);
-            sent.push(Sent { id: simulation.submit(node, ops)?, kind, at: simulation.now() });
+            let contact = self.contact(simulation, node, &ops);
+            sent.push(Sent { id: simulation.submit(node, ops)?, kind, contact, at: simulation.now() });
             simulation.run_for(mean_gap.mul_f64(-(1.0 - self.random.random::<f64>()).ln()))?;
         }
         Ok(sent)
+    }
+
+    fn contact(&self, simulation: &Simulation, node: NodeId, ops: &[Op]) -> &'static str {
+        let placement = simulation.placement();
+        let Some(sick) = self.arguments.sick.as_ref().and_then(|name| placement.site_named(name)) else { return "" };
+        let reads_sick = |op: &Op| match op {
+            Op::Get(Place::Fixed(fragment), _) | Op::Put { place: Place::Fixed(fragment), .. } => {
+                placement.writers(fragment.owner).contains(&sick)
+            }
+            _ => false,
+        };
+        match () {
+            () if node.site == sick => " at it",
+            () if ops.iter().any(reads_sick) => " reading it",
+            () => "",
+        }
     }
 
     /// The reads and writes of one of the freight schema's functions. One in eight wants the first voyage, as there.
