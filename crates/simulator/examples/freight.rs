@@ -123,7 +123,8 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
         .leader(simulation.placement().site_at(Rank(0)))
         .and_then(|leader| simulation.status(leader))
         .expect("it has a leader");
-    let later: Vec<_> = (0..arguments.after).map(|_| terminals.send_for(&mut simulation, 1)).collect::<Result<_, _>>()?;
+    let later: Vec<_> =
+        (0..arguments.after).map(|_| terminals.send_for(&mut simulation, 1)).collect::<Result<_, _>>()?;
     // The load goes on, so that the last of them wait as the others did.
     terminals.send_for(&mut simulation, 2)?;
     let waits = describe_waits(&mut simulation, &sent[first..], true)?;

@@ -1,4 +1,4 @@
-//! Decides where a site's early clock, which may be its only one, should stand.
+//! Decides where a site's clock should stand while it has one lane, or is on its way to or from two.
 //!
 //! A site with nothing upstream follows the network's time. Any other follows the lowest mark from upstream, so that
 //! its lazy copies are complete at its present. [`Following`] decides when to go on without a site that has stalled.
@@ -28,9 +28,6 @@ pub(super) struct Clock {
     pub floor: Tick,
     /// Which of the upstream sites' marks it follows. A site with one lane reads their late rows by this clock too.
     pub followed_lane: Lane,
-    /// Whether a free clock goes to the end of each step as soon as the step begins. Late clocks can then keep time
-    /// through the step, without a longer lead, for which every write at a tide would wait.
-    pub steps_ahead: bool,
 }
 
 impl Clock {
@@ -42,16 +39,14 @@ impl Clock {
             .into_iter()
             .map(|site| (site, frontier.promises(site).marks.of_lane(lane)));
         let lag = context.plan.lag(context.site) + context.tuning.mark_interval;
-        let upstream = Following::new(context.clone(), now, frontier.clock(Lane::Early), lag, marks);
-        Self {
-            context,
-            upstream,
-            slip: Duration::ZERO,
-            checked_at: now,
-            floor: Tick::MAX,
-            followed_lane: lane,
-            steps_ahead: false,
-        }
+        // An early clock that has followed nobody is ahead of all the marks, which does not show that any has stalled.
+        let clock = if frontier.has_late_lane() {
+            frontier.clock(Lane::Late) - context.tuning.stall
+        } else {
+            frontier.clock(Lane::Early)
+        };
+        let upstream = Following::new(context.clone(), now, clock, lag, marks);
+        Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX, followed_lane: lane }
     }
 
     /// The latest tick that the clock should move to now.
@@ -107,6 +102,6 @@ impl Clock {
     /// Where a free clock stands at `time`, and when it next moves.
     fn steps_around(&self, time: Tick, timetable: &Timetable) -> (Tick, Tick) {
         let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
-        (if self.steps_ahead { next.previous() } else { self.past(last) }, self.past(next))
+        (self.past(last), self.past(next))
     }
 }

@@ -10,7 +10,10 @@ use super::clock::Clock;
 use super::contacts::Contacts;
 use super::following::Following;
 use super::late::clock::LateClock;
+use super::late::early_clock::EarlyClock;
 use super::late::lead::Lead;
+use super::late::mark_delay::MarkDelay;
+use super::pending::Pending;
 use super::tides::Tides;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
@@ -18,23 +21,29 @@ use crate::site::Frontier;
 
 pub(super) struct Clocks {
     context: Arc<Context>,
+    /// These two move the early clock unless `alternating` does.
     pub early: Clock,
     pub tides: Tides,
+    /// There while the site has a late lane, and wants to keep it.
+    pub alternating: Option<EarlyClock>,
     /// There exactly while the site has a late lane.
     pub late: Option<LateClock>,
     pub lead: Lead,
+    pub mark_delay: MarkDelay,
     wants_late_lane: bool,
 }
 
 impl Clocks {
     pub fn new(context: Arc<Context>, now: Moment, time: Tick, frontier: &Frontier) -> Self {
         let (clock, has_late_lane) = (frontier.clock(Lane::Early), frontier.has_late_lane());
-        let found = has_late_lane.then(|| (clock + context.plan.lag(context.site)).since(time));
+        let found = has_late_lane.then(|| clock.since(time));
         Self {
             early: Clock::new(context.clone(), now, frontier),
             tides: Tides::new(&context, clock),
             late: has_late_lane.then(|| LateClock::new(context.clone(), now, frontier, false)),
             lead: Lead::new(&context, now, found),
+            alternating: None,
+            mark_delay: MarkDelay::default(),
             wants_late_lane: false,
             context,
         }
@@ -45,44 +54,61 @@ impl Clocks {
         time.ahead_by(self.lead.current())
     }
 
-    /// No write may run in `lane` before this tick. See [`Following::is_in_doubt`].
-    pub fn floor(&self, lane: Lane) -> Tick {
-        self.late.as_ref().filter(|_| lane == Lane::Late).map_or(self.early.floor, |late| late.floor)
+    /// When the early clock should next move if nothing else happens.
+    pub fn early_wake_at(&self, now: Moment, time: NetworkTime) -> Moment {
+        match &self.alternating {
+            Some(clock) => clock.wake_at(now, self.early_time(time)),
+            None => self.early.wake_at(now, self.early_time(time), &self.tides.timetable),
+        }
     }
 
-    /// The sites that the clock of `lane` waits for.
+    /// No write may run in `lane` before this tick. See [`Following::is_in_doubt`].
+    pub fn floor(&self, lane: Lane) -> Tick {
+        let early = self.alternating.as_ref().map_or(self.early.floor, |clock| clock.floor);
+        self.late.as_ref().filter(|_| lane == Lane::Late).map_or(early, |late| late.floor)
+    }
+
+    /// The sites that transactions in `lane` wait for. An alternating early clock follows none, but its answers do.
     pub fn following(&self, lane: Lane) -> &Following {
-        self.late.as_ref().filter(|_| lane == Lane::Late).map_or(&self.early.upstream, |late| &late.writers)
+        self.late
+            .as_ref()
+            .filter(|_| lane == Lane::Late || self.alternating.is_some())
+            .map_or(&self.early.upstream, |late| &late.writers)
     }
 
     /// Whether either clock has left `site` behind, and it shows no sign of catching up.
     pub fn has_given_up_on(&self, now: Moment, time: Tick, site: SiteId) -> bool {
-        self.early.upstream.has_given_up_on(now, time + self.lead.current(), site)
+        self.alternating.is_none() && self.early.upstream.has_given_up_on(now, time + self.lead.current(), site)
             || self.late.as_ref().is_some_and(|late| late.writers.has_given_up_on(now, time, site))
+    }
+
+    pub fn is_too_slow_for_turns(&self) -> bool {
+        self.alternating.is_some() && self.mark_delay.current() > self.context.tuning.hold_max * 2 / 3
     }
 
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.early.excuse_silence(now, away);
+        self.alternating.iter_mut().for_each(|clock| clock.floor = Tick::MAX);
         self.late.iter_mut().for_each(|late| late.excuse_silence(now, away));
     }
 
     /// Begins a poll: adjusts the lead, and looks at the marks that the late clock follows.
-    pub fn watch(&mut self, now: Moment, time: Tick, wants_late_lane: bool, frontier: &Frontier, contacts: &Contacts) {
+    pub fn watch(&mut self, now: Moment, time: Tick, wants_late_lane: bool, pending: &Pending, contacts: &Contacts) {
         self.wants_late_lane = wants_late_lane;
+        if wants_late_lane && self.late.is_some() {
+            self.alternating.get_or_insert_with(|| EarlyClock::new(&self.context));
+        } else if self.alternating.take().is_some() {
+            self.early = Clock::new(self.context.clone(), now, &pending.frontier);
+        }
         // The lanes split when the early clock next moves, and an upstream site's late clock may be waiting for that.
         self.early.followed_lane = if wants_late_lane || self.late.is_some() { Lane::Early } else { Lane::Late };
-        let (early_time, timetable) = (time + self.lead.current(), &mut self.tides.timetable);
         if let Some(late) = &mut self.late {
-            late.watch(now, time, frontier, contacts);
-            if !late.writers.is_in_doubt() && !self.early.upstream.is_in_doubt() {
-                let needed =
-                    self.lead.measure(now, late.lead_needed(early_time, frontier), timetable.period(early_time));
-                timetable.note_lead(early_time, needed);
-            }
+            let of_log = pending.uncommitted_for(now);
+            self.mark_delay.measure(now, &self.context.tuning, of_log, || contacts.own_link_delay(now));
+            late.mark_delay = self.mark_delay.current();
+            late.watch(now, time, &pending.frontier, contacts);
         }
-        self.early.steps_ahead = wants_late_lane && self.late.is_some();
-        let wanted = self.early.steps_ahead.then(|| timetable.lead(early_time));
-        self.lead.follow(now, wanted, timetable.period(early_time));
+        self.lead.follow(now, self.alternating.is_some().then(|| self.mark_delay.current()));
     }
 
     /// The event that moves the early clock to `tick`. It also starts the late lane, if that is wanted.

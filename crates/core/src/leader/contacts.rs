@@ -179,6 +179,16 @@ impl Contacts {
         self.round_trip(site).is_some_and(|round_trip| round_trip > limit)
     }
 
+    /// By how much round trips exceed the plan's, as far as that is this site's doing: most of them must show it.
+    pub fn own_link_delay(&self, now: Moment) -> Duration {
+        let Context { plan, site: own, tuning, .. } = &*self.context;
+        let answering = self.sites.iter().filter(|(_, it)| it.is_active(now) && !it.is_silent(now, tuning.silence));
+        let excess = |(&site, it): (_, &Contact)| Some(it.round_trip?.saturating_sub(plan.round_trip(*own, site)));
+        let mut excesses: Vec<_> = answering.filter_map(excess).collect();
+        excesses.sort_unstable();
+        excesses.get(excesses.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     pub fn leader(&self, site: SiteId) -> Option<NodeId> {
         Some(self.sites.get(&site)?.heard.as_ref()?.leader)
     }

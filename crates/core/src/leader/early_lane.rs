@@ -1,33 +1,37 @@
 //! Decides what a transaction in the early lane, which may be the site's only one, must wait for.
 //!
 //! Its writes need a fence at every eager peer, and its reads need complete copies. One that has its fences waits only for
-//! sites lower in the order, so nothing deadlocks.
+//! sites lower in the order, so nothing deadlocks. With two lanes the early clock follows no other, so a transaction takes a
+//! [turn](super::late::turns) to read other sites' rows.
 
 use std::sync::Arc;
 
-use tidemark_base::{Lane, Tick};
-use tidemark_wire::promises::FenceKind;
+use tidemark_base::{Lane, Position, Tick};
+use tidemark_wire::promises::{FenceKind, Sites};
 
 use super::environment::{Decision, Environment};
 use super::fences::Fences;
+use super::late::turns::{TurnWanted, Turns};
 use super::needs::Needs;
 use super::tide_demand::TideDemand;
 use super::transaction::Transaction;
 use super::waiting::{Blocker, Waiting};
 use crate::context::Context;
 use crate::rules::Covered;
-use crate::run::Ran;
+use crate::run::{Ran, Reads};
 use crate::site::{Frontier, Limit};
 
 pub(super) struct EarlyLane {
     context: Arc<Context>,
     pub fences: Fences,
     pub tide_demand: TideDemand,
+    pub turns: Turns,
 }
 
 impl EarlyLane {
     pub fn new(context: Arc<Context>, tide: Tick) -> Self {
-        Self { fences: Fences::new(context.clone(), tide), tide_demand: TideDemand::default(), context }
+        let (fences, turns) = (Fences::new(context.clone(), tide), Turns::new(context.clone()));
+        Self { fences, tide_demand: TideDemand::default(), turns, context }
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.
@@ -51,7 +55,7 @@ impl EarlyLane {
         }
         let limit = limit.filter(|&limit| !limit.is_late_mark() || !env.pending.frontier.has_late_lane())?;
         let has_nothing_to_ask = it.claim.has_asked() || it.peers.is_empty() || self.must_give_way(limit);
-        has_nothing_to_ask.then(|| self.wait_for_copy(env, it, limit, waiting))
+        has_nothing_to_ask.then(|| self.wait_for_copy(env, it, (limit, None), waiting))
     }
 
     /// The write rule's proof, if the run may commit. A run that touches late rows moves to the late lane.
@@ -78,11 +82,11 @@ impl EarlyLane {
         }
         env.check_peers(it, &needs.peers, ran.limit)?;
         if let Some(limit) = ran.limit.filter(|&limit| self.must_give_way(limit)) {
-            return Err(self.wait_for_copy(env, it, limit, waiting));
+            return Err(self.wait_for_copy(env, it, (limit, Some(&ran.reads)), waiting));
         }
         let covered = self.fences.cover(env.now, &mut it.claim, &needs, env.contacts, env.pending, waiting);
         let covered = covered.map_err(Decision::Wait)?;
-        ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, limit, waiting)))
+        ran.limit.map_or(Ok(covered), |limit| Err(self.wait_for_copy(env, it, (limit, Some(&ran.reads)), waiting)))
     }
 
     fn move_to_late(&mut self, env: &mut Environment, it: &mut Transaction, waiting: &mut Waiting) -> Decision {
@@ -92,11 +96,12 @@ impl EarlyLane {
         Decision::Again
     }
 
+    /// `reads` are those that met `limit`, unless they are those of the transaction's last run.
     fn wait_for_copy(
         &mut self,
         env: &mut Environment,
         it: &mut Transaction,
-        limit: Limit,
+        (limit, reads): (Limit, Option<&Reads>),
         waiting: &mut Waiting,
     ) -> Decision {
         // A late fence stays until the present reaches it, and a tide that was held for it would hold up the present in turn.
@@ -118,12 +123,41 @@ impl EarlyLane {
             let is_standing = kind == Some(FenceKind::Standing);
             self.tide_demand.note_fenced(&self.context.tuning, env.now.since(it.arrived), is_standing);
         }
+        let turn = self.take_turn(env, it, (limit, reads), kind);
         it.note_limit(limit);
         Decision::Wait(match limit.fence {
+            _ if let Some(stop) = turn.filter(|&stop| stop > env.pending.frontier.clock(Lane::Early)) => {
+                Blocker::Clock(stop)
+            }
             None => Blocker::Mark(limit.writer),
             Some(_) if limit.lane == Lane::Late => Blocker::LateLift(limit.writer),
             Some(fence) => Blocker::Lift(limit.writer, fence),
         })
+    }
+
+    /// The stop at which the clock will wait for the transaction, if it should. `kind` is that of the fence in its way.
+    fn take_turn(
+        &mut self,
+        env: &mut Environment,
+        it: &mut Transaction,
+        (limit, reads): (Limit, Option<&Reads>),
+        kind: Option<FenceKind>,
+    ) -> Option<Tick> {
+        let (time, frontier) = (env.time + env.clocks.lead.current(), &env.pending.frontier);
+        // Most fences on single rows are lifted before another comes, and the clock need not stand for that.
+        let is_passing = kind == Some(FenceKind::Early) && (it.waited_for.is_empty() || limit.fragment.is_schema());
+        // A clock that stood for a copy so far behind would only spread that copy's trouble to this site's holders.
+        let is_too_far = time.since(limit.through.tick) > self.context.tuning.hold_max
+            && it.early_turn < Some(frontier.clock(Lane::Early));
+        if env.clocks.alternating.is_none() || self.must_give_way(limit) || is_passing || is_too_far {
+            self.turns.leave(&mut it.early_turn);
+            return None;
+        }
+        let limits = reads.unwrap_or(&it.last_run.reads).limits(&self.context, frontier, Position::MAX, Lane::Early);
+        let (partners, clock): (Sites, _) = (limits.map(|it| it.writer).collect(), frontier.clock(Lane::Early));
+        let stop = self.turns.assign(&mut it.early_turn, TurnWanted { time, clock, from: clock, partners: &partners });
+        self.fences.postpone_to_turn(&it.claim, stop, env.pending);
+        Some(stop)
     }
 
     /// An early transaction that holds a fence may wait only for early fences of sites lower in the order. Any other is a

@@ -27,6 +27,9 @@ pub(super) struct Fences {
     context: Arc<Context>,
     /// The next tide.
     pub tide: Tick,
+    /// Whether any fragment that is written often should have a standing fence, and not only a contended one. It is so with
+    /// two lanes, where that saves each write a round trip, and costs no reader more than the turn that it mostly takes anyway.
+    pub prefers_standing: bool,
     asked: BTreeMap<FenceId, Asked>,
     standing: BTreeMap<Fragment, FenceId>,
     /// The fragments whose standing fences have been needed beside a contended one's since the last tide.
@@ -75,6 +78,7 @@ impl Fences {
             contention: Contention::new(2 * context.plan.longest_trip()),
             context,
             tide,
+            prefers_standing: false,
             asked: BTreeMap::new(),
             standing: BTreeMap::new(),
             wanted: BTreeSet::new(),
@@ -133,7 +137,7 @@ impl Fences {
         let policy = self.context.plan.settings.fences;
         let may_share = policy == FencePolicy::Adaptive && !needs.changes_schema();
         if may_share && !std::mem::replace(&mut claim.is_counted, true) {
-            self.contention.note(now, &needs.keys, &needs.fragments, claim.has_queued);
+            self.contention.note(now, &needs.keys, &needs.fragments, claim.has_queued || self.prefers_standing);
         }
         if let Some(fence) = claim.own {
             if self.asked[&fence].covers(needs) {
@@ -226,6 +230,16 @@ impl Fences {
         let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
         if asked.earliest.tick < obstacle.tick {
             asked.postpone(fence, pending.frontier.clock(Lane::Early), pending);
+        }
+    }
+
+    /// The claim's transaction cannot run before its turn at `stop`. A peer that stood at an earlier stop for its fence
+    /// could be the very site that the turn waits for.
+    pub fn postpone_to_turn(&mut self, claim: &Claim, stop: Tick, pending: &mut Pending) {
+        let Some(fence) = claim.own else { return };
+        let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
+        if asked.earliest.tick < stop {
+            asked.postpone(fence, stop, pending);
         }
     }
 

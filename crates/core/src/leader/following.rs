@@ -66,10 +66,6 @@ impl Following {
         followed.min_by_key(|(_, followed)| followed.mark).map(|(&site, _)| site)
     }
 
-    pub fn followed(&self) -> impl Iterator<Item = SiteId> {
-        self.sites.iter().filter(|(_, followed)| !followed.is_left_behind).map(|(&site, _)| site)
-    }
-
     pub fn left_behind(&self) -> impl Iterator<Item = SiteId> {
         self.sites.iter().filter(|(_, followed)| followed.is_left_behind).map(|(&site, _)| site)
     }

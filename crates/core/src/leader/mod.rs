@@ -135,7 +135,7 @@ impl Leader {
     }
 
     /// The time cannot be earlier than this, since no early clock runs further ahead of it than the longest lead
-    /// and one step: a free clock moves to the end of a step as the step begins.
+    /// and, in an earlier release, one step.
     pub fn earliest_time(&self) -> Tick {
         self.pending.frontier.clock(Lane::Early) - self.clocks.lead.most() - self.clocks.tides.timetable.step_max()
     }
@@ -287,7 +287,7 @@ impl Leader {
         let entry = self.pending.seal(now, &self.context.tuning);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
         let work_at = if has_work { now } else { self.scheduler.wake_at() };
-        let early_at = self.clocks.early.wake_at(now, self.clocks.early_time(host.time), &self.clocks.tides.timetable);
+        let early_at = self.clocks.early_wake_at(now, host.time);
         let late_at =
             self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));
         let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
@@ -307,8 +307,8 @@ impl Leader {
         self.pending.is_full(&self.context.tuning)
     }
 
-    pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
-        self.pending.note_proposed(index, events);
+    pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
+        self.pending.note_proposed(now, index, events);
     }
 
     /// The events of an entry that this leader proposed, to save decoding them.
@@ -414,6 +414,13 @@ impl Leader {
 
     /// Moves the early clock as far as it may go, stopping at each tide, and runs what can run at each stop.
     fn run_and_advance(&mut self, host: &mut Host) -> Result<(), DiskError> {
+        if self.clocks.alternating.is_some() {
+            self.with_scheduler(host, Scheduler::run)?;
+            while self.with_scheduler(host, Scheduler::advance_alternating) {
+                self.with_scheduler(host, Scheduler::run)?;
+            }
+            return Ok(());
+        }
         let (now, time) = (host.now, self.clocks.early_time(host.time));
         let Clocks { early, tides, .. } = &mut self.clocks;
         let mut target = early.target(now, time, &tides.timetable, &self.pending.frontier, &self.contacts);

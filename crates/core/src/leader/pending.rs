@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_base::{Moment, Position, Reservation};
@@ -38,7 +39,8 @@ pub(super) struct Pending {
     /// Of the last entry that was proposed, and of the last that was closed.
     last_proposed: LogIndex,
     last_index: LogIndex,
-    proposed: VecDeque<(LogIndex, Vec<Event>)>,
+    /// The entries that are not committed yet, each with when it was proposed.
+    proposed: VecDeque<(LogIndex, Moment, Vec<Event>)>,
     /// What each entry put in the overlay.
     overlaid: VecDeque<(LogIndex, Vec<(Bytes, Position)>)>,
     overlaid_now: Vec<(Bytes, Position)>,
@@ -168,14 +170,19 @@ impl Pending {
         self.closed.pop_front()
     }
 
-    pub fn note_proposed(&mut self, index: LogIndex, events: Vec<Event>) {
+    pub fn note_proposed(&mut self, now: Moment, index: LogIndex, events: Vec<Event>) {
         assert_eq!(index.0, self.last_proposed.0 + 1, "nothing but the leader's own entries enters its log");
         self.last_proposed = index;
-        self.proposed.push_back((index, events));
+        self.proposed.push_back((index, now, events));
     }
 
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
-        self.proposed.pop_front_if(|(proposed, _)| *proposed == index).map(|(_, events)| events)
+        self.proposed.pop_front_if(|(proposed, ..)| *proposed == index).map(|(.., events)| events)
+    }
+
+    /// How long the oldest entry that is not committed yet has waited.
+    pub fn uncommitted_for(&self, now: Moment) -> Duration {
+        self.proposed.front().map_or(Duration::ZERO, |&(_, proposed_at, _)| now.since(proposed_at))
     }
 
     pub fn note_stored(&mut self, stored: LogIndex) {

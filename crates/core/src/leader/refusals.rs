@@ -55,6 +55,12 @@ impl Outlook<'_> {
                 let is_unheard = |&peer: &SiteId| !self.contacts.was_reachable_at(transaction.arrived, peer);
                 transaction.peers.iter().copied().find(is_unheard).map(Refusal::Unreachable)
             }
+            // This site is so slow, and so runs so far ahead, that no other's marks could keep up with its early clock.
+            State::Waiting(Blocker::Mark(_) | Blocker::Lift(..))
+                if transaction.lane == Lane::Early && self.clocks.is_too_slow_for_turns() =>
+            {
+                Some(Refusal::Behind { owner: None, site: self.site, lag: self.clocks.mark_delay.current() })
+            }
             State::Waiting(Blocker::Mark(_) | Blocker::Lift(..) | Blocker::LateLift(_)) => {
                 transaction.limit.map(|it| it.refusal(self.time))
             }

@@ -291,6 +291,25 @@ impl Scheduler {
         true
     }
 
+    /// Moves an alternating early clock to its next stop, if it should move, and says whether it did.
+    pub fn advance_alternating(&mut self, env: &mut Environment) -> bool {
+        let (time, clock) = (env.time + env.clocks.lead.current(), env.pending.frontier.clock(Lane::Early));
+        let next = env.clocks.alternating.as_mut().and_then(|it| it.next_stop(time, clock, &self.early.turns));
+        let Some(stop) = next.filter(|&stop| self.lets_clock_move(env.now, &env.pending.frontier, stop, clock)) else {
+            return false;
+        };
+        // Whoever has waited for this long is rare, and can afford to read again.
+        let long_ago = env.pending.frontier.present().tick - self.context.tuning.stall / 2;
+        env.pending.changed.forget_through(Position::start_of(long_ago, self.context.rank()));
+        env.clocks.tides.note_stop(stop);
+        env.pending.record(Event::Advance(stop));
+        self.turn_tide(env.now, stop, env.contacts, env.pending);
+        self.note_clock(stop);
+        // Other sites are standing at their stops for this mark.
+        env.pending.hurry();
+        true
+    }
+
     /// The earliest tick that any transaction is waiting for the late clock to reach.
     pub fn first_late_tick(&self) -> Tick {
         self.transactions.waiting.first_late_tick()
@@ -322,7 +341,8 @@ impl Scheduler {
     /// Brings the lanes in line with the choice that the sites have made.
     fn follow_choice(&mut self, env: &mut Environment) {
         let wants_late_lane = self.late.terms.wants_late_lane(&env.pending.frontier);
-        env.clocks.watch(env.now, env.time, wants_late_lane, &env.pending.frontier, env.contacts);
+        env.clocks.watch(env.now, env.time, wants_late_lane, env.pending, env.contacts);
+        self.early.fences.prefers_standing = env.clocks.alternating.is_some();
         // A run that has the site to itself must commit at the position, and on the terms, that it began with.
         if self.execution.long.has_site() {
             return;
@@ -538,6 +558,9 @@ impl Scheduler {
         if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Early {
             self.late.turns.leave(&mut taken.transaction.turn);
         }
+        if taken.transaction.limit.is_none() || taken.transaction.lane == Lane::Late {
+            self.early.turns.leave(&mut taken.transaction.early_turn);
+        }
         match taken.transaction.queueing {
             Some(Queueing::Join(locker, _)) if taken.transaction.turn.is_some() => {
                 self.row_queues.step_aside(locker, &mut self.transactions.waiting);
@@ -566,6 +589,7 @@ impl Scheduler {
         self.early.fences.release(&mut transaction.claim, pending, waiting);
         self.late.fences.release(&mut transaction.late_claim, pending, waiting);
         self.late.turns.leave(&mut transaction.turn);
+        self.early.turns.leave(&mut transaction.early_turn);
         self.early.fences.pass_row_on(blocker, waiting);
         self.execution.long.forget(id);
         self.stager.discard(id, pending);

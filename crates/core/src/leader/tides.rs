@@ -139,6 +139,13 @@ impl Tides {
         (self.last, self.next, self.reached_at) = (self.next, next, None);
     }
 
+    /// There are no tides while the site has two lanes. The early clock's stops stand in for them, and it has reached `stop`.
+    pub fn note_stop(&mut self, stop: Tick) {
+        (self.last, self.next, self.reached_at) = (stop.previous(), stop, None);
+        self.announced.values_mut().for_each(VecDeque::clear);
+        self.rounds.clear();
+    }
+
     /// Begins a round, and reports how long the last few took.
     fn measure(&mut self, now: Moment, time: Tick) {
         if self.is_starving(now) && self.rounds.len() == ROUNDS_MEASURED {

@@ -58,10 +58,8 @@ impl Timetable {
     pub fn hear(&mut self, time: Tick, news: &TimetableNews) -> bool {
         let current = time.0 / self.epoch;
         // News from further off is wrong, and every site would repeat it: it would crowd out the true, or never expire.
-        for (known, heard) in [(&mut self.news.rounds, &news.rounds), (&mut self.news.leads, &news.leads)] {
-            for (&epoch, &span) in heard.range(current.saturating_sub(1)..current + EPOCHS_KEPT - 1) {
-                expect(known, epoch, span);
-            }
+        for (&epoch, &round) in news.rounds.range(current.saturating_sub(1)..current + EPOCHS_KEPT - 1) {
+            expect(&mut self.news.rounds, epoch, round);
         }
         let is_plausible = news.fine_steps_until <= time + self.fine_steps_max;
         is_plausible && self.use_fine_steps(time, news.fine_steps_until)
@@ -77,16 +75,6 @@ impl Timetable {
     /// This site's rounds take `round`. It goes into the first epoch that all sites can still hear of.
     pub fn note_round(&mut self, time: Tick, round: Duration) {
         expect(&mut self.news.rounds, (time + self.notice).0 / self.epoch + 1, round);
-    }
-
-    /// This site would need a lead of `needed`.
-    pub fn note_lead(&mut self, time: Tick, needed: Duration) {
-        expect(&mut self.news.leads, time.0 / self.epoch + 1, needed);
-    }
-
-    /// The longest lead that any site has needed in the last epoch or in this one.
-    pub fn lead(&self, at: Tick) -> Duration {
-        self.news.leads.range(at.0 / self.epoch..).map(|(_, &lead)| lead).max().unwrap_or_default()
     }
 
     pub fn period(&self, at: Tick) -> Duration {

@@ -54,6 +54,8 @@ pub(super) struct Transaction {
     pub late_claim: LateClaim,
     /// The stop at which the late clock will wait for it.
     pub turn: Option<Tick>,
+    /// The same for the early clock, while the site has two lanes.
+    pub early_turn: Option<Tick>,
     pub last_run: LastRun,
     /// The eager peers that its last run needed: a guess at what the next will.
     pub peers: Sites,
@@ -101,6 +103,7 @@ impl Transaction {
             claim: Claim::default(),
             late_claim: LateClaim::default(),
             turn: None,
+            early_turn: None,
             last_run: LastRun::default(),
             peers: Sites::new(),
             early_writes: SmallVec::new(),

@@ -81,7 +81,7 @@ impl Node {
         }
         let Some(events) = self.with_leader(now, Leader::poll).transpose()?.flatten() else { return Ok(()) };
         let index = self.consensus.propose(encode(&events));
-        self.leader.as_mut().expect("it has just been polled").note_proposed(index, events);
+        self.leader.as_mut().expect("it has just been polled").note_proposed(now, index, events);
         Ok(())
     }
 

@@ -102,21 +102,22 @@ impl Reads {
         self.feeds.iter().find(|read| read.reseed_chunks != frontier.inbox(read.writer).reseed_chunks)
     }
 
-    /// Every obstacle in a writer's late lane that these reads meet at `at`.
-    pub fn late_limits<'a>(
+    /// Every obstacle in a writer's `lane` that these reads meet at `at`.
+    pub fn limits<'a>(
         &'a self,
         context: &'a Context,
         frontier: &'a Frontier,
         at: Position,
+        lane: Lane,
     ) -> impl Iterator<Item = Limit> {
         let reads = self.to_check(context, frontier, at);
         let limits = reads.flat_map(move |(read, holding)| frontier.limits(context.placement(), holding, read, at));
-        limits.filter(|limit| limit.lane == Lane::Late)
+        limits.filter(move |limit| limit.lane == lane)
     }
 
     /// Whether any of these are of rows that are in a late lane, here or at another site.
     pub fn has_late_rows(&self, context: &Context, frontier: &Frontier) -> bool {
-        self.late_limits(context, frontier, frontier.next_position(Lane::Early)).any(Limit::is_late_mark)
+        self.limits(context, frontier, frontier.next_position(Lane::Early), Lane::Late).any(Limit::is_late_mark)
     }
 
     /// Those that the read rule might forbid. Up to the present, a site has all of its own rows. And a long run's reads

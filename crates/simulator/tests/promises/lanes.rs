@@ -637,19 +637,21 @@ fn no_booking_uses_a_plan_whose_replacement_was_acknowledged_before_it_began() -
 /// heartbeat, and its echo waits for the peer's next. Once those two waits and the round trip take longer than 450 ms, the
 /// write waits for the excess, and no more.
 #[test]
-fn beside_a_slow_port_bookings_go_on_and_the_held_clock_shows_as_lag() -> Script {
+fn beside_a_slow_port_bookings_go_on_and_the_held_clock_shows_as_lag_until_that_port_allows_for_it() -> Script {
     for delay in [150, 190, 250, 300].map(millis) {
         let proof_age_max = plan().round_trip(TOP, LOW) + delay + 2 * millis(50);
         let wait_max = LOCAL + proof_age_max.saturating_sub(millis(450));
         let mut cluster = start()?;
         cluster.inject(Fault::SlowSite(TOP, delay))?;
         let sent = keep_booking(&mut cluster, millis(3000))?;
-        let mut lag = Duration::ZERO;
+        let mut lags = Vec::new();
         for Sent { id, at, .. } in sent.into_iter().filter(|sent| sent.site == LOW) {
-            lag = finished(&mut cluster, id)?.lag;
+            lags.push(finished(&mut cluster, id)?.lag);
             assert!(took(&cluster, id, at) < wait_max, "{delay:?} slower, T{id} took {:?}", took(&cluster, id, at));
         }
-        assert!(lag > delay / 2, "{delay:?} slower, the lag is {lag:?}");
+        let (at_first, at_last) = (lags[..100].iter().max(), lags[200..].iter().max());
+        assert!(at_first > Some(&(delay / 2)), "{delay:?} slower, the lag was only {at_first:?}");
+        assert!(at_last < Some(&LOCAL), "{delay:?} slower, the lag is still {at_last:?}");
         cluster.finish()?;
     }
     Ok(())

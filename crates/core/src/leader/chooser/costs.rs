@@ -13,9 +13,7 @@ const CHANGED_SHARE_MAX: f64 = 0.5;
 const BUSY_SHARE: f64 = 0.05;
 /// No choice may slow down a kind of transaction that has this share of all writers.
 const MAJOR_SHARE: f64 = 0.25;
-/// What a transaction costs, in periods, if it writes only early rows: it waits for a tide, and its answer for the lead.
-const EARLY_PERIODS: f64 = 2.0;
-/// The same if it needs exact rows from several sites. It holds the late clock for a chain of them, and others' turns wait.
+/// What a transaction costs, in periods, if it needs exact late rows from several sites. It holds the late clock for a chain of them, and others' turns wait.
 /// Many of them overload the late lane, so this is the dearest of all.
 const CHAIN_PERIODS: f64 = 12.0;
 /// The same if it writes early rows from the late lane, or holds early rows `FOR UPDATE`. All their readers wait with it.
@@ -138,7 +136,12 @@ impl Workload {
         if shape.writes.iter().any(|table| !late.contains_key(table)) {
             let touches_late =
                 shape.writes.iter().chain(&shape.own_reads).chain(remote).any(|it| late.contains_key(it));
-            return period * if touches_late || shape.holds_rows { SPANNING_PERIODS } else { EARLY_PERIODS };
+            // With partners on both sides its turn is part of a chain, which at worst is as long as the tides' way.
+            let for_turn =
+                if shape.remote_reads.iter().any(|read| read.has_several_writers) { period.max(turn) } else { turn };
+            // Its answer then waits about as long again for the present.
+            let is_spanning = touches_late || shape.holds_rows;
+            return if is_spanning { period * SPANNING_PERIODS } else { for_turn + turn };
         }
         let of_read = |read: &RemoteRead| {
             let Some(promised) = late.get(&read.table) else { return 0.0 };

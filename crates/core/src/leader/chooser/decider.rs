@@ -23,6 +23,8 @@ const ON_BELOW: f64 = 0.65;
 const OFF_ABOVE: f64 = 0.9;
 /// One set of late tables replaces another if it cuts the waits by this share of a period.
 const WORTH_MOVING: f64 = 0.005;
+/// With two lanes there are no tides to measure. Their last period is forgotten by one part in this many at each look.
+const PERIOD_MEMORY: u32 = 500;
 /// The least and the most looks between two switches.
 const DWELL: (u32, u32) = (4, 120);
 
@@ -30,6 +32,8 @@ pub(in crate::leader) struct Decider {
     context: Arc<Context>,
     workload: Workload,
     look_at: Moment,
+    /// What the period of the tides is, or would be with one lane.
+    period: Duration,
     /// What the last look would have chosen, if that was not what is in force.
     proposed: Option<LateTables>,
     /// How many looks it has been since lanes went on or off, and how many it must be before they do again.
@@ -40,7 +44,15 @@ pub(in crate::leader) struct Decider {
 impl Decider {
     pub fn new(context: Arc<Context>) -> Self {
         let (workload, dwell) = (Workload::default(), DWELL.0);
-        Self { context, workload, look_at: Moment(0), proposed: None, since_switch: DWELL.1, dwell }
+        Self {
+            context,
+            workload,
+            look_at: Moment(0),
+            period: Duration::ZERO,
+            proposed: None,
+            since_switch: DWELL.1,
+            dwell,
+        }
     }
 
     pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
@@ -80,6 +92,9 @@ impl Decider {
         }
         self.look_at = now + self.context.tuning.choice_interval;
         self.since_switch = self.since_switch.saturating_add(1);
+        self.period =
+            if frontier.has_late_lane() { period.max(self.period - self.period / PERIOD_MEMORY) } else { period };
+        let period = self.period;
         // A dropped table leaves at once, however little traffic there is. Reports may name it for a while yet.
         let mut current = frontier.choice.clone();
         Arc::make_mut(&mut current.late).retain(|&table, _| !frontier.is_dropped(table));

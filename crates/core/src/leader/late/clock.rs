@@ -27,8 +27,9 @@ pub(in crate::leader) struct LateClock {
     upstream: BTreeSet<SiteId>,
     /// No write may run before this tick. See [`Following::is_in_doubt`].
     pub floor: Tick,
-    /// How long the summary mark may take to reach the furthest holder.
+    /// How long the summary mark should take to reach the furthest holder, and how much longer it does.
     reach: Duration,
+    pub mark_delay: Duration,
     /// How far the clock could go at the last look, turns aside, and whether other sites then kept it from keeping time.
     target: Tick,
     is_held_back: bool,
@@ -59,6 +60,7 @@ impl LateClock {
             upstream,
             floor: Tick::MAX,
             reach: context.plan.longest_link_from(site) + context.tuning.late_slack,
+            mark_delay: Duration::ZERO,
             target: Tick(0),
             is_held_back: false,
             awaited: BTreeSet::new(),
@@ -133,15 +135,6 @@ impl LateClock {
         )
     }
 
-    /// The lead with which the early lane would not have held this clock back at `early_time`.
-    pub fn lead_needed(&self, early_time: Tick, frontier: &Frontier) -> Duration {
-        let link = self.reach - self.context.tuning.late_slack;
-        let own =
-            frontier.own.marks.early - if has_summaries(frontier, self.context.site) { link } else { Duration::ZERO };
-        let others = self.writers.followed().map(|writer| early_mark_of(frontier, &self.upstream, writer));
-        early_time.since(others.fold(own, Tick::min)) + self.context.tuning.late_slack
-    }
-
     /// Since when it has been waiting at `stop`.
     fn stand_at(&mut self, now: Moment, stop: Tick) -> Moment {
         self.standing.take_if(|(earlier, _)| *earlier != stop);
@@ -150,7 +143,7 @@ impl LateClock {
 
     fn summary_mark(&self, now: Moment, time: Tick, frontier: &Frontier) -> Tick {
         let next_step = self.step_around(now, self.phases.keeping_time(time)).1;
-        if has_summaries(frontier, self.context.site) { next_step + self.reach } else { Tick(0) }
+        if has_summaries(frontier, self.context.site) { next_step + self.reach + self.mark_delay } else { Tick(0) }
     }
 
     fn step_around(&self, now: Moment, tick: Tick) -> (Tick, Tick) {

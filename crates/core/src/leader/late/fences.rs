@@ -3,17 +3,19 @@
 //! A sell-out changes a summary, so its fence starts just above the summary mark, about a link from now. Transactions that
 //! change the same summary meanwhile share that fence, so a row that keeps selling out is fenced once in each link's time.
 //!
-//! A write to an early row gets a fence that starts just after the next tide, so that the early transactions at that
-//! tide go first. Holders on a backedge have no mark for such a row, so they must grant the fence.
+//! A write to an early row gets a fence that starts at the early clock's next [stop](super::phases). Holders on a backedge
+//! have no mark for such a row, so they must grant the fence. It always starts at one of this site's stops: a late clock that
+//! takes turns would reach any other tick only in the next phase, and the row's readers would wait all that time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Position, SiteId, Span, Tick};
+use tidemark_base::{Lane, Position, SiteId, Span, Tick};
 use tidemark_wire::promises::{FenceId, FenceKind, Sites};
 use tidemark_wire::stream::Notice;
 
 use super::needs::LateNeeds;
+use super::phases::{Order, Phases};
 use crate::context::Context;
 use crate::leader::pending::Pending;
 use crate::leader::waiting::{Blocker, Waiting};
@@ -21,6 +23,7 @@ use crate::rules::{Covered, HeldFence, write_rule};
 
 pub(in crate::leader) struct LateFences {
     context: Arc<Context>,
+    phases: Phases,
     open: BTreeMap<FenceId, Open>,
 }
 
@@ -50,20 +53,20 @@ impl LateClaim {
 
 impl LateFences {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, open: BTreeMap::new() }
+        Self { phases: Phases::new(&context), context, open: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {
         self.open.len()
     }
 
-    /// The earliest tick at which a fence for `needs` could start, if it needs one. `tide` is the next.
-    pub fn soonest_start(&self, claim: &LateClaim, needs: &LateNeeds, tide: Tick, pending: &Pending) -> Tick {
+    /// The earliest tick at which a fence for `needs` could start, if it needs one.
+    pub fn soonest_start(&self, claim: &LateClaim, needs: &LateNeeds, pending: &Pending) -> Tick {
         if needs.fenced.is_empty() {
             return Tick(0);
         }
         let own = claim.fence.map(|fence| &self.open[&fence]).filter(|open| open.users == 1 && open.covers(needs));
-        own.map_or_else(|| above_marks(needs, tide, pending), |open| open.held.start.tick)
+        own.map_or_else(|| self.above_marks(needs, pending), |open| open.held.start.tick)
     }
 
     /// Gives the claim a fence that covers `needs`, and does not start before `from`. A transaction that has a turn passes
@@ -72,7 +75,7 @@ impl LateFences {
         &mut self,
         claim: &mut LateClaim,
         needs: &LateNeeds,
-        (from, tide): (Tick, Tick),
+        from: Tick,
         pending: &mut Pending,
         waiting: &mut Waiting,
     ) {
@@ -91,7 +94,7 @@ impl LateFences {
         if needs.fenced.is_empty() {
             return;
         }
-        let start = above_marks(needs, tide, pending).max(from);
+        let start = self.above_marks(needs, pending).max(from);
         let is_shareable = |open: &Open| !open.covers_early && (from..=start).contains(&open.held.start.tick);
         let shared = self.open.iter_mut().find(|(_, open)| is_shareable(open) && open.covers(needs));
         claim.fence = Some(match shared {
@@ -146,7 +149,7 @@ impl LateFences {
         open.held.missing.retain(|peer| *peer != holder);
         // The other holders need not stop reading before it can be used.
         if start > open.held.start {
-            self.postpone(fence, start.tick, pending, waiting);
+            self.postpone(fence, self.phases.stop_for(start.tick, Order::Either, 1), pending, waiting);
         }
     }
 
@@ -159,6 +162,16 @@ impl LateFences {
             pending.give_notice(std::mem::take(&mut open.holders), Notice::Lift(fence));
             self.open.remove(&fence);
             waiting.wake(Blocker::LateLift(self.context.site));
+        }
+    }
+
+    /// The first tick at which a new fence for `needs` may start.
+    fn above_marks(&self, needs: &LateNeeds, pending: &Pending) -> Tick {
+        let frontier = &pending.frontier;
+        if needs.writes_early {
+            self.phases.stop_for(needs.from.max(frontier.clock(Lane::Early).next()), Order::Either, 1)
+        } else {
+            needs.from.max(frontier.own.marks.summary.next())
         }
     }
 
@@ -193,9 +206,4 @@ impl Open {
         (self.covers_early || !needs.writes_early)
             && needs.fenced.written().all(|keys| self.held.covers(keys, &needs.fenced.peers))
     }
-}
-
-/// The first tick at which a new fence for `needs` may start.
-fn above_marks(needs: &LateNeeds, tide: Tick, pending: &Pending) -> Tick {
-    needs.from.max(if needs.writes_early { tide.next() } else { pending.frontier.own.marks.summary.next() })
 }

@@ -11,8 +11,9 @@ use tidemark_wire::promises::Sites;
 
 use super::fences::LateFences;
 use super::needs::LateNeeds;
+use super::phases::Phases;
 use super::terms::Terms;
-use super::turns::Turns;
+use super::turns::{TurnWanted, Turns};
 use crate::context::Context;
 use crate::leader::environment::{Decision, Environment};
 use crate::leader::transaction::Transaction;
@@ -23,6 +24,7 @@ use crate::site::Limit;
 
 pub(in crate::leader) struct LateLane {
     context: Arc<Context>,
+    phases: Phases,
     pub fences: LateFences,
     pub terms: Terms,
     pub turns: Turns,
@@ -31,7 +33,7 @@ pub(in crate::leader) struct LateLane {
 impl LateLane {
     pub fn new(context: Arc<Context>) -> Self {
         let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
-        Self { fences, terms, turns: Turns::new(context.clone()), context }
+        Self { fences, terms, turns: Turns::new(context.clone()), phases: Phases::new(&context), context }
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.
@@ -89,7 +91,7 @@ impl LateLane {
         (ran, needs): (&Ran, LateNeeds),
         waiting: &mut Waiting,
     ) -> Result<Covered, Decision> {
-        let (at, tide) = (env.pending.frontier.next_position(Lane::Late), env.clocks.tides.next);
+        let at = env.pending.frontier.next_position(Lane::Late);
         env.check_peers(it, &needs.eager_peers, ran.limit)?;
         // A fence must not start before the fragment's own start: its holders may no longer be able to read that far back.
         if let Some(id) = needs.ungranted {
@@ -101,13 +103,16 @@ impl LateLane {
             is_first_fence || limit.lane == Lane::Early || env.contacts.is_too_slow(limit.writer)
         };
         let turn = ran.limit.filter(|limit| !may_just_wait(limit)).map(|_| {
-            let partners: Sites =
-                ran.reads.late_limits(&self.context, &env.pending.frontier, at).map(|it| it.writer).collect();
-            let from =
-                self.fences.soonest_start(&it.late_claim, &needs, tide, env.pending).max(at.tick).max(needs.from);
-            self.turns.assign(env.time, &mut it.turn, from, &partners)
+            // A partner that stands at a later stop of this phase is no obstacle now, but may be at the turn.
+            let past_stops = Position::end_of(self.phases.end_of_stops(at.tick)).max(at);
+            let limits = ran.reads.limits(&self.context, &env.pending.frontier, past_stops, Lane::Late);
+            // A fence is lifted within a link of its start, so any stop will do, unless others wait for this one's in turn.
+            let is_partner = |limit: &Limit| limit.fence.is_none() || !needs.fenced.is_empty();
+            let partners: Sites = limits.filter(is_partner).map(|it| it.writer).collect();
+            let from = self.fences.soonest_start(&it.late_claim, &needs, env.pending).max(at.tick).max(needs.from);
+            self.turns.assign(&mut it.turn, TurnWanted { time: env.time, clock: at.tick, from, partners: &partners })
         });
-        self.fences.acquire(&mut it.late_claim, &needs, (turn.unwrap_or_default(), tide), env.pending, waiting);
+        self.fences.acquire(&mut it.late_claim, &needs, turn.unwrap_or_default(), env.pending, waiting);
         if it.late_claim.has_fence() {
             needs.holders.iter().for_each(|&holder| it.note_waited_for(holder));
         }

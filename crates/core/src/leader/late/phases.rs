@@ -1,5 +1,5 @@
-//! The ticks at which late clocks stop for exact reads, and the steps in which their marks go out. Every site works out
-//! the same from the plan.
+//! The ticks at which the clocks of both lanes stop for exact reads, and the steps in which late marks go out. Every site
+//! works out the same from the plan.
 //!
 //! Time is cut into *phases*, each a little longer than the longest link. A site has one *stop* at the start of each. The
 //! stops run down the order of the sites in even phases, and up it in odd ones:
@@ -11,7 +11,9 @@
 //!
 //! A site that stands at its stop can read the rows of every site whose stop is later, as soon as that site's clock has
 //! got to its own stop, or past it. That takes one link, and does not depend on what either of them runs there. So A reads
-//! C's rows in even phases and C reads A's in odd ones, and no wait is ever a chain.
+//! C's rows in even phases and C reads A's in odd ones, and no wait is a chain. Only a transaction with partners on both
+//! sides has to wait until some of them have left their stops. Those all take even phases, so that a chain of them runs down
+//! the order once, and never back up.
 
 use std::time::Duration;
 
@@ -29,6 +31,14 @@ pub(in crate::leader) struct Phases {
     /// In microseconds. A phase is a whole number of steps, and a step a whole number of grains.
     length: u64,
     step: u64,
+}
+
+/// Which way the stops must run in the phase in which a transaction takes its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::leader) enum Order {
+    Down,
+    Up,
+    Either,
 }
 
 impl Phases {
@@ -69,15 +79,30 @@ impl Phases {
         if stop <= tick { stop } else { self.stop(self.rank, phase.saturating_sub(1)) }
     }
 
-    /// The stop at which to run a transaction that waits for `partners`: the first at or after `from` that comes before
-    /// all of theirs. If they are on both sides, no phase has that, and it takes the next after `from`.
-    pub fn stop_for(self, from: Tick, partners: &[Rank]) -> Tick {
-        let phase = from.0 / self.length;
-        let first = phase + u64::from(self.stop(self.rank, phase) < from);
-        let is_before_all =
-            |&phase: &u64| partners.iter().all(|&it| self.stop(self.rank, phase) < self.stop(it, phase));
-        let next = first + u64::from(self.stop(self.rank, first) == from);
-        self.stop(self.rank, [first, first + 1].into_iter().find(is_before_all).unwrap_or(next))
+    /// The last stop of any site in the phase that `tick` is in.
+    pub fn end_of_stops(self, tick: Tick) -> Tick {
+        Tick((tick.0 / self.length * self.length).saturating_add(self.site_count))
+    }
+
+    /// The order for a transaction that reads the rows of `partners`.
+    pub fn order_for(self, partners: impl Iterator<Item = Rank>) -> Order {
+        match partners.filter(|&rank| rank != self.rank).max() {
+            None => Order::Either,
+            Some(last) if last < self.rank => Order::Up,
+            Some(_) => Order::Down,
+        }
+    }
+
+    pub fn suits(self, stop: Tick, order: Order) -> bool {
+        order == Order::Either || (order == Order::Down) == (stop.0 / self.length).is_multiple_of(2)
+    }
+
+    /// This site's first stop at or after `from` that suits `order`, counting only one pair of phases in every `stride`.
+    pub fn stop_for(self, from: Tick, order: Order, stride: u64) -> Tick {
+        let first = from.0 / self.length;
+        let phases = (first..=first.saturating_add(2 * stride + 1)).filter(|phase| (phase / 2).is_multiple_of(stride));
+        let mut stops = phases.map(|phase| self.stop(self.rank, phase));
+        stops.find(|&stop| stop >= from && self.suits(stop, order)).unwrap_or(Tick::MAX)
     }
 
     fn stop(self, rank: Rank, phase: u64) -> Tick {
@@ -96,11 +121,18 @@ mod tests {
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
         let stop = |from, partners: &[u16]| {
-            MIDDLE.stop_for(Tick(from), &partners.iter().map(|&rank| Rank(rank)).collect::<Vec<_>>()).0
+            MIDDLE.stop_for(Tick(from), MIDDLE.order_for(partners.iter().map(|&rank| Rank(rank))), 1).0
         };
         assert_eq!([stop(250_000, &[0]), stop(250_000, &[2])], [300_002, 400_002]);
         assert_eq!([stop(300_002, &[0]), stop(300_002, &[2])], [300_002, 400_002], "it may join the present stop");
-        assert_eq!([stop(250_000, &[0, 2]), stop(300_002, &[0, 2])], [300_002, 400_002]);
+        assert_eq!([stop(250_000, &[0, 2]), stop(400_002, &[0, 2])], [400_002; 2], "a chain runs down the order");
+    }
+
+    #[test]
+    fn the_pairs_of_phases_of_a_longer_stride_are_among_those_of_a_shorter_one() {
+        let stops = |order| [1, 2, 4].map(|stride| MIDDLE.stop_for(Tick(150_000), order, stride).0);
+        assert_eq!(stops(Order::Down), [200_002, 400_002, 800_002]);
+        assert_eq!(stops(Order::Up), [300_002, 500_002, 900_002]);
     }
 
     #[test]

@@ -1,11 +1,15 @@
-//! The stops at which late transactions are waiting for their turn. See [`super::phases`].
+//! The stops at which one lane's transactions are waiting for their turn. See [`super::phases`].
 //!
-//! Other sites' late clocks are always a link ahead of what has been heard of them. So a transaction that needs their
-//! late rows exactly can run only while its own site's clock stands still. The site's other transactions go on meanwhile,
-//! at that same tick.
+//! Other sites' clocks are always a link ahead of what has been heard of them. So a transaction that needs their rows in
+//! its own lane exactly can run only while its own site's clock stands still. The site's other transactions go on
+//! meanwhile, at that same tick.
 //!
 //! Standing still cannot deadlock, because a clock waits only for lower positions: for other clocks to reach its stop,
 //! and for fences that start before it. The transactions behind those fences run, or else postpone them to a later stop.
+//!
+//! A turn can outlast its phase, when a partner is slow or its transactions make a chain of sites. If every phase then had
+//! turns, the clock would fall ever further behind. So the further behind it is, the fewer phases get new ones: one pair in
+//! two, or one in four. All sites pick the same pairs, without having to agree, and stop as soon as they have caught up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +19,10 @@ use tidemark_base::{SiteId, Tick};
 use super::phases::Phases;
 use crate::context::Context;
 
-/// With this many turns asked for within a phase or two, the clock moves only from stop to stop.
+/// With this many turns asked for within a phase or two, a late clock moves only from stop to stop.
 const ALTERNATING_FROM: u32 = 6;
+/// At least one pair of phases in this many has turns.
+const STRIDE_MAX: u64 = 4;
 
 pub(in crate::leader) struct Turns {
     context: Arc<Context>,
@@ -26,6 +32,17 @@ pub(in crate::leader) struct Turns {
     /// How many turns have been asked for lately, and since when they have been counted.
     recent: (u32, Tick),
     alternating_until: Tick,
+}
+
+/// A transaction's request for a turn.
+pub(in crate::leader) struct TurnWanted<'a> {
+    /// Where the lane's clock would be if it kept time, and where it is.
+    pub time: Tick,
+    pub clock: Tick,
+    /// The earliest tick at which the transaction could commit. It is not before `clock`.
+    pub from: Tick,
+    /// The sites whose rows it reads.
+    pub partners: &'a [SiteId],
 }
 
 impl Turns {
@@ -39,21 +56,19 @@ impl Turns {
         }
     }
 
-    /// Gives a transaction that waits for `partners` a `turn` at or after `from`, unless it has one, and returns it.
-    pub fn assign(&mut self, time: Tick, turn: &mut Option<Tick>, from: Tick, partners: &[SiteId]) -> Tick {
+    /// Gives a transaction a `turn`, unless it has one that will do, and returns it.
+    pub fn assign(&mut self, turn: &mut Option<Tick>, TurnWanted { time, clock, from, partners }: TurnWanted) -> Tick {
         if let Some(stop) = turn.filter(|&stop| stop >= from) {
             return stop;
         }
         self.leave(turn);
-        let partners: Vec<_> = partners.iter().map(|&site| self.context.placement().rank(site)).collect();
-        // A clock that has fallen behind skips the phases that are long over.
-        let stop = self.phases.stop_for(from.max(self.phases.last_stop(time - self.phases.length() / 2)), &partners);
+        let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().rank(site)));
+        // A clock that has fallen behind skips the phases that are over.
+        let fresh = self.phases.stop_for(from.max(self.phases.last_stop(time)), order, self.stride(time, clock));
+        let mut shared = self.due.range(from.max(clock.next())..).map(|(&stop, _)| stop);
+        let stop = shared.find(|&stop| self.phases.suits(stop, order)).map_or(fresh, |stop| stop.min(fresh));
         *self.due.entry(stop).or_default() += 1;
-        let (count, since) = self.recent;
-        self.recent = if time.since(since) < 2 * self.phases.length() { (count + 1, since) } else { (1, time) };
-        if self.recent.0 >= ALTERNATING_FROM {
-            self.alternating_until = time + 4 * self.phases.length();
-        }
+        self.note_demand(time);
         *turn.insert(stop)
     }
 
@@ -70,10 +85,29 @@ impl Turns {
         self.due.contains_key(&clock)
     }
 
-    /// How far a clock at `clock` may move toward `target`. While turns are in demand it stays at each stop for the whole
-    /// phase, so that a transaction that comes meanwhile can use the marks that are already here.
+    /// [`Tick::MAX`] if there is none.
+    pub fn first_due_after(&self, clock: Tick) -> Tick {
+        self.due.range(clock.next()..).next().map_or(Tick::MAX, |(&stop, _)| stop)
+    }
+
+    /// How far a late clock at `clock` may move toward `target`. While turns are in demand it stays at each stop for the
+    /// whole phase, so that a transaction that comes meanwhile can use the marks that are already here.
     pub fn bound(&self, time: Tick, clock: Tick, target: Tick) -> Tick {
         let target = if time < self.alternating_until { self.phases.last_stop(target) } else { target };
-        self.due.range(clock.next()..).next().map_or(target, |(&stop, _)| stop.min(target))
+        self.first_due_after(clock).min(target)
+    }
+
+    /// One pair of phases in this many may get new turns. A clock that keeps time is up to one phase behind it.
+    fn stride(&self, time: Tick, clock: Tick) -> u64 {
+        let pairs_behind = time.since(clock).as_micros() / (2 * self.phases.length()).as_micros();
+        (pairs_behind.min(u128::from(STRIDE_MAX - 1)) as u64 + 1).next_power_of_two()
+    }
+
+    fn note_demand(&mut self, time: Tick) {
+        let (count, since) = self.recent;
+        self.recent = if time.since(since) < 2 * self.phases.length() { (count + 1, since) } else { (1, time) };
+        if self.recent.0 >= ALTERNATING_FROM {
+            self.alternating_until = time + 4 * self.phases.length();
+        }
     }
 }
