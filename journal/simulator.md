@@ -180,6 +180,8 @@ That left failures at about one seed in 20,000. None was a wrong answer. Each ha
 | A site could not commit for 4 s, with a majority up. | The follower that it needed was catching up over a link that reorders. Raft rejects a message that comes early, so each window of 128 gained one or two. The follower now keeps such messages until they fit. | `within_a_site.rs` |
 | A large write ended seconds late. | Its wait for other updates to be staged and installed counted as work, without limit. It is now allowed what the bytes ahead of it should take. | `large_updates.rs` |
 | A write never ran again. | It had read a change feed during a reseed. The scheduler took that for an obstacle that waiting would end, but only another run can. | `reseeds.rs` |
+| A reseed's last chunk passed the bound of an entry. | It carried all of the writer's open fences. They are now spread over the last chunks. | `lanes/many_fences.rs` |
+| A read that demanded nothing had to wait. | A reseed replaced the start of a fence, which the holder had granted, with the earlier one that the writer had asked for. No snapshot had been kept there. | `core/src/site/notices.rs` |
 | A read waited for ever for another site's position. | The two sites shared no rows, and so exchanged no time. The plan now joins every site to the first. | `clocks.rs` |
 | An early write's outcome was unknown, 14 s before its timeout. | Its node was briefly out of touch when a shorter limit, meant for other waits, ran out. | `lanes.rs` |
 
@@ -188,7 +190,8 @@ written. The trace showed that the site's marks had stopped at the very moment w
 in a log. The simulator had made that itself, by running on after a failure had cut a node's outputs short; it now reports the first failure.
 
 One check was made stricter. Any slow or paused node used to excuse every late outcome at its site. Now it does so only if it led, was
-the client's own node, or was needed for a majority.
+the client's own node, or was needed for a majority. Another was wrong: the last comparison of a run took any change to a row
+for damage, though a request with an unknown outcome could still be on its way. It now begins only when no such message is left.
 
 ## What it cannot see
 

@@ -79,6 +79,13 @@ impl Simulation {
 
     /// The end of a run. One site's copies must be found to agree, and then a changed row must be found.
     pub(crate) fn exercise_comparison(&mut self) -> Result<(), Violation> {
+        // A request whose outcome was given as unknown may still be on its way, and would rightly change the rows.
+        if let Some(rest) = self.network.stragglers_until.checked_sub(self.now) {
+            self.run_for(rest)?;
+            self.settle()?;
+            self.run_for(self.mix.tuning.wait_max)?;
+            self.settle()?;
+        }
         let node = self.dice.pick(&self.nodes());
         let report = self.check_all_copies(node.site)?;
         ensure!(self.has_changed_rows || report.mismatches.is_empty(), Comparison, "a false alarm: {report:?}");

@@ -30,6 +30,8 @@ pub struct Network {
     pub slow_sites: BTreeMap<SiteId, Duration>,
     /// What is added to all that one node sends to other sites.
     pub slow_nodes: BTreeMap<NodeId, Duration>,
+    /// When the last message arrives that was repeated or held back.
+    pub stragglers_until: Duration,
     tap: Option<Tap>,
     /// When the last message on each link arrives.
     arrivals: rustc_hash::FxHashMap<(NodeId, NodeId), Duration>,
@@ -108,11 +110,13 @@ impl Simulation {
         if self.dice.chance(weather.duplication) {
             let delay = self.dice.pick(&[LOCAL_DELAY, Duration::from_millis(100), STRAGGLER_DELAY_MAX]);
             let at = self.arrival(from, to) + self.dice.up_to(delay);
+            self.network.stragglers_until = self.network.stragglers_until.max(at);
             self.schedule_at(at, Event::Deliver { from, to, message: message.clone() });
         }
         let mut at = self.arrival(from, to);
         if self.dice.chance(weather.straggling) {
             at += self.dice.up_to(STRAGGLER_DELAY_MAX);
+            self.network.stragglers_until = self.network.stragglers_until.max(at);
         }
         self.schedule_at(at, Event::Deliver { from, to, message });
     }

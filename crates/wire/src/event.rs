@@ -9,6 +9,7 @@ use tidemark_consensus::Incarnation;
 
 use crate::client::Outcome;
 use crate::message::Origin;
+use crate::promises::Fence;
 use crate::promises::Marks;
 use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Update};
 use crate::traffic::LaneChoice;
@@ -151,12 +152,13 @@ pub struct KeptCopy {
 impl Event {
     /// Roughly what it adds to an entry.
     pub fn bytes(&self) -> usize {
-        let answer_bytes = match self {
+        let other_bytes = match self {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
             Self::AnswerPart { part, .. } => part.len(),
+            Self::Reseed { chunk, .. } => chunk.fences.iter().flatten().map(Fence::bytes).sum(),
             _ => 0,
         };
-        16 + answer_bytes + self.items().iter().map(Item::bytes).sum::<usize>()
+        16 + other_bytes + self.items().iter().map(Item::bytes).sum::<usize>()
     }
 
     /// The updates that this commits to the site's rows.

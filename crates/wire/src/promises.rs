@@ -114,6 +114,12 @@ impl Marks {
     }
 }
 
+impl Fence {
+    pub fn bytes(&self) -> usize {
+        64 + self.spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
+    }
+}
+
 impl FenceKind {
     pub fn lane(self) -> Lane {
         if matches!(self, Self::Late | Self::Displaced) { Lane::Late } else { Lane::Early }

@@ -15,7 +15,7 @@ use tidemark_base::{
 use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
-use crate::promises::{FenceId, FenceKind, LateFragment, Marks, Promises, Sites};
+use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, Promises, Sites};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
@@ -205,6 +205,9 @@ pub struct ReseedChunk {
     pub items: Vec<Item>,
     #[n(3)]
     pub end: Option<ReseedEnd>,
+    /// The end's fences, which may be too many for one chunk, are spread over the last few. They count from the end on.
+    #[n(4)]
+    pub fences: Option<Vec<Fence>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -370,12 +373,15 @@ impl Update {
 impl ReseedChunk {
     /// Whether `writer` could have sent this.
     pub fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
+        let are_possible = |fences: &[Fence]| {
+            fences.iter().flat_map(|fence| fence.spans.iter()).all(|span| is_writable(&span.start, writer, placement))
+        };
         let is_possible = |promises: &Promises| {
-            let mut spans = promises.fences.iter().flat_map(|fence| fence.spans.iter());
-            spans.all(|span| is_writable(&span.start, writer, placement))
+            are_possible(&promises.fences)
                 && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
         };
         self.items.iter().all(|item| item.is_from(writer, placement))
+            && self.fences.as_deref().is_none_or(are_possible)
             && self.end.iter().all(|end| is_possible(&end.promises))
             && self.end.iter().flat_map(|end| &end.feeds).all(|(.., end)| end.count <= COUNT_MAX)
     }
@@ -436,6 +442,7 @@ mod tests {
             let (position, feeds) =
                 (Position::MIN, vec![(Fragment::SCHEMA, Lane::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
+                fences: None,
                 stream_id: StreamId(0),
                 progress: ReseedProgress { term: Term(1), base: StreamNumber(1), chunk: 0 },
                 items: vec![Item::Update(Update::whole(position, writes))],

@@ -21,6 +21,7 @@ mod window;
 use tidemark_base::{Fragment, Lane, Position, SiteId};
 use tidemark_wire::message::Body;
 use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
+use tidemark_wire::promises::Fence;
 use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
 
 use self::scan::Scan;
@@ -66,6 +67,7 @@ struct Pass {
 #[derive(Default)]
 struct Gathered {
     items: Vec<Item>,
+    fences: Option<Vec<Fence>>,
     bytes: usize,
 }
 
@@ -192,11 +194,19 @@ impl Pass {
         }
         if self.scan.is_finished() {
             let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
+            let mut promises = state.frontier.own.concerning(is_held);
+            for fence in std::mem::take(&mut promises.fences).iter() {
+                self.gathered.bytes += fence.bytes();
+                self.gathered.fences.get_or_insert_default().push(fence.clone());
+                if self.gathered.bytes >= chunk_bytes {
+                    self.close_chunk(state, None);
+                }
+            }
             let end = ReseedEnd {
                 through: self.followed,
                 position: state.frontier.present(),
                 early_position: state.frontier.position(Lane::Early),
-                promises: state.frontier.own.concerning(is_held),
+                promises,
                 exact_from: state.history.retention.horizon,
                 feeds: state.feed.ends_of(context.site).filter(|&(fragment, ..)| is_held(fragment)).collect(),
             };
@@ -222,8 +232,8 @@ impl Pass {
 
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
         let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
-        let Gathered { items, bytes } = std::mem::take(&mut self.gathered);
-        self.window.push(ReseedChunk { stream_id, progress: self.progress, items, end }, bytes);
+        let Gathered { items, fences, bytes } = std::mem::take(&mut self.gathered);
+        self.window.push(ReseedChunk { stream_id, progress: self.progress, items, end, fences }, bytes);
         self.progress.chunk += 1;
     }
 }

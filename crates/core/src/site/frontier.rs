@@ -306,7 +306,15 @@ impl Frontier {
         inbox.stream_id = Some(chunk.stream_id);
         inbox.reseed = Some(chunk.progress);
         inbox.reseed_chunks += 1;
+        if chunk.progress.chunk == 0 {
+            inbox.reseed_fences = None;
+        }
+        if let Some(fences) = &chunk.fences {
+            inbox.reseed_fences.get_or_insert_default().extend_from_slice(fences);
+        }
         let Some(end) = &chunk.end else { return };
+        let mut current = end.promises.clone();
+        Arc::make_mut(&mut current.fences).extend(inbox.reseed_fences.take().into_iter().flatten());
         inbox.reseed = None;
         inbox.received = inbox.received.max(end.through);
         inbox.last_update = [end.early_position, end.position];
@@ -317,7 +325,8 @@ impl Frontier {
         Holder { site: self.site, placement, position: self.early, grants }.take_all(
             writer,
             &mut inbox.promises,
-            &end.promises,
+            &current,
+            stop,
         );
         self.note_fences_changed(writer);
     }

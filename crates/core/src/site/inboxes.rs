@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use minicbor::{Decode, Encode};
 use tidemark_base::{Position, SiteId};
-use tidemark_wire::promises::Promises;
+use tidemark_wire::promises::{Fence, Promises};
 use tidemark_wire::stream::{ReseedProgress, StreamId, StreamNumber};
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -36,6 +36,9 @@ pub(crate) struct Inbox {
     /// The last chunk of a reseed that is under way.
     #[n(6)]
     pub reseed: Option<ReseedProgress>,
+    /// The fences that its chunks have brought so far.
+    #[n(7)]
+    pub reseed_fences: Option<Vec<Fence>>,
     /// Counts the reseed chunks that this process has seen. Only a difference between two of its frontiers means anything.
     #[cbor(skip)]
     pub reseed_chunks: u64,

@@ -42,9 +42,14 @@ impl Holder<'_> {
 
     /// A reseed stands in for the writer's notices with what they came to. The writer gave up the fences that this site
     /// had granted when the reseed began, and all that it wrote under them has now come.
-    pub fn take_all(&mut self, writer: SiteId, promises: &mut Promises, current: &Promises) {
+    ///
+    /// `stop` is the lowest position at which the old promises stopped any read. The writer's own record of a fence may start
+    /// below that, if this site's grant has not reached it. It can write nothing there, and no older snapshot has been kept.
+    pub fn take_all(&mut self, writer: SiteId, promises: &mut Promises, current: &Promises, stop: Option<Position>) {
         promises.marks = promises.marks.raised_to(current.marks);
-        promises.fences = current.fences.clone();
+        let earliest = stop.map_or(self.position, |stop| stop.min(self.position));
+        let raise = |fence: &Fence| Fence { start: fence.start.max(earliest), ..fence.clone() };
+        promises.fences = Arc::new(current.fences.iter().map(raise).collect());
         #[cfg(debug_assertions)]
         if crate::Mistake::ReseedDropsAnnouncedFences.is_planted() {
             promises.fences = Arc::default();
@@ -137,5 +142,34 @@ fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
         }
         Notice::MoveToEarly(fragment) => drop(Arc::make_mut(&mut promises.late).remove(fragment)),
         Notice::Ask { .. } | Notice::Grant { .. } => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::PlacementSpec;
+    use tidemark_consensus::Term;
+
+    use super::*;
+
+    #[test]
+    fn a_reseed_brings_no_fence_that_starts_below_what_could_already_be_read() {
+        let sites = ["A", "B"].map(|site| (site.into(), 1)).into();
+        let placement = Placement::new(PlacementSpec { sites, ..PlacementSpec::default() });
+        let [site, writer] = Vec::from_iter(placement.sites())[..] else { unreachable!() };
+        let at = |tick| Position::start_of(Tick(tick), placement.rank(writer));
+        let fence = |serial| Fence {
+            id: FenceId { term: Term(1), serial },
+            start: at(serial),
+            spans: [].into(),
+            kind: FenceKind::Late,
+        };
+        let current = Promises { fences: Arc::new([10, 60, 200].map(fence).into()), ..Promises::default() };
+        for (stop, starts) in [(Some(50), [50, 60, 200]), (Some(150), [100, 100, 200]), (None, [100, 100, 200])] {
+            let mut promises = Promises::default();
+            let mut holder = Holder { site, placement: &placement, position: at(100), grants: &mut Vec::new() };
+            holder.take_all(writer, &mut promises, &current, stop.map(at));
+            assert_eq!(Vec::from_iter(promises.fences.iter().map(|fence| fence.start)), starts.map(at));
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! TOP and LOW copy each other's `slots` and `berths`, so one edge is lazy and the other a backedge. `slots` are late, with a
 //! summary that tells whether a row has room. `berths` are early.
 
+mod many_fences;
 mod ports;
 
 use std::collections::BTreeMap;
