@@ -34,7 +34,7 @@ impl<C> Adapted<C> for Bytes {
     }
 
     fn read(decoder: &mut Decoder, _: &mut C) -> Result<Self, DecodeError> {
-        decoder.bytes().map(Self::copy_from_slice)
+        decoder.bytes().map(crate::encoding::share_or_copy)
     }
 }
 

@@ -13,8 +13,10 @@
 //! Decoding is safe against hostile bytes. It allocates only for bytes that are there, and never on the word of a
 //! length. It skips without recursion, and no type may contain itself without a bound on the depth.
 
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 
+use bytes::Bytes;
 pub use minicbor::decode::Error;
 use minicbor::encode::Write;
 use minicbor::{Decoder, Encoder};
@@ -28,11 +30,44 @@ pub trait Decodable: for<'b> minicbor::Decode<'b, ()> {}
 impl<T: minicbor::Encode<()> + ?Sized> Encodable for T {}
 impl<T: for<'b> minicbor::Decode<'b, ()>> Decodable for T {}
 
-/// Measures first, because a buffer that grows to hold a large value copies all of it again.
+/// A value up to this size is encoded only once.
+const SCRATCH_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static SCRATCH: Cell<Box<[u8]>> = Cell::new(vec![0; SCRATCH_BYTES].into());
+    /// What [`decode_sharing`] is decoding. It is not `minicbor`'s context, since every derived type would have to name that.
+    static SOURCE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
 pub fn encode(value: &impl Encodable) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(length(value));
-    append(value, &mut bytes);
+    encode_after(&[], value)
+}
+
+pub fn encode_after(prefix: &[u8], value: &impl Encodable) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let Ok(()) = append_after(value, &mut bytes, |bytes, length| {
+        bytes.reserve_exact(prefix.len() + length);
+        bytes.extend_from_slice(prefix);
+        Ok::<_, Infallible>(())
+    });
     bytes
+}
+
+/// Tells `prepare` how long the value is, and appends it if that succeeds. So room can be made at once: a buffer that
+/// grows to hold a large value copies all of it again.
+pub fn append_after<E>(
+    value: &impl Encodable,
+    bytes: &mut Vec<u8>,
+    prepare: impl FnOnce(&mut Vec<u8>, usize) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut scratch = SCRATCH.take();
+    let length = measure(value, &mut scratch);
+    let prepared = prepare(bytes, length).inspect(|()| match scratch.get(..length) {
+        Some(encoded) => bytes.extend_from_slice(encoded),
+        None => append(value, bytes),
+    });
+    SCRATCH.set(scratch);
+    prepared
 }
 
 pub fn append(value: &impl Encodable, bytes: &mut Vec<u8>) {
@@ -41,9 +76,7 @@ pub fn append(value: &impl Encodable, bytes: &mut Vec<u8>) {
 
 /// How many bytes [`encode`] would give.
 pub fn length(value: &impl Encodable) -> usize {
-    let mut counter = Counter(0);
-    Encoder::new(&mut counter).encode(value).expect("counting does not fail");
-    counter.0
+    measure(value, &mut [])
 }
 
 /// The one value that `bytes` hold.
@@ -54,20 +87,50 @@ pub fn decode<T: Decodable>(bytes: &[u8]) -> Result<T, Error> {
     }
 }
 
+/// As [`decode`], but the value's byte strings are slices of `source`, and not copies. Each keeps all of `source` in
+/// memory, so whoever keeps one for long must copy it.
+pub fn decode_sharing<T: Decodable>(source: &Bytes) -> Result<T, Error> {
+    let outer = SOURCE.replace(source.clone());
+    let decoded = decode(source);
+    SOURCE.set(outer);
+    decoded
+}
+
 /// The value that `bytes` begin with, and what follows it.
 pub fn decode_first<T: Decodable>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
     let mut decoder = Decoder::new(bytes);
     Ok((decoder.decode()?, &bytes[decoder.position()..]))
 }
 
-struct Counter(usize);
+/// A byte string that is being decoded.
+pub(crate) fn share_or_copy(bytes: &[u8]) -> Bytes {
+    SOURCE.with_borrow(|source| match source.as_ptr_range().contains(&bytes.as_ptr()) {
+        true => source.slice_ref(bytes),
+        false => Bytes::copy_from_slice(bytes),
+    })
+}
 
-impl Write for Counter {
+/// Returns the value's length. If `scratch` is that long, it now starts with the value.
+fn measure(value: &impl Encodable, scratch: &mut [u8]) -> usize {
+    let mut encoder = Encoder::new(Measurer { scratch, length: 0 });
+    encoder.encode(value).expect("measuring does not fail");
+    encoder.writer().length
+}
+
+struct Measurer<'a> {
+    scratch: &'a mut [u8],
+    length: usize,
+}
+
+impl Write for Measurer<'_> {
     type Error = Infallible;
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
-        self.0 += bytes.len();
+        if let Some(room) = self.scratch.get_mut(self.length..self.length + bytes.len()) {
+            room.copy_from_slice(bytes);
+        }
+        self.length += bytes.len();
         Ok(())
     }
 }
@@ -104,6 +167,24 @@ mod tests {
     fn a_newer_release_defaults_fields_that_are_missing() {
         assert_eq!(decode::<New>(&encode(&Old { count: 7 })).unwrap(), New { count: 7, ..New::default() });
         assert!(decode::<New>(&[0x80]).is_err(), "a field without a default is required");
+    }
+
+    #[test]
+    fn a_value_is_encoded_alike_whether_or_not_it_fits_the_scratch_buffer() {
+        for length in SCRATCH_BYTES - 12..SCRATCH_BYTES {
+            let (value, mut plain) = (("x".repeat(length), 1000), vec![7]);
+            append(&value, &mut plain);
+            assert!(encode_after(&[7], &value) == plain);
+        }
+    }
+
+    #[test]
+    fn byte_strings_share_their_source_only_when_asked_to() {
+        #[derive(Encode, Decode)]
+        struct Row(#[cbor(n(0), with = "crate::adapter")] Bytes);
+        let source = Bytes::from(encode(&Row("value".into())));
+        let is_shared = |Row(value)| value == "value" && source.as_ptr_range().contains(&value.as_ptr());
+        assert!(is_shared(decode_sharing(&source).unwrap()) && !is_shared(decode(&source).unwrap()));
     }
 
     #[test]

@@ -9,20 +9,26 @@ use crate::DiskError;
 const VERSION: u8 = 2;
 
 pub(crate) fn encode(value: &impl Encodable) -> Bytes {
-    let mut bytes = Vec::with_capacity(1 + encoding::length(value));
-    bytes.push(VERSION);
-    encoding::append(value, &mut bytes);
-    bytes.into()
+    encoding::encode_after(&[VERSION], value).into()
+}
+
+pub(crate) fn decode<T: Decodable>(bytes: &[u8]) -> Result<T, DiskError> {
+    decode_with(bytes, encoding::decode)
+}
+
+/// See [`encoding::decode_sharing`].
+pub(crate) fn decode_sharing<T: Decodable>(bytes: &Bytes) -> Result<T, DiskError> {
+    decode_with(bytes, |rest| encoding::decode_sharing(&bytes.slice_ref(rest)))
 }
 
 /// What a newer release wrote is not called corrupt, since that would have sound data set aside.
-pub(crate) fn decode<T: Decodable>(bytes: &[u8]) -> Result<T, DiskError> {
+fn decode_with<T>(bytes: &[u8], decode: impl FnOnce(&[u8]) -> Result<T, encoding::Error>) -> Result<T, DiskError> {
     let advice = "run the version of the program that wrote it";
     let (&version, rest) = bytes.split_first().ok_or_else(|| DiskError::Corrupt("a record is empty".into()))?;
     if version != VERSION {
         return Err(DiskError::Failed(format!("a record has format {version}, and not {VERSION}; {advice}")));
     }
-    encoding::decode(rest).map_err(|error| {
+    decode(rest).map_err(|error| {
         let problem = format!("cannot decode {}: {error}", std::any::type_name::<T>());
         if error.is_unknown_variant() {
             DiskError::Failed(format!("{problem}; {advice}"))

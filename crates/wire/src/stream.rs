@@ -286,16 +286,34 @@ impl Item {
     pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
         let is_held = |fragment| sites.iter().any(|&site| placement.holding(site, fragment).is_some());
         match self {
-            Self::Notice { to, .. } => to.iter().any(|site| sites.contains(site)).then(|| self.clone()),
-            Self::Piece { piece, .. } => is_held(piece.fragment()).then(|| self.clone()),
-            Self::Discard { fragments, .. } => fragments.iter().copied().any(is_held).then(|| self.clone()),
             Self::Update(Update { position, writes, manifest }) => {
-                let writes = writes.iter().filter(|write| is_held(Fragment::of(&write.key))).cloned().collect();
-                let mut part = Update { position: *position, writes, manifest: manifest.clone() };
+                let mut held = Vec::new();
+                for write in writes.iter().filter(|write| is_held(Fragment::of(&write.key))) {
+                    held.reserve_exact(writes.len() - held.len());
+                    held.push(write.clone());
+                }
+                let mut part = Update { position: *position, writes: held, manifest: manifest.clone() };
                 part.retain_staged(is_held);
                 (!part.is_empty()).then_some(Self::Update(part))
             }
+            _ => self.clone().into_part_for(sites, placement),
         }
+    }
+
+    /// The same, in place.
+    pub fn into_part_for(mut self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
+        let is_held = |fragment| sites.iter().any(|&site| placement.holding(site, fragment).is_some());
+        let is_needed = match &mut self {
+            Self::Notice { to, .. } => to.iter().any(|site| sites.contains(site)),
+            Self::Piece { piece, .. } => is_held(piece.fragment()),
+            Self::Discard { fragments, .. } => fragments.iter().copied().any(is_held),
+            Self::Update(update) => {
+                update.writes.retain(|write| is_held(Fragment::of(&write.key)));
+                update.retain_staged(is_held);
+                !update.is_empty()
+            }
+        };
+        is_needed.then_some(self)
     }
 
     /// The stage that this adds to, commits or discards.

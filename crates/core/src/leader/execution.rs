@@ -18,21 +18,28 @@ use crate::run::{Discipline, Ran, Run};
 use crate::site::Limit;
 use crate::{Budget, DiskError, Term, View};
 
+/// With a late lane, a poll does only this part of the usual work, which takes about half a millisecond. Local writes
+/// are waiting for the log meanwhile, and would otherwise wait for the whole of a tide's batch.
+const SHORT_POLL_PARTS: u64 = 8;
+
 pub(super) struct Execution {
     context: Arc<Context>,
     pub long: LongRuns,
     /// The work done in this poll, in the units of [`tidemark_base::Access::spend`], and the number of runs.
     spent: u64,
     runs: u32,
+    /// How much work this poll may do.
+    allowance: u64,
 }
 
 impl Execution {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
-        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0 }
+        Self { long: LongRuns::new(context.clone(), term), context, spent: 0, runs: 0, allowance: 0 }
     }
 
     pub fn begin_poll(&mut self, pending: &mut Pending) {
-        (self.spent, self.runs) = (0, 0);
+        let parts = if pending.frontier.has_late_lane() { SHORT_POLL_PARTS } else { 1 };
+        (self.spent, self.runs, self.allowance) = (0, 0, self.context.tuning.serial_units_max.div_ceil(parts));
         self.long.follow_writes(pending);
     }
 
@@ -43,7 +50,7 @@ impl Execution {
 
     /// If this poll has done all the work that it may, the number of runs that it made.
     pub fn exhausted_after(&self) -> Option<u32> {
-        (self.spent >= self.context.tuning.serial_units_max).then_some(self.runs)
+        (self.spent >= self.allowance).then_some(self.runs)
     }
 
     /// `limit` is what the read rule now says of the transaction's last run.

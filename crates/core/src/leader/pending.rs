@@ -188,7 +188,7 @@ impl Pending {
     pub fn note_stored(&mut self, stored: LogIndex) {
         while self.shares.pop_front_if(|(index, _)| *index <= stored).is_some() {}
         while let Some((_, versions)) = self.overlaid.pop_front_if(|(index, _)| *index <= stored) {
-            versions.iter().for_each(|(key, position)| self.overlay.remove(key, *position));
+            versions.into_iter().for_each(|(key, position)| self.overlay.remove(key, position));
         }
         while self.large_entries.pop_front_if(|index| *index <= stored).is_some() {
             self.overlay.large_updates.remove(0);

@@ -15,7 +15,7 @@ use super::{Host, Leader};
 use crate::Output;
 
 impl Leader {
-    pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, packet: Packet) {
+    pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, mut packet: Packet) {
         let (own, writer) = (self.context.site, packet.writer);
         let is_by_route = packet.may_come_from(from, &self.context.plan);
         if writer == own || !packet.is_well_formed(self.context.placement()) || !is_by_route {
@@ -41,13 +41,12 @@ impl Leader {
         if !has_news || is_too_much || self.has_full_entry() {
             return;
         }
-        let new =
-            packet.records.iter().filter(|record| record.number > inbox.received).flat_map(|record| &record.items);
-        let items: Vec<_> = new.filter_map(|item| item.part_for(&[own], self.context.placement())).collect();
+        let mut items = Vec::with_capacity(packet.records.iter().map(|record| record.items.len()).sum());
+        let new = packet.records.drain(..).filter(|it| it.number > inbox.received).flat_map(|record| record.items);
+        items.extend(new.filter_map(|item| item.into_part_for(&[own], self.context.placement())));
         #[cfg(debug_assertions)]
-        let (packet, items) =
+        let (packet, mut items) =
             crate::mistake::misread(&self.context, (inbox.received, &inbox.promises), from == writer, (packet, items));
-        let mut items = items;
         for item in &mut items {
             if let Item::Notice { notice, .. } = item {
                 self.fit_to_tides(host, writer, notice);

@@ -32,7 +32,7 @@ use super::row_queues::RowQueues;
 use super::spreading::Spreading;
 use super::tally::Tally;
 use super::transaction::{State, Transaction};
-use super::transactions::{Taken, Transactions};
+use super::transactions::{Order, Taken, Transactions};
 use super::waiting::{Blocker, TransactionId};
 use crate::background::LongResult;
 use crate::context::Context;
@@ -258,9 +258,13 @@ impl Scheduler {
             self.early.fences.postpone_standing(env.contacts, env.pending);
         }
         let is_in_batch = self.transactions.waiting.has_woken();
-        let newcomers = if is_in_batch { self.early.tide_demand.latecomers() } else { TransactionId::MAX };
+        let order = match env.pending.frontier.has_late_lane() {
+            true => Order::Alternate,
+            false if is_in_batch => Order::WokenFirst { newcomers: self.early.tide_demand.latecomers() },
+            false => Order::WokenFirst { newcomers: TransactionId::MAX },
+        };
         while self.may_run_more(env)
-            && let Some(mut taken) = self.transactions.take_runnable(newcomers)
+            && let Some(mut taken) = self.transactions.take_runnable(order)
         {
             let decision = self.attempt(env, taken.id, &mut taken.transaction)?;
             self.carry_out(env, taken, decision);

@@ -1,5 +1,5 @@
-//! The leader's open transactions, and the order in which they run: those that have been woken first, oldest first,
-//! and then those that have not run yet.
+//! The leader's open transactions, and the order in which they run. Those that have been woken go oldest first, and so
+//! do those that have not run yet.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +14,16 @@ pub(super) struct Transactions {
     /// It may still name transactions that have since been refused.
     queued: VecDeque<TransactionId>,
     pub waiting: Waiting,
+    was_last_woken: bool,
+}
+
+/// How the woken transactions and the queued ones share the thread.
+#[derive(Clone, Copy)]
+pub(super) enum Order {
+    /// Other sites may be waiting for the woken ones. The queued ones from `newcomers` on do not run at all.
+    WokenFirst { newcomers: TransactionId },
+    /// Most queued ones are local writes, which must not wait for the whole of a tide's batch.
+    Alternate,
 }
 
 /// A transaction that has been taken out of [`Transactions`], to be put back or ended.
@@ -62,10 +72,15 @@ impl Transactions {
         self.waiting.has_woken() || self.queued.front().is_some_and(|&first| first < newcomers)
     }
 
-    /// The next to run, leaving out the queued ones from `newcomers` on.
-    pub fn take_runnable(&mut self, newcomers: TransactionId) -> Option<Taken> {
+    pub fn take_runnable(&mut self, order: Order) -> Option<Taken> {
         loop {
-            let id = self.waiting.next_woken().or_else(|| self.queued.pop_front_if(|id| *id < newcomers))?;
+            let (newcomers, prefers_queued) = match order {
+                Order::WokenFirst { newcomers } => (newcomers, false),
+                Order::Alternate => (TransactionId::MAX, self.was_last_woken && !self.queued.is_empty()),
+            };
+            let woken = if prefers_queued { None } else { self.waiting.next_woken() };
+            self.was_last_woken = woken.is_some();
+            let id = woken.or_else(|| self.queued.pop_front_if(|id| *id < newcomers))?;
             if let Some(taken) = self.take_to_run(id) {
                 return Some(taken);
             }

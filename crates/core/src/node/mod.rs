@@ -16,7 +16,7 @@ use tidemark_wire::message::GatewayMessage;
 use tidemark_wire::stream::StreamId;
 
 use crate::background::Done;
-use crate::codec::decode;
+use crate::codec::decode_sharing;
 use crate::compare::Comparison;
 use crate::context::Context;
 use crate::gateway::{Gateway, Reach, refuse};
@@ -294,7 +294,7 @@ impl Node {
             let events = match self.leader.as_mut().and_then(|leader| leader.take_proposed(id.index)) {
                 Some(events) => events,
                 None if data.is_empty() => Vec::new(),
-                None => decode(&data)?,
+                None => decode_sharing(&data)?,
             };
             self.gateway.note_term(id.term);
             for event in &events {

@@ -5,6 +5,8 @@
 //! each written key is noted with the later of its version's position and that of the site's early lane at that time. If that is
 //! before p, the run at p saw the write.
 //!
+//! The late lane's writes are most of the traffic, and its transactions seldom wait. So those are noted only by fragment.
+//!
 //! It may wrongly say that keys have changed, which costs a read. It never wrongly says that they have not.
 
 use std::collections::BTreeMap;
@@ -19,6 +21,7 @@ const KEYS_MAX: usize = 100_000;
 
 pub(crate) struct Changed {
     keys: BTreeMap<Abridged, Position>,
+    late_fragments: BTreeMap<Fragment, Position>,
     /// Any key may have changed as late as this.
     floor: Position,
     /// No key has changed later than this.
@@ -32,7 +35,7 @@ struct Abridged(u128, u128);
 impl Changed {
     pub fn new(frontier: &Frontier) -> Self {
         let newest = frontier.newest_version();
-        Self { keys: BTreeMap::new(), floor: newest, ceiling: newest }
+        Self { keys: BTreeMap::new(), late_fragments: BTreeMap::new(), floor: newest, ceiling: newest }
     }
 
     /// Whether everything has changed since a run at `at`, for all that is known.
@@ -42,6 +45,7 @@ impl Changed {
 
     pub fn is_any_since(&self, keys: Keys, at: Position) -> bool {
         self.is_all_since(at)
+            || self.late_fragments.get(&keys.fragment()).is_some_and(|&changed| changed >= at)
             || match keys {
                 Keys::One(key) => self.keys.get(&Abridged::of(key)).is_some_and(|&changed| changed >= at),
                 Keys::Span(start, end) => {
@@ -65,7 +69,10 @@ impl Changed {
                 continue;
             }
             for write in &update.writes {
-                let known = self.keys.entry(Abridged::of(&write.key)).or_insert(changed);
+                let known = match update.position.lane() {
+                    Lane::Early => self.keys.entry(Abridged::of(&write.key)).or_insert(changed),
+                    Lane::Late => self.late_fragments.entry(Fragment::of(&write.key)).or_insert(changed),
+                };
                 *known = changed.max(*known);
             }
         }
@@ -81,6 +88,7 @@ impl Changed {
     pub fn forget_through(&mut self, position: Position) {
         self.floor = self.floor.max(position);
         self.keys.retain(|_, changed| *changed > self.floor);
+        self.late_fragments.retain(|_, changed| *changed > self.floor);
     }
 }
 

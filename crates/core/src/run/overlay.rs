@@ -4,9 +4,11 @@
 //! own answer waits for the same log, further on.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tidemark_base::{Direction, Fragment, Operation, Position};
 use tidemark_wire::stream::Write;
 
@@ -17,23 +19,23 @@ use crate::memory::range;
 #[derive(Clone, Default)]
 pub(crate) struct Overlay {
     /// Each key's versions, oldest first, with what the change feed calls them.
-    rows: BTreeMap<Bytes, Vec<(Version, Operation)>>,
+    rows: BTreeMap<Bytes, SmallVec<[(Version, Operation); 1]>>,
     /// Those whose commit records are not stored yet. After that, views have them.
     pub large_updates: Vec<Arc<LargeUpdate>>,
 }
 
 impl Overlay {
     pub fn insert(&mut self, write: &Write, position: Position) {
-        let versions = self.rows.entry(write.key.clone()).or_insert_with(|| Vec::with_capacity(1));
+        let versions = self.rows.entry(write.key.clone()).or_default();
         let place = versions.partition_point(|(other, _)| other.position <= position);
         versions.insert(place, (write.version(position), write.operation));
     }
 
-    pub fn remove(&mut self, key: &[u8], position: Position) {
-        let Some(versions) = self.rows.get_mut(key) else { return };
-        versions.retain(|(version, _)| version.position != position);
-        if versions.is_empty() {
-            self.rows.remove(key);
+    pub fn remove(&mut self, key: Bytes, position: Position) {
+        let Entry::Occupied(mut versions) = self.rows.entry(key) else { return };
+        versions.get_mut().retain(|(version, _)| version.position != position);
+        if versions.get().is_empty() {
+            versions.remove();
         }
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use smallvec::SmallVec;
 use tidemark_base::{Fragment, Lane, LayoutId, Placement, Position, SiteId, Span};
 use tidemark_wire::event::GarbageCollection;
 use tidemark_wire::stream::{FeedEnd, Update, Write};
@@ -82,27 +83,17 @@ impl Feed {
         updates: impl Iterator<Item = &'a Update>,
         writes: &mut Vec<RecordWrite>,
     ) {
-        let mut strands: BTreeMap<Strand, Vec<(Position, &Write)>> = BTreeMap::new();
+        let mut changes = Vec::new();
         for update in updates {
-            let writer = placement.committer(update.position);
-            for write in &update.writes {
-                let fragment = Fragment::of(&write.key);
-                if has_feed(fragment) {
-                    strands
-                        .entry((fragment, writer, update.position.lane()))
-                        .or_default()
-                        .push((update.position, write));
-                }
-            }
+            let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.lane());
+            let strands = update.writes.iter().map(|write| (strand_in(Fragment::of(&write.key)), write));
+            changes.extend(strands.filter(|(it, _)| has_feed(it.0)).map(|(it, write)| (it, (update.position, write))));
             for summary in update.staged().iter().filter(|summary| has_feed(summary.fragment)) {
-                let strand = (summary.fragment, writer, update.position.lane());
-                self.extend(strand, &strands.remove(&strand).unwrap_or_default(), writes);
-                self.reserve(strand, update.position, summary.row_count.into(), writes);
+                self.extend(std::mem::take(&mut changes), writes);
+                self.reserve(strand_in(summary.fragment), update.position, summary.row_count.into(), writes);
             }
         }
-        for (strand, changes) in strands {
-            self.extend(strand, &changes, writes);
-        }
+        self.extend(changes, writes);
     }
 
     /// Writes the pages for the next `changes`, all to one fragment, of the large update at `position`.
@@ -166,10 +157,16 @@ impl Feed {
         }
     }
 
-    fn extend(&mut self, strand: Strand, changes: &[(Position, &Write)], writes: &mut Vec<RecordWrite>) {
-        let Some(&(position, _)) = changes.last() else { return };
-        let count_before = self.advance(strand, position, changes.len() as u64);
-        self.put_pages(strand, count_before, changes, writes);
+    /// Each strand's changes must be in order among themselves.
+    fn extend(&mut self, mut changes: Vec<(Strand, (Position, &Write))>, writes: &mut Vec<RecordWrite>) {
+        changes.sort_by_key(|&(strand, _)| strand);
+        let mut of_strand = Vec::with_capacity(changes.len());
+        for run in changes.chunk_by(|(one, _), (next, _)| one == next) {
+            let (strand, (position, _)) = run[run.len() - 1];
+            of_strand.splice(.., run.iter().map(|&(_, change)| change));
+            let count_before = self.advance(strand, position, run.len() as u64);
+            self.put_pages(strand, count_before, &of_strand, writes);
+        }
     }
 
     fn reserve(&mut self, strand: Strand, position: Position, count: u64, writes: &mut Vec<RecordWrite>) {
@@ -254,9 +251,9 @@ pub(super) fn page_key(strand: Strand, end: FeedEnd) -> Bytes {
 
 /// The record that says how much of a strand is gone. It changes in the same batch as the pages go.
 pub(super) fn gone_key(strand: Strand) -> Bytes {
-    strand_key(b'g', strand).into()
+    Bytes::copy_from_slice(&strand_key(b'g', strand))
 }
 
-fn strand_key(kind: u8, (fragment, writer, lane): Strand) -> Vec<u8> {
-    [&[kind][..], &fragment.prefix(), &writer.0.to_be_bytes(), &[lane as u8]].concat()
+fn strand_key(kind: u8, (fragment, writer, lane): Strand) -> SmallVec<[u8; 16]> {
+    [kind].into_iter().chain(fragment.prefix()).chain(writer.0.to_be_bytes()).chain([lane as u8]).collect()
 }

@@ -232,6 +232,9 @@ impl Frontier {
     }
 
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
+        // They are kept for good, and may be slices of a whole log entry.
+        let (key, value) = (Bytes::copy_from_slice(&key), version.value.as_deref().map(Bytes::copy_from_slice));
+        let version = Version { value, ..version };
         self.newest_schema_change = self.newest_schema_change.max(version.position);
         let versions = Arc::make_mut(&mut self.schema).entry(key).or_default();
         if let Err(place) = versions.binary_search_by_key(&version.position, |other| other.position) {

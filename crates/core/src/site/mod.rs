@@ -106,6 +106,7 @@ impl SiteState {
         batch: &mut Batch,
     ) -> Option<Record> {
         let (site, since) = (self.frontier.site(), self.frontier.present());
+        batch.versions.reserve(events.iter().flat_map(Event::updates).map(|update| update.writes.len()).sum());
         for update in events.iter().flat_map(Event::updates) {
             batch
                 .versions

@@ -49,6 +49,10 @@ impl Connection {
         self.output.len() - self.written
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.output.is_empty() || self.wire.has_unsent()
+    }
+
     /// Reads once, so that no peer can keep the thread from the others. Returns the number of bytes.
     pub fn receive<T: Decodable>(&mut self, mut deliver: impl FnMut(T)) -> io::Result<usize> {
         frame::expect_rest(&mut self.input);
@@ -64,7 +68,7 @@ impl Connection {
 
     /// Writes once, if there is anything to write. Returns the number of bytes.
     pub fn flush(&mut self, poller: &Poller) -> io::Result<usize> {
-        if self.output.is_empty() && !self.wire.has_unsent() {
+        if !self.has_unsent() {
             return Ok(0);
         }
         let (taken, sent) = self.wire.send(&self.output[self.written..])?;
@@ -73,7 +77,7 @@ impl Connection {
         if self.written >= self.unsent_bytes() {
             discard_front(&mut self.output, std::mem::take(&mut self.written));
         }
-        let is_full = !self.output.is_empty() || self.wire.has_unsent();
+        let is_full = self.has_unsent();
         if is_full != self.is_watched {
             poller.watch_for_writable(&self.wire.socket, self.token, is_full)?;
             self.is_watched = is_full;

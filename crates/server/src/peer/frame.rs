@@ -8,14 +8,17 @@ use tidemark_base::encoding::{self, Decodable, Encodable};
 const HEADER_BYTES: usize = 8;
 /// The largest request that a gateway forwards, with room to spare. All other messages are far smaller.
 const PAYLOAD_BYTES_MAX: usize = 256 << 20;
+/// From this size on, one copy of a payload costs less than a copy of each key and value in it.
+const SHARED_BYTES_MIN: usize = 256;
 
 /// Leaves `buffer` as it was if the value is too large for any peer to take.
 pub fn append(value: &impl Encodable, buffer: &mut Vec<u8>) -> io::Result<()> {
-    let (start, length) = (buffer.len(), encoding::length(value));
-    check_length(length)?;
-    reserve(buffer, HEADER_BYTES + length);
-    buffer.extend([0; HEADER_BYTES]);
-    encoding::append(value, buffer);
+    let start = buffer.len();
+    encoding::append_after(value, buffer, |buffer, length| {
+        reserve(buffer, HEADER_BYTES + check_length(length)?);
+        buffer.extend([0; HEADER_BYTES]);
+        io::Result::Ok(())
+    })?;
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
@@ -71,7 +74,9 @@ fn decode<T: Decodable>(payload: &[u8], checksum: u32) -> io::Result<T> {
     if crc32fast::hash(payload) != checksum {
         return Err(invalid("a frame's checksum is wrong".into()));
     }
-    encoding::decode(payload).map_err(|error| invalid(format!("a frame holds no message: {error}")))
+    let is_small = payload.len() < SHARED_BYTES_MIN;
+    let decoded = if is_small { encoding::decode(payload) } else { encoding::decode_sharing(&payload.to_vec().into()) };
+    decoded.map_err(|error| invalid(format!("a frame holds no message: {error}")))
 }
 
 fn invalid(reason: String) -> io::Error {

@@ -70,6 +70,11 @@ impl Link {
         self.held.drain(..).count() as u64
     }
 
+    /// Whether it has a connection that is not in doubt.
+    pub fn is_settled(&self) -> bool {
+        self.sending.is_some() && self.doubt.is_none()
+    }
+
     /// Whether there is no connection and it is too soon to try for one.
     pub fn is_resting(&self, now: Moment) -> bool {
         self.sending.is_none() && !self.is_dialing && now < self.redial_at

@@ -47,6 +47,8 @@ pub struct Network {
     links: FxHashMap<NodeId, Link>,
     /// Each is the `sending` or the `previous` of its peer's link.
     connections: FxHashMap<Token, Connection>,
+    /// The links that have something queued, or are not settled. A flush looks at no others.
+    active: FxHashMap<NodeId, Activity>,
     next_token: u64,
     /// In all queues, at the last flush.
     queued_bytes: usize,
@@ -56,6 +58,15 @@ pub struct Network {
     /// The nodes of neighbouring sites, and when next to dial those that have no connection.
     neighbours: Vec<NodeId>,
     neighbours_due: Moment,
+}
+
+/// What the last flush left to do on a link.
+#[derive(Default)]
+struct Activity {
+    /// Until this, flushes may pass it over.
+    idle_until: Moment,
+    release_at: Option<Moment>,
+    queued_bytes: usize,
 }
 
 impl Network {
@@ -70,6 +81,7 @@ impl Network {
             jitter: ChaCha8Rng::from_seed(random_bytes()),
             links: FxHashMap::default(),
             connections: FxHashMap::default(),
+            active: FxHashMap::default(),
             next_token: 0,
             queued_bytes: 0,
             ready: Vec::new(),
@@ -82,6 +94,7 @@ impl Network {
         if self.faults.cuts_to(to) {
             return;
         }
+        self.activate(to);
         let link = self.links.entry(to).or_default();
         let connection = link.sending.and_then(|token| self.connections.get_mut(&token));
         let queued = link.held_bytes() + connection.as_deref().map_or(0, Connection::unsent_bytes);
@@ -97,7 +110,7 @@ impl Network {
                 frame::append(message, connection.output())
             }
             _ => {
-                let mut frame = Vec::with_capacity(256);
+                let mut frame = Vec::new();
                 frame::append(message, &mut frame).map(|()| link.hold(sent, frame))
             }
         };
@@ -110,29 +123,39 @@ impl Network {
     /// Writes all that is due, in one system call for each peer. Each call of `dial` must be answered by
     /// [`Network::connected`] or [`Network::dial_failed`].
     pub fn flush(&mut self, now: Moment, mut dial: impl FnMut(NodeId)) {
-        for (&peer, link) in &mut self.links {
+        let mut broken = Vec::new();
+        self.active.retain(|&peer, activity| {
+            if now < activity.idle_until {
+                return true;
+            }
+            let (link, delay) = (self.links.entry(peer).or_default(), self.faults.delay(peer));
             if link.give_up_on_silence(now) {
                 dial(peer);
             }
             if let Some(connection) = link.sending.and_then(|token| self.connections.get_mut(&token)) {
-                while let Some(frame) = link.release(now, self.faults.delay(peer)) {
+                while let Some(frame) = link.release(now, delay) {
                     connection.push_frame(frame);
                 }
             } else if link.start_dialing(now) {
                 dial(peer);
             }
-        }
-        let mut broken = Vec::new();
-        for (&token, connection) in &mut self.connections {
-            match connection.flush(&self.poller) {
-                Ok(0) => {}
-                Ok(sent) => self.links.entry(connection.peer).or_default().bytes_sent += sent as u64,
-                Err(error) => broken.push((token, error)),
+            let (mut queued_bytes, mut is_settled) = (link.held_bytes(), link.is_settled());
+            for token in link.sending.into_iter().chain(link.previous) {
+                let Some(connection) = self.connections.get_mut(&token) else { continue };
+                match connection.flush(&self.poller) {
+                    Ok(sent) => link.bytes_sent += sent as u64,
+                    Err(error) => broken.push((token, error)),
+                }
+                queued_bytes += connection.unsent_bytes();
+                is_settled &= !connection.has_unsent();
             }
-        }
+            let release_at = link.release_at(delay).filter(|_| link.sending.is_some());
+            let idle_until = release_at.filter(|_| is_settled).unwrap_or_default();
+            *activity = Activity { idle_until, release_at, queued_bytes };
+            !is_settled || release_at.is_some()
+        });
         broken.into_iter().for_each(|(token, error)| self.close(now, token, &error));
-        let unsent = self.connections.values().map(Connection::unsent_bytes);
-        self.queued_bytes = unsent.chain(self.links.values().map(Link::held_bytes)).sum();
+        self.queued_bytes = self.active.values().map(|activity| activity.queued_bytes).sum();
     }
 
     /// Keeps a connection to every node of the neighbouring sites, although only leaders use them. Making one takes four
@@ -143,6 +166,7 @@ impl Network {
         }
         self.neighbours_due = now + NEIGHBOURS_INTERVAL;
         for &peer in self.neighbours.iter().filter(|&&peer| !self.faults.cuts_to(peer)) {
+            self.active.entry(peer).or_default().idle_until = Moment(0);
             if self.links.entry(peer).or_default().start_dialing(now) {
                 dial(peer);
             }
@@ -151,9 +175,7 @@ impl Network {
 
     /// When to flush again if nothing else happens.
     pub fn wake_at(&self) -> Moment {
-        let connected = self.links.iter().filter(|(_, link)| link.sending.is_some());
-        let releases = connected.filter_map(|(&peer, link)| link.release_at(self.faults.delay(peer)));
-        releases.min().unwrap_or(Moment::MAX)
+        self.active.values().filter_map(|activity| activity.release_at).min().unwrap_or(Moment::MAX)
     }
 
     /// Sleeps until a socket is ready, the poller is woken or the time is up, and appends what has arrived.
@@ -165,7 +187,11 @@ impl Network {
             let from = connection.peer;
             let is_cut = self.faults.cuts_from(from);
             let deliver = |message| arrivals.extend((!is_cut).then_some(Arrival::Message { from, message }));
-            match connection.receive(deliver) {
+            let received = connection.receive(deliver);
+            if connection.has_unsent() {
+                self.activate(from);
+            }
+            match received {
                 Ok(received) => self.links.entry(from).or_default().heard(token, received),
                 Err(error) => self.close(clock::now(), token, &error),
             }
@@ -177,6 +203,7 @@ impl Network {
     pub fn connected(&mut self, peer: NodeId, wire: Wire) {
         let token = Token(self.next_token);
         self.next_token += 1;
+        self.activate(peer);
         match Connection::new(peer, token, wire, &self.poller) {
             Ok(connection) => {
                 debug!(peer = self.config.name_of(peer), "connected");
@@ -215,6 +242,7 @@ impl Network {
             link.drop_held();
         }
         self.faults = faults;
+        self.active.values_mut().for_each(|activity| activity.idle_until = Moment(0));
     }
 
     pub fn status(&self) -> Vec<PeerStatus> {
@@ -234,8 +262,13 @@ impl Network {
         peers
     }
 
+    fn activate(&mut self, peer: NodeId) {
+        self.active.entry(peer).or_default().idle_until = Moment(0);
+    }
+
     fn close(&mut self, now: Moment, token: Token, error: &io::Error) {
         let peer = self.connections.remove(&token).expect("a connection is closed once").peer;
+        self.activate(peer);
         let link = self.links.entry(peer).or_default();
         if link.sending != Some(token) {
             link.previous = None;
