@@ -100,7 +100,7 @@ impl Consensus {
         successor.inspect(|&successor| self.raft.transfer_leader(raft_id(successor))).is_some()
     }
 
-    fn matched(&self, member: u8) -> u64 {
+    pub(crate) fn matched(&self, member: u8) -> u64 {
         self.raft.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched)
     }
 }

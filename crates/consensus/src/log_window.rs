@@ -137,7 +137,7 @@ impl LogWindow {
     pub fn append(&mut self, entries: &[LogEntry]) {
         let Some(first) = entries.first() else { return };
         self.outline.truncate((first.id.index.0 - self.trimmed.0) as usize);
-        self.tail.truncate(self.tail.partition_point(|entry| entry.id.index < first.id.index));
+        while self.tail.pop_back_if(|entry| entry.id.index >= first.id.index).is_some() {}
         for entry in entries {
             self.outline.push_back((entry.id.term, self.total_bytes() + ENTRY_OVERHEAD + entry.data.len() as u64));
             self.tail.push_back(entry.clone());
@@ -163,8 +163,12 @@ impl LogWindow {
 
     /// Lets entries up to `applied`, which are synced, leave memory.
     pub fn evict_through(&mut self, applied: LogIndex) {
-        let through = applied.min(self.index_leaving(self.tail_bytes));
-        self.tail.drain(..self.tail.partition_point(|entry| entry.id.index <= through));
+        while let Some(oldest) = self.tail.front().map(|entry| entry.id.index)
+            && oldest <= applied
+            && self.bytes_after(LogIndex(oldest.0 - 1)) > self.tail_bytes
+        {
+            self.tail.pop_front();
+        }
     }
 
     /// The entries from just `after` one, which must not be before [`Self::evicted`], up to and including `through`.

@@ -130,6 +130,16 @@ impl Consensus {
         self.raft.raft.raft_log.persisted >= entry.0
     }
 
+    /// Whether anything could come of [`Self::log_synced`] now. A leader's own sync commits nothing until a follower has
+    /// acknowledged the entry too.
+    pub fn is_sync_awaited(&self) -> bool {
+        let is_ahead = |member| self.matched(member) > self.raft.raft.raft_log.persisted;
+        !self.is_leader()
+            || self.config.names.len() == 1
+            || self.members.others().any(is_ahead)
+            || self.syncs.waiting.iter().any(|waiting| !waiting.messages.is_empty())
+    }
+
     /// Why a read of the log has failed since the last call. Damage has been noted already.
     pub fn take_log_error(&self) -> Option<DiskError> {
         self.raft.store().take_error()

@@ -103,6 +103,15 @@ pub enum Input {
     Stop,
 }
 
+/// Which inputs can wait for a wake-up that comes anyway. A driver may ignore this: it only saves work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Patience {
+    /// An ordinary request that is submitted by this moment gets into the same log entry as one that is submitted at once.
+    pub submit_by: Moment,
+    /// Whether [`Input::LogSynced`] is of no use until some other input has come.
+    pub sync_can_wait: bool,
+}
+
 pub enum Output {
     Send {
         to: NodeId,

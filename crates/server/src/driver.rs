@@ -57,7 +57,7 @@ impl Driver {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             self.pass_wall_clock();
-            self.services.mailbox.take(&mut events);
+            self.services.mailbox.take(clock::now(), &mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
             for arrival in arrivals.drain(..) {
                 self.handle(match arrival {
@@ -79,7 +79,7 @@ impl Driver {
 
             let now = clock::now();
             let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
-            let timeout = self.services.mailbox.fall_asleep(now, wake_at);
+            let timeout = self.services.mailbox.fall_asleep(now, wake_at, self.node.patience());
             self.services.network.wait(timeout, &mut arrivals);
         }
     }

@@ -1,5 +1,7 @@
 //! How other threads reach the core thread. Posting costs a system call only if the core must be woken.
 //!
+//! Under load, waking is most of what the core does. So an event for which the core has [`Patience`] does not wake it.
+//!
 //! Every event but a submission answers something that the core asked for, or comes from a task that waits for its
 //! reply. So only submissions need a bound.
 
@@ -8,15 +10,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Moment, NodeId};
-use tidemark_core::{Input, Outcome, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket};
+use tidemark_core::{Input, Outcome, Patience, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::oneshot;
 
-use crate::PeerStatus;
 use crate::peer::{LinkFaults, Wire};
 use crate::poller::Waker;
+use crate::{PeerStatus, clock};
 
 const EVENTS_MAX: usize = 1 << 16;
+/// More submissions than this do not wait, or the leader could not run them all before it closes its next entry.
+const HELD_SUBMISSIONS_MAX: usize = 5;
 
 pub enum Event {
     Input(Input),
@@ -53,10 +57,49 @@ pub struct Mailbox {
 #[derive(Default)]
 struct State {
     events: Vec<Event>,
-    /// When the events must be looked at, if there are any that cannot wait.
-    due: Option<Moment>,
+    /// Which kinds of event there are among them.
+    has_urgent: bool,
+    has_sync: bool,
+    /// They wait until `held_until`, so that they go to the leader in one message and run one after another.
+    held_submissions: Vec<Event>,
+    held_until: Option<Moment>,
+    /// What the core said when it last fell asleep.
+    patience: Patience,
     /// When the core will wake by itself, if it is asleep and nobody has woken it.
     asleep_until: Option<Moment>,
+}
+
+impl State {
+    /// When the events must be looked at.
+    fn due(&self) -> Moment {
+        let is_urgent = self.has_urgent || self.has_sync && !self.patience.sync_can_wait;
+        if is_urgent { Moment(0) } else { self.held_until.unwrap_or(Moment::MAX) }
+    }
+
+    fn push(&mut self, event: Event) {
+        match event {
+            // Others may be queueing behind a request that takes part in a queue.
+            Event::Submit { ref request, .. }
+                if request.queueing.is_none() && self.held_submissions.len() < HELD_SUBMISSIONS_MAX =>
+            {
+                self.held_until.get_or_insert(self.patience.submit_by);
+                return self.held_submissions.push(event);
+            }
+            Event::Input(Input::LogSynced(_)) => self.has_sync = true,
+            Event::Input(Input::Applied(_)) => {}
+            // It may cancel one of the submissions, and must then come after it.
+            _ => {
+                self.release_submissions();
+                self.has_urgent = true;
+            }
+        }
+        self.events.push(event);
+    }
+
+    fn release_submissions(&mut self) {
+        self.held_until = None;
+        self.events.append(&mut self.held_submissions);
+    }
 }
 
 impl Mailbox {
@@ -65,23 +108,20 @@ impl Mailbox {
     }
 
     pub fn post(&self, event: Event) {
-        self.post_by(Moment(0), event);
-    }
-
-    /// Posts an event that can wait until `due`, and so may share a wake-up that comes anyway.
-    pub fn post_by(&self, due: Moment, event: Event) {
         let mut state = self.state.lock();
         match event {
             Event::Submit { reply, .. } if state.events.len() >= EVENTS_MAX => {
                 let _ = reply.send(Outcome::Refused(Refusal::Overloaded));
                 return;
             }
-            event => state.events.push(event),
+            event => state.push(event),
         }
-        state.due = Some(state.due.map_or(due, |earlier| earlier.min(due)));
-        if state.asleep_until.take_if(|until| *until > due).is_some() {
+        let due = state.due();
+        if state.asleep_until.is_some_and(|until| until > due) {
+            let wait = due.since(clock::now());
+            state.asleep_until = (!wait.is_zero()).then_some(due);
             drop(state);
-            self.waker.wake();
+            self.waker.wake_after(wait);
         }
     }
 
@@ -92,17 +132,21 @@ impl Mailbox {
     }
 
     /// For the core, before it sleeps: how long it may, if it has nothing of its own to do before `wake_at`.
-    pub fn fall_asleep(&self, now: Moment, wake_at: Moment) -> Duration {
+    pub fn fall_asleep(&self, now: Moment, wake_at: Moment, patience: Patience) -> Duration {
         let mut state = self.state.lock();
-        let until = state.due.map_or(wake_at, |due| due.min(wake_at));
+        state.patience = patience;
+        let until = state.due().min(wake_at);
         state.asleep_until = (until > now).then_some(until);
         until.since(now)
     }
 
     /// For the core, when it wakes. `events` must be empty.
-    pub fn take(&self, events: &mut Vec<Event>) {
+    pub fn take(&self, now: Moment, events: &mut Vec<Event>) {
         let mut state = self.state.lock();
-        (state.due, state.asleep_until) = (None, None);
+        if state.held_until.is_some_and(|until| until <= now) {
+            state.release_submissions();
+        }
+        (state.has_urgent, state.has_sync, state.asleep_until) = (false, false, None);
         std::mem::swap(&mut state.events, events);
     }
 }
@@ -116,20 +160,39 @@ mod tests {
     fn the_core_never_sleeps_past_an_event_that_is_due() {
         let (poller, waker) = Poller::new().unwrap();
         let mailbox = Mailbox::new(waker);
-        let event = || Event::Input(Input::HandOver);
+        let patient = Patience { submit_by: Moment(500), sync_can_wait: true };
 
-        mailbox.post_by(Moment::MAX, event());
-        assert_eq!(mailbox.fall_asleep(Moment(100), Moment(900)), Duration::from_micros(800));
-        mailbox.post_by(Moment(1000), event());
+        mailbox.post(Event::Input(Input::Applied(Default::default())));
+        assert_eq!(mailbox.fall_asleep(Moment(100), Moment(900), patient), Duration::from_micros(800));
+        mailbox.post(Event::Input(Input::LogSynced(1)));
         assert!(mailbox.state.lock().asleep_until.is_some());
+        assert_eq!(mailbox.fall_asleep(Moment(100), Moment(900), Patience::default()), Duration::ZERO);
+        assert_eq!(mailbox.fall_asleep(Moment(100), Moment(900), patient), Duration::from_micros(800));
 
         // Without the wake-up this would hang.
-        mailbox.post(event());
+        mailbox.post(Event::Input(Input::HandOver));
         poller.wait(Duration::MAX, &mut Vec::new()).unwrap();
-        assert_eq!(mailbox.fall_asleep(Moment(200), Moment(900)), Duration::ZERO);
+        assert_eq!(mailbox.fall_asleep(Moment(200), Moment(900), patient), Duration::ZERO);
 
         let mut events = Vec::new();
-        mailbox.take(&mut events);
+        mailbox.take(Moment(200), &mut events);
         assert_eq!(events.len(), 3);
+    }
+
+    #[test]
+    fn a_submission_wakes_the_core_when_its_patience_ends() {
+        let (poller, waker) = Poller::new().unwrap();
+        let mailbox = Mailbox::new(waker);
+        for _ in 0..2 {
+            let submit_by = clock::now() + Duration::from_millis(20);
+            mailbox.fall_asleep(clock::now(), Moment::MAX, Patience { submit_by, sync_can_wait: false });
+            let request = Request::default();
+            mailbox.post(Event::Submit { ticket: Ticket(1), request, reply: oneshot::channel().0 });
+            poller.wait(Duration::MAX, &mut Vec::new()).unwrap();
+            assert!(clock::now() >= submit_by);
+            let mut events = Vec::new();
+            mailbox.take(clock::now(), &mut events);
+            assert_eq!(events.len(), 1);
+        }
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 
 const WAKER: Token = Token(u64::MAX);
 const EVENTS_MAX: usize = 256;
@@ -25,18 +26,24 @@ pub struct Poller {
 }
 
 /// Ends a [`Poller::wait`], or the next one, from any thread.
-pub struct Waker(OwnedFd);
+pub struct Waker {
+    counter: OwnedFd,
+    timer: OwnedFd,
+}
 
 impl Poller {
     pub fn new() -> io::Result<(Self, Waker)> {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let counter = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        // Edge-triggered, so that it need never be read.
-        epoll::add(&epoll, &counter, EventData::new_u64(WAKER.0), EventFlags::IN | EventFlags::ET)?;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
+        // Edge-triggered, so that they need never be read.
+        for source in [&counter, &timer] {
+            epoll::add(&epoll, source, EventData::new_u64(WAKER.0), EventFlags::IN | EventFlags::ET)?;
+        }
         let poller = Self { epoll };
         // An old kernel should be found out now.
         poller.wait(Duration::ZERO, &mut Vec::new())?;
-        Ok((poller, Waker(counter)))
+        Ok((poller, Waker { counter, timer }))
     }
 
     pub fn add(&self, socket: impl AsFd, token: Token) -> io::Result<()> {
@@ -65,7 +72,14 @@ impl Poller {
 }
 
 impl Waker {
-    pub fn wake(&self) {
-        rustix::io::write(&self.0, &1u64.to_ne_bytes()).expect("a 64-bit count of wake-ups does not overflow");
+    /// A wake-up that is not immediate replaces the last such one.
+    pub fn wake_after(&self, wait: Duration) {
+        if wait.is_zero() {
+            rustix::io::write(&self.counter, &1u64.to_ne_bytes())
+                .expect("a 64-bit count of wake-ups does not overflow");
+        } else {
+            let once = Itimerspec { it_value: wait.try_into().expect("it is short"), it_interval: Timespec::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect("the time is valid");
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
 mod admission;
+mod beat;
 mod chooser;
 mod clock;
 mod clocks;
@@ -55,6 +56,7 @@ use tidemark_wire::promises::Sites;
 use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
+use self::beat::Beat;
 use self::chooser::decider::Decider;
 use self::clock::Clock;
 use self::clocks::Clocks;
@@ -88,7 +90,7 @@ pub(crate) struct Leader {
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
-    beat_at: Moment,
+    beat: Beat,
     collected_at: Moment,
     wake_at: Moment,
 }
@@ -120,7 +122,7 @@ impl Leader {
             installer: Installer::default(),
             admissions: BTreeMap::new(),
             deduplicator: Deduplicator::default(),
-            beat_at: now,
+            beat: Beat::new(now),
             collected_at: now,
             wake_at: now,
         }
@@ -328,9 +330,8 @@ impl Leader {
 
     /// Tells other sites what is committed.
     pub fn publish(&mut self, host: &mut Host) -> Result<(), DiskError> {
-        let is_beat = host.now >= self.beat_at;
+        let is_beat = self.beat.is_due(host.now, &host.replica.state.frontier, &self.context.tuning);
         if is_beat {
-            self.beat_at = host.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(host.now, &host.replica.state);
         }
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), is_beat);
@@ -339,8 +340,11 @@ impl Leader {
         }
         self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
         let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
-        self.wake_at =
-            self.wake_at.min(if has_more { host.now + self.context.tuning.entry_interval } else { self.beat_at });
+        self.wake_at = self.wake_at.min(if has_more {
+            host.now + self.context.tuning.entry_interval
+        } else {
+            self.beat.wake_at()
+        });
         Ok(())
     }
 

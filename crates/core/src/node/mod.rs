@@ -27,8 +27,8 @@ use crate::replica::{Replica, load_replica};
 use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
-    Apply, BackgroundResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Refusal, Setup,
-    Status, Store, Term, TideStatus, WriteKind,
+    Apply, BackgroundResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Patience,
+    Refusal, Setup, Status, Store, Term, TideStatus, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -55,6 +55,8 @@ pub struct Node {
     /// When the node last ran, and until when it excuses its peers' silence because it was itself paused.
     ran_at: Moment,
     grace_until: Moment,
+    /// The last index in the log, and when it came.
+    last_entry: (u64, Moment),
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -92,6 +94,7 @@ impl Node {
             early_messages: Vec::new(),
             ran_at: setup.now,
             grace_until: Moment(0),
+            last_entry: (0, Moment(0)),
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -172,6 +175,9 @@ impl Node {
         let led = self.lead(now);
         self.check_store(led)?;
         self.drain_consensus(now, outputs);
+        if self.last_entry.0 != self.consensus.log_extent().1 {
+            self.last_entry = (self.consensus.log_extent().1, now);
+        }
         // What was decided about the store goes ahead of any new batch.
         outputs.append(&mut self.outbox);
         self.apply(now, outputs)?;
@@ -189,6 +195,13 @@ impl Node {
         }
         let leader = self.leader.as_ref().map_or(Moment::MAX, Leader::wake_at);
         self.consensus.wake_at().min(leader).min(self.comparison.wake_at())
+    }
+
+    /// It holds until the next poll.
+    pub fn patience(&self) -> Patience {
+        // The leader closes its next entry an interval after the last. A quarter of that is left for it to run the requests.
+        let submit_by = self.last_entry.1 + self.context.tuning.entry_interval * 3 / 4;
+        Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited() }
     }
 
     /// Whether `store` has pieces of any large update. They go soon after it is installed or discarded.

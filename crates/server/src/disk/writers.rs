@@ -8,7 +8,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tidemark_base::Moment;
 use tidemark_core::{Batch, Input, LogWrite, Part, View, WriteKind};
 use tidemark_store::{DiskStore, StagedSnapshot};
 use tokio::sync::watch;
@@ -163,7 +162,7 @@ impl Writers {
         if let Some(retention) = batch.retention.take() {
             store.set_retention(retention);
         }
-        mailbox.post_by(Moment::MAX, Event::Input(Input::Applied(batch.applied)));
+        mailbox.post(Event::Input(Input::Applied(batch.applied)));
     }
 
     fn run_flushes(&self, disk: &Disk, mailbox: &Mailbox) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::NodeId;
 use tidemark_core::{Input, SnapshotEvent, SnapshotId};
 use tidemark_front::LogThrottle;
 use tokio::net::{TcpListener, TcpStream};
@@ -90,7 +90,7 @@ impl Switchboard {
         let (own, (wanted, unwanted)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
             let mailbox = own.mailbox.clone();
-            let report = move |event| mailbox.post_by(Moment::MAX, Event::Input(Input::Snapshot(id, event)));
+            let report = move |event| mailbox.post(Event::Input(Input::Snapshot(id, event)));
             let fetch = async {
                 let wire = own.connect(peer, Purpose::Snapshot).await?;
                 let socket = wire.socket.try_clone()?;
