@@ -17,8 +17,8 @@ pub(crate) struct Budget {
     pub write_buffer_bytes: usize,
     /// Three thirty-seconds.
     pub row_cache_bytes: usize,
-    /// A sixteenth each, for the two generations that RocksDB may not have yet.
-    pub generation_bytes: usize,
+    /// Three sixteenths, for the batches that RocksDB does not have yet.
+    pub dirty_bytes: usize,
     /// A thirty-second, for deletions that wait to be swept.
     pub sweep_bytes: usize,
     pub background_jobs: i32,
@@ -27,7 +27,7 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub const WRITE_BUFFERS_MAX: i32 = 4;
+    pub const WRITE_BUFFERS_MAX: i32 = 3;
 
     pub fn new(memory_bytes: usize) -> Self {
         let bytes = memory_bytes.max(4 << 20);
@@ -35,7 +35,7 @@ impl Budget {
             block_cache: Cache::new_hyper_clock_cache(bytes / 2, 0),
             write_buffer_bytes: (bytes / 32).min(128 << 20),
             row_cache_bytes: bytes / 32 * 3,
-            generation_bytes: bytes / 16,
+            dirty_bytes: bytes / 16 * 3,
             sweep_bytes: bytes / 32,
             background_jobs: (bytes >> 28).clamp(2, 8) as i32,
             open_files_max: open_files_max(bytes) as i32,

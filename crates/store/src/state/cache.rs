@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tidemark_base::{Position, Span};
 use tidemark_core::{Retention, Version};
 
@@ -26,6 +27,8 @@ const SHARD_BYTES: usize = 256 << 10;
 const CLEAN_VERSIONS_MAX: usize = 128;
 /// A larger value is not cached for having been read.
 const FILL_BYTES_MAX: usize = 1024;
+/// How many versions are added side by side.
+const GROUP: usize = 16;
 /// The generation of a version that came from RocksDB.
 const STORED: u32 = 0;
 
@@ -48,18 +51,10 @@ pub struct Miss {
     departures: u64,
 }
 
-/// What a new version has done to its generation.
-pub struct Added {
-    /// Whether it is the row's first in that generation.
-    pub is_first: bool,
-    /// How much more memory the row takes.
-    pub growth: isize,
-}
-
 struct Shard {
     rows: HashMap<SmallBytes, Row, RandomState>,
     bytes: usize,
-    /// Above [`SHARD_BYTES`] while dirty rows, which cannot be evicted, fill the shard.
+    /// [`SHARD_BYTES`], and what dirty versions have added to that. Those count against their generation.
     evict_at_bytes: usize,
     /// Counts the times that RocksDB has come to have versions that the shard lacks, or has lost any that it has.
     departures: u64,
@@ -128,22 +123,44 @@ impl RowCache {
         }
     }
 
-    /// Adds a dirty version to the `open` generation. `retention` must have come with that generation or an earlier one.
-    pub fn add(&self, key: &[u8], version: &Version, open: u32, retention: &Retention) -> Added {
-        let (mut shard, written_back) = (self.shard(key), self.written_back());
-        let before = shard.bytes;
-        let is_first = shard.update(key, |row| {
-            if row.versions.len() == row.versions.capacity() {
-                // A generation that is being written back must go as it was when it closed.
-                row.collect(key, retention, |generation| generation == open || generation <= written_back);
-                row.versions.reserve_exact(row.versions.len() / 2 + 1);
+    /// Adds dirty versions to the `open` generation, and tells `first` of each row that had none in it. Returns how much
+    /// more memory the rows take. `retention` must have come with that generation or an earlier one.
+    ///
+    /// Only one thread may be in here at a time, since it locks several shards in no fixed order.
+    pub fn add<'a>(
+        &self,
+        versions: &[&'a (Bytes, Version)],
+        (open, retention): (u32, &Retention),
+        mut first: impl FnMut(&'a [u8]),
+    ) -> isize {
+        let mut growth = 0;
+        for group in versions.chunks(GROUP) {
+            // Finding a row takes three trips to memory. The processor makes several rows' trips at once, but only if no
+            // lock is taken or released between them, and little else is done.
+            let mut locked = SmallVec::<[(usize, MutexGuard<Shard>); GROUP]>::new();
+            let lock = |number| {
+                locked.iter().position(|(other, _)| *other == number).unwrap_or_else(|| {
+                    locked.push((number, self.shards[number].lock()));
+                    locked.len() - 1
+                })
+            };
+            let places: SmallVec<[_; GROUP]> = group.iter().map(|(key, _)| self.shard_number(key)).map(lock).collect();
+            for (&place, (key, _)) in places.iter().zip(group) {
+                std::hint::black_box(
+                    locked[place].1.rows.get(&key[..]).and_then(|row| Some(row.versions.last()?.number)),
+                );
             }
-            row.insert(Cached::new(version, open));
-            std::mem::replace(&mut row.generation, open) != open
-        });
-        let growth = shard.bytes as isize - before as isize;
-        shard.evict_if_full(written_back);
-        Added { is_first, growth }
+            let written_back = self.written_back();
+            for (&place, (key, version)) in places.iter().zip(group) {
+                let shard = &mut locked[place].1;
+                let before = shard.bytes as isize;
+                if shard.add(key, Cached::new(version, open), written_back, retention) {
+                    first(key);
+                }
+                growth += shard.bytes as isize - before;
+            }
+        }
+        growth
     }
 
     pub fn is_dirty(&self, key: &[u8]) -> bool {
@@ -176,20 +193,12 @@ impl RowCache {
         }
     }
 
-    /// RocksDB now has `generation`, whose rows are `keys`. Lets go of the versions that are not worth their room.
-    pub fn note_written_back<'a>(&self, generation: u32, keys: impl Iterator<Item = &'a [u8]>, retention: &Retention) {
+    /// RocksDB now has `generation`, so its rows can be evicted.
+    pub fn note_written_back(&self, generation: u32) {
         self.written_back.store(generation, Ordering::SeqCst);
-        for key in keys {
-            let mut shard = self.shard(key);
-            shard.departures += 1;
-            let is_wanted = shard.update(key, |row| {
-                row.collect(key, retention, |other| other <= generation);
-                row.drop_clean(row.versions.len().saturating_sub(CLEAN_VERSIONS_MAX), generation);
-                row.complete_from.is_some() || row.generation > generation
-            });
-            if !is_wanted {
-                shard.remove(key);
-            }
+        for mut shard in self.shards.iter().map(Mutex::lock) {
+            shard.evict_at_bytes = SHARD_BYTES;
+            shard.evict_if_full(generation);
         }
     }
 
@@ -215,11 +224,35 @@ impl RowCache {
     }
 
     fn shard(&self, key: &[u8]) -> MutexGuard<'_, Shard> {
-        self.shards[(self.hasher.hash_one(key) % self.shards.len() as u64) as usize].lock()
+        self.shards[self.shard_number(key)].lock()
+    }
+
+    fn shard_number(&self, key: &[u8]) -> usize {
+        (self.hasher.hash_one(key) % self.shards.len() as u64) as usize
     }
 }
 
 impl Shard {
+    /// Says whether the version is the row's first in its generation, which is the open one.
+    fn add(&mut self, key: &[u8], version: Cached, written_back: u32, retention: &Retention) -> bool {
+        let (before, open, mut has_dropped) = (self.bytes, version.generation, false);
+        let is_first = self.update(key, |row| {
+            if row.versions.len() == row.versions.capacity() {
+                // A generation that is being written back must go as it was when it closed.
+                row.collect(key, retention, |generation| generation == open || generation <= written_back);
+                let excess = row.versions.len().saturating_sub(CLEAN_VERSIONS_MAX);
+                has_dropped = row.drop_clean(excess, written_back);
+                row.versions.shrink_to(4 * row.versions.len());
+                row.versions.reserve_exact(row.versions.len() / 2 + 1);
+            }
+            row.insert(version);
+            std::mem::replace(&mut row.generation, open) != open
+        });
+        self.departures += u64::from(has_dropped);
+        self.evict_at_bytes = (self.evict_at_bytes + self.bytes).saturating_sub(before).max(SHARD_BYTES);
+        is_first
+    }
+
     /// Changes a row, which it adds if need be, and keeps count of its size.
     fn update<T>(&mut self, key: &[u8], change: impl FnOnce(&mut Row) -> T) -> T {
         let (row, before) = match self.rows.get_mut(key) {
@@ -255,15 +288,16 @@ impl Shard {
         if self.bytes < self.evict_at_bytes {
             return;
         }
+        let wanted_bytes = self.evict_at_bytes - SLACK_BYTES;
         for _ in 0..2 {
-            if self.bytes > SHARD_BYTES - SLACK_BYTES {
+            if self.bytes > wanted_bytes {
                 self.remove_where(|_, row, bytes| {
                     let was_read = std::mem::take(&mut row.was_read);
-                    !was_read && row.generation <= written_back && bytes > SHARD_BYTES - SLACK_BYTES
+                    !was_read && row.generation <= written_back && bytes > wanted_bytes
                 });
             }
         }
-        self.evict_at_bytes = SHARD_BYTES.max(self.bytes + SLACK_BYTES);
+        self.evict_at_bytes = self.evict_at_bytes.max(self.bytes + SLACK_BYTES);
     }
 }
 
@@ -302,14 +336,16 @@ impl Row {
         self.versions.truncate(kept);
     }
 
-    /// Drops the clean versions among the oldest `count`.
-    fn drop_clean(&mut self, count: usize, written_back: u32) {
-        if let Some(from) = self.complete_from.as_mut().filter(|_| count > 0) {
-            *from = self.versions[count].position.max(*from);
+    /// Drops the clean versions among the oldest `count`, and says whether there were any.
+    fn drop_clean(&mut self, count: usize, written_back: u32) -> bool {
+        let is_clean = |version: &Cached| version.generation <= written_back;
+        let Some(last) = self.versions[..count].iter().rposition(is_clean) else { return false };
+        if let Some(from) = &mut self.complete_from {
+            *from = self.versions[last + 1].position.max(*from);
         }
-        let dropped = self.versions.extract_if(..count, |version| version.generation <= written_back);
+        let dropped = self.versions.extract_if(..count, |version| is_clean(version));
         self.value_heap_bytes -= dropped.map(|version| version.value.heap_bytes()).sum::<usize>();
-        self.versions.shrink_to(2 * self.versions.len());
+        true
     }
 }
 
@@ -341,7 +377,11 @@ mod tests {
     fn add(cache: &RowCache, ticks: std::ops::Range<u64>, open: u32, horizon: u64) -> Retention {
         let retention = Retention { horizon: at(horizon), ..Retention::default() };
         for tick in ticks {
-            cache.add(KEY, &Version { position: at(tick), number: tick, value: None }, open, &retention);
+            cache.add(
+                &[&(KEY.into(), Version { position: at(tick), number: tick, value: None })],
+                (open, &retention),
+                drop,
+            );
         }
         retention
     }
@@ -377,7 +417,7 @@ mod tests {
         for cold in 0..20_000u64 {
             assert!(is_cached(b"a row that is read often") && !is_cached(&cold.to_be_bytes()));
         }
-        assert!(cache.shards[0].lock().bytes <= SHARD_BYTES);
+        assert!(cache.shards[0].lock().bytes < 2 * SHARD_BYTES);
         assert_eq!(to_write_back(&cache, 1, &retention), [1]);
     }
 }

@@ -82,7 +82,7 @@ impl Database {
             rocks: rocks.map_err(from_rocks)?,
             cache: RowCache::new(budget.row_cache_bytes),
             dirty: Mutex::new(Generations::new()),
-            write_back: WriteBack::new(budget.generation_bytes),
+            write_back: WriteBack::new(budget.dirty_bytes),
             waits: Waits::new(),
             collector,
             written: Mutex::default(),

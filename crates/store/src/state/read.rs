@@ -44,7 +44,7 @@ impl Store for DiskStore {
         if span.is_empty() {
             return Ok(());
         }
-        let (cache, (written_back, generations)) = (&self.database.cache, self.dirty());
+        let (cache, (written_back, generations)) = (&self.database.cache, self.dirty_rows(span));
         let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), direction).filter_map(|key| {
             let version = match cache.get(&key, at) {
                 Lookup::Partial(..) if cache.written_back() != written_back => self.get(&key, at),
@@ -62,7 +62,7 @@ impl Store for DiskStore {
         if span.is_empty() {
             return Ok(());
         }
-        let (written_back, generations) = self.dirty();
+        let (written_back, generations) = self.dirty_rows(span);
         let dirty = generations.keys(|it| &it.rows, (&span.start, &span.end), Direction::Forward).flat_map(|key| {
             match self.dirty_versions(&key, written_back) {
                 Ok(versions) => versions.into_iter().map(|version| Ok((key.clone(), version))).collect(),
@@ -78,7 +78,7 @@ impl Store for DiskStore {
     }
 
     fn record(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        if let Some(dirty) = self.dirty().1.record(key) {
+        if let Some(dirty) = self.dirty_records().record(key) {
             return Ok(dirty);
         }
         let found = self.database.rocks.get_pinned_cf(self.database.records(), encoding::record_key(key));
@@ -89,7 +89,7 @@ impl Store for DiskStore {
         if start >= end {
             return Ok(());
         }
-        let (_, generations) = self.dirty();
+        let generations = self.dirty_records();
         let keys = generations.keys(|it| &it.records, (start, end), direction);
         let dirty = keys.filter_map(|key| generations.record(&key)?.map(|value| Ok((key, value))));
         Merge::new(dirty, direction, |_, _| Ordering::Equal, |_, dirty| dirty)
@@ -99,8 +99,16 @@ impl Store for DiskStore {
 
 impl DiskStore {
     /// The last generation that has been written back, and those after it.
-    fn dirty(&self) -> (u32, Generations) {
-        (self.database.cache.written_back(), self.database.dirty.lock().clone())
+    fn dirty_rows(&self, span: &Span) -> (u32, Generations) {
+        let (written_back, generations) = (self.database.cache.written_back(), self.database.dirty.lock().clone());
+        generations.sort_in_rows(&span.start, &span.end);
+        (written_back, generations)
+    }
+
+    fn dirty_records(&self) -> Generations {
+        let generations = self.database.dirty.lock().clone();
+        generations.sort_in_records();
+        generations
     }
 
     /// All of a row's versions that an iterator made after generation `written_back` may lack, newest first.

@@ -16,7 +16,7 @@ use tidemark_core::{Batch, DiskError, RecordWrite, Retention, Version};
 
 use super::database::{Database, Written};
 use super::encoding::{self, Epoch, PROGRESS_KEY, Progress};
-use super::generation::Generation;
+use super::generation::{self, Generation};
 use crate::error::from_rocks;
 use crate::injected::Fault;
 
@@ -27,8 +27,9 @@ const BULK_BYTES: usize = 16 << 10;
 
 /// Decides when the open generation is written back.
 pub struct WriteBack {
-    /// At this size, a writer must write it back itself.
+    /// If it and the closed one come to this size, a writer must write them back itself.
     bytes_max: usize,
+    closed_bytes: AtomicUsize,
     /// At this size, the thread is asked to. It is drawn anew each time, so that nodes that get the same batches do not
     /// all write back at once.
     due_bytes: AtomicUsize,
@@ -58,6 +59,7 @@ impl WriteBack {
     pub fn new(bytes_max: usize) -> Self {
         let write_back = Self {
             bytes_max,
+            closed_bytes: AtomicUsize::new(0),
             due_bytes: AtomicUsize::new(0),
             is_failing: AtomicBool::new(false),
             order: Mutex::new(Order::Wait),
@@ -79,7 +81,7 @@ impl WriteBack {
     }
 
     fn has_room(&self, written: &Written) -> bool {
-        written.dirty_bytes < self.bytes_max && !self.is_failing.load(Relaxed)
+        written.dirty_bytes + self.closed_bytes.load(Relaxed) < self.bytes_max && !self.is_failing.load(Relaxed)
     }
 
     fn give(&self, order: Order) {
@@ -91,8 +93,8 @@ impl WriteBack {
     }
 
     fn draw_due_bytes(&self) {
-        let spread = RandomState::new().hash_one("due") as usize % (self.bytes_max / 3);
-        self.due_bytes.store(self.bytes_max / 2 + spread, Relaxed);
+        let spread = RandomState::new().hash_one("due") as usize % (self.bytes_max / 8 * 3);
+        self.due_bytes.store(self.bytes_max / 3 + spread, Relaxed);
     }
 }
 
@@ -120,7 +122,7 @@ impl Database {
             self.put(self.put_versions(direct.iter().copied(), written.progress.epoch)?)?;
             direct.iter().for_each(|(key, _)| self.cache.invalidate(key));
         }
-        self.add_to_open_generation(batch, cached.into_iter(), &mut written);
+        self.add_to_open_generation(batch, &cached, &mut written);
         Ok(())
     }
 
@@ -130,7 +132,8 @@ impl Database {
             return false;
         }
         let written = self.written.try_lock().filter(|written| self.write_back.has_room(written));
-        written.map(|mut written| self.add_to_open_generation(batch, batch.versions.iter(), &mut written)).is_some()
+        let versions = Vec::from_iter(&batch.versions);
+        written.map(|mut written| self.add_to_open_generation(batch, &versions, &mut written)).is_some()
     }
 
     /// Fails if RocksDB takes no writes, perhaps because a flush or a compaction of its own has failed.
@@ -151,7 +154,8 @@ impl Database {
         };
         if has_batches {
             dirty.advance(number + 1);
-            (*retention, written.dirty_bytes) = (self.retention.lock().value.clone(), 0);
+            *retention = self.retention.lock().value.clone();
+            self.write_back.closed_bytes.store(std::mem::take(&mut written.dirty_bytes), Relaxed);
             self.write_back.draw_due_bytes();
         }
         drop((dirty, written));
@@ -173,20 +177,12 @@ impl Database {
         }
     }
 
-    fn add_to_open_generation<'a>(
-        &self,
-        batch: &Batch,
-        versions: impl Iterator<Item = &'a (Bytes, Version)>,
-        written: &mut Written,
-    ) {
+    fn add_to_open_generation(&self, batch: &Batch, versions: &[&(Bytes, Version)], written: &mut Written) {
         let open = self.dirty.lock().open.clone();
         let retention = self.retention.lock().value.clone();
-        let (number, mut bytes, mut new_rows) = (open.read().number, written.dirty_bytes, Vec::new());
-        for (key, version) in versions {
-            let added = self.cache.add(key, version, number, &retention);
-            bytes = bytes.saturating_add_signed(added.growth);
-            new_rows.extend(added.is_first.then_some(key));
-        }
+        let (number, mut new_rows) = (open.read().number, Vec::with_capacity(versions.len()));
+        let growth = self.cache.add(versions, (number, &retention), |key| new_rows.push(key));
+        let mut bytes = written.dirty_bytes.saturating_add_signed(growth);
         written.progress.applied = batch.applied;
         written.version_count += batch.versions.len() as u64;
         let mut open = open.write();
@@ -202,7 +198,8 @@ impl Database {
 
     fn write_back_closed(&self, retention: &Retention) -> Result<(), DiskError> {
         let Some(closed) = self.dirty.lock().closed.clone() else { return Ok(()) };
-        let Generation { number, rows, records, deleted_ranges, progress } = &*closed.read();
+        generation::sort_in_all(&closed);
+        let Generation { number, rows, records, deleted_ranges, progress, .. } = &*closed.read();
         let progress = progress.expect("a generation is closed only if it has a batch");
         let mut writer = VersionWriter::new(progress.epoch);
         for key in rows.keys() {
@@ -219,8 +216,9 @@ impl Database {
         let family = self.records();
         records.iter().for_each(|(key, value)| changes.put_cf(family, encoding::record_key(key), value));
         self.put_with_progress(changes, progress)?;
-        self.cache.note_written_back(*number, rows.keys().map(|key| &key[..]), retention);
+        self.cache.note_written_back(*number);
         self.dirty.lock().closed = None;
+        self.write_back.closed_bytes.store(0, Relaxed);
         Ok(())
     }
 
