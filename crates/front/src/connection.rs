@@ -19,6 +19,8 @@ use crate::validation_lease::Lease;
 
 /// How long a session may keep a client thread before it lets the others have a turn.
 const TURN: Duration = Duration::from_micros(500);
+/// How long a connection that has been asked to close may take to finish its transaction.
+const CLOSING_GRACE: Duration = Duration::from_secs(2);
 
 struct Connection {
     front: Arc<Front>,
@@ -74,13 +76,23 @@ impl Host for Connection {
         self.socket.buffered_frame(self.front.limits.message_bytes_max)
     }
 
-    async fn receive(&mut self, idle_max: Option<Duration>) -> Result<bool, Hangup> {
-        let received = tokio::select! {
-            biased;
-            () = self.registration.signals.closing() => {
-                Err(SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into())
+    async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup> {
+        let is_at_rest = is_at_rest && !self.socket.has_input();
+        let signals = &self.registration.signals;
+        if is_at_rest && self.front.registry.is_draining() || signals.has_been_closing_for(CLOSING_GRACE) {
+            return Err(shutting_down());
+        }
+        let closing = async {
+            signals.closing().await;
+            if !is_at_rest {
+                Box::pin(sleep(CLOSING_GRACE)).await;
             }
+        };
+        let received = tokio::select! {
+            // A request that has come is under way, as far as its client knows.
+            biased;
             filled = self.socket.fill() => filled.map(|()| true),
+            () = closing => Err(shutting_down()),
             () = async { sleep(idle_max.unwrap_or_default()).await }, if idle_max.is_some() => Ok(false),
         };
         self.resumed = Instant::now();
@@ -203,6 +215,11 @@ impl Host for Connection {
             Metric::Refused(refusal) => self.front.tally.count_blame(refusal, &self.location.plan.placement),
         }
     }
+}
+
+/// Whatever the client has sent since its last complete transaction has had no effect.
+fn shutting_down() -> Hangup {
+    SqlError::new(sqlstate::ADMIN_SHUTDOWN, "terminating connection due to administrator command").into()
 }
 
 /// Tells a background thread to stop, however the session comes to lose interest in it.

@@ -1,13 +1,16 @@
 //! The connections that have logged in, so that a cancel request or a shutdown can reach them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+/// Draining ends once no connection has left for this long, and at the latest after the longer time.
+const DRAIN_QUIET: Duration = Duration::from_millis(100);
+const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
 const CLOSING_STEP: Duration = Duration::from_millis(10);
 const CLOSING_STEPS_MAX: usize = 200;
 const CLOSED_AT_ONCE_MIN: usize = 4;
@@ -15,8 +18,7 @@ const CLOSED_AT_ONCE_MIN: usize = 4;
 #[derive(Default)]
 pub struct Registry {
     connections: Mutex<FxHashMap<u64, Arc<Signals>>>,
-    /// Set and read under that lock, so that a login that ends during a shutdown hears of it.
-    is_closing: AtomicBool,
+    is_draining: AtomicBool,
 }
 
 /// What an operator may know of the registry.
@@ -35,7 +37,8 @@ pub struct Registration {
 #[derive(Default)]
 pub struct Signals {
     cancelled: AtomicBool,
-    closing: AtomicBool,
+    /// When it was asked to close.
+    closing: OnceLock<Instant>,
     changed: Notify,
 }
 
@@ -52,8 +55,7 @@ impl Registry {
         if connections.len() >= connections_max {
             return None;
         }
-        let closing = self.is_closing.load(Ordering::Relaxed).into();
-        let signals = Arc::new(Signals { closing, ..Signals::default() });
+        let signals = Arc::<Signals>::default();
         // Clients expect a positive process id.
         let mut keys = std::iter::repeat_with(|| (rand::random::<u64>() >> 1) | (1 << 32));
         let key = keys.find(|key| !connections.contains_key(key)).expect("the keys never end");
@@ -67,20 +69,30 @@ impl Registry {
 
     pub fn cancel(&self, key: u64) {
         if let Some(signals) = self.connections.lock().get(&key) {
-            signals.raise(&signals.cancelled);
+            signals.cancelled.store(true, Ordering::Relaxed);
+            signals.changed.notify_one();
         }
     }
 
+    /// Whether every connection should end as soon as it has answered its client, or logged it in.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
+    }
+
     /// Asks every connection to end, and any that logs in later.
+    ///
+    /// A farewell to an idle client can cross its next request. One that follows an answer cannot, since the client was
+    /// waiting for that. So the connections that are in use get some time to end in that way first.
     pub async fn close_all(&self) {
-        {
-            let _connections = self.connections.lock();
-            self.is_closing.store(true, Ordering::Relaxed);
+        self.is_draining.store(true, Ordering::Relaxed);
+        let (began, mut before) = (Instant::now(), usize::MAX);
+        while (1..std::mem::replace(&mut before, self.count())).contains(&before) && began.elapsed() < DRAIN_TIME_MAX {
+            tokio::time::sleep(DRAIN_QUIET).await;
         }
         self.close_present().await;
     }
 
-    /// Asks every connection that has logged in to end, once it is not in the middle of a statement.
+    /// Asks every connection that has logged in to end, once it is not in the middle of a transaction.
     ///
     /// They are asked a few at a time. Thousands of farewells at once overflow the network's queues, so that clients
     /// send on connections that are closed, and then they all log in at the other nodes together.
@@ -89,7 +101,7 @@ impl Registry {
         let mut steps = tokio::time::interval(CLOSING_STEP);
         for some in connections.chunks(connections.len().div_ceil(CLOSING_STEPS_MAX).max(CLOSED_AT_ONCE_MIN)) {
             steps.tick().await;
-            some.iter().for_each(|signals| signals.raise(&signals.closing));
+            some.iter().for_each(|signals| signals.close());
         }
     }
 }
@@ -113,13 +125,17 @@ impl Signals {
     }
 
     pub async fn closing(&self) {
-        while !self.closing.load(Ordering::Relaxed) {
+        while self.closing.get().is_none() {
             self.changed.notified().await;
         }
     }
 
-    fn raise(&self, flag: &AtomicBool) {
-        flag.store(true, Ordering::Relaxed);
+    pub fn has_been_closing_for(&self, span: Duration) -> bool {
+        self.closing.get().is_some_and(|since| since.elapsed() >= span)
+    }
+
+    fn close(&self) {
+        self.closing.get_or_init(Instant::now);
         self.changed.notify_one();
     }
 }
@@ -129,12 +145,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_place_is_refused_until_one_is_free_and_a_latecomer_hears_of_a_shutdown() {
+    async fn a_place_is_refused_until_one_is_free_and_an_idle_connection_hears_of_a_shutdown() {
         let registry = Arc::<Registry>::default();
         let first = registry.register(1).unwrap();
         assert!(registry.register(1).is_none());
         registry.close_all().await;
+        assert!(registry.is_draining() && first.signals.has_been_closing_for(Duration::ZERO));
         drop(first);
-        assert!(registry.register(1).unwrap().signals.closing.load(Ordering::Relaxed));
+        assert!(registry.register(1).is_some());
     }
 }

@@ -33,7 +33,8 @@ pub trait Host {
     fn next_message(&mut self) -> Result<Option<Frame>, Hangup>;
 
     /// Waits for more bytes from the client. If none come within `idle_max`, it returns `Ok(false)`.
-    async fn receive(&mut self, idle_max: Option<Duration>) -> Result<bool, Hangup>;
+    /// The session `is_at_rest` if nothing is under way, so that the connection can be ended without breaking anything.
+    async fn receive(&mut self, idle_max: Option<Duration>, is_at_rest: bool) -> Result<bool, Hangup>;
 
     /// Sends `bytes` to the client, and leaves the buffer empty. Once it has failed it always does.
     async fn send(&mut self, bytes: &mut Vec<u8>) -> Result<(), Hangup>;

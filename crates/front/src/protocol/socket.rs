@@ -98,6 +98,11 @@ impl Socket {
         if self.at_end { Err(Hangup::Quiet) } else { Ok(()) }
     }
 
+    /// Whether part of a message has come.
+    pub fn has_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     /// Completes if the client closes the connection. What it sends meanwhile is kept.
     pub async fn closed(&mut self) {
         while !self.at_end {

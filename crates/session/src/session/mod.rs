@@ -76,6 +76,7 @@ pub struct Session<H: Host> {
 /// The state of the messages between one ReadyForQuery and the next.
 #[derive(Default)]
 struct Exchange {
+    has_begun: bool,
     /// After an error in the extended protocol, all is ignored until the next Sync.
     is_skipping: bool,
     wants_flush: bool,
@@ -129,6 +130,7 @@ impl<H: Host> Session<H> {
         // A long pipeline needs no waiting, and must not keep the thread from other clients.
         self.host().yield_now().await;
         let Some(frame) = self.host().next_message()? else { return self.await_input().await };
+        self.exchange.has_begun = true;
         let ends_exchange = match frame.tag {
             tag::TERMINATE => return Err(Hangup::Quiet),
             tag::SYNC => true,
@@ -210,7 +212,8 @@ impl<H: Host> Session<H> {
         // An open transaction keeps old versions on the disk, so it may not sit for ever.
         let is_open = self.block.transaction.is_some() || self.block.has_begun();
         let idle_max = self.settings.idle_in_transaction_timeout.unwrap_or(self.runner.shared.limits.stall_max);
-        if self.host().receive(is_open.then_some(idle_max)).await? {
+        let is_at_rest = !is_open && !self.exchange.has_begun;
+        if self.host().receive(is_open.then_some(idle_max), is_at_rest).await? {
             return Ok(());
         }
         let message = "terminating connection due to idle-in-transaction timeout";
@@ -310,7 +313,7 @@ impl<H: Host> Session<H> {
         }
         reply::report(&mut self.replies.output, Severity::Error, &error);
         // Some drivers wait for an error without having sent a Flush.
-        self.exchange = Exchange { is_skipping: true, wants_flush: true, ..Exchange::default() };
+        self.exchange = Exchange { has_begun: true, is_skipping: true, wants_flush: true, ..Exchange::default() };
     }
 
     fn forget_transaction(&mut self, has_committed: bool, status: BlockStatus) {

@@ -110,7 +110,7 @@ impl Host for SimulatedHost {
     }
 
     /// No client here is idle for as long as a session's limit.
-    async fn receive(&mut self, _: Option<Duration>) -> Result<bool, Hangup> {
+    async fn receive(&mut self, _: Option<Duration>, _: bool) -> Result<bool, Hangup> {
         self.until(|port| (!port.from_client.is_empty()).then_some(Ok(true))).await
     }
 

@@ -47,6 +47,21 @@ async fn a_rolling_restart_under_load_loses_no_transaction_and_repeats_none() {
     }
 }
 
+#[tokio::test]
+async fn a_node_that_is_told_to_stop_lets_an_open_block_commit_and_then_says_farewell() {
+    let mut site = Site::serving(3, &[]).await;
+    let leader = site.leader().await;
+    let (client, idle) = (site.connect(leader).await.unwrap(), site.connect(leader).await.unwrap());
+    client.batch_execute("BEGIN; INSERT INTO items VALUES ('A', 1, '')").await.unwrap();
+    let finish = async {
+        eventually("the idle connection's end", async || idle.is_closed().then_some(())).await;
+        client.batch_execute("INSERT INTO items VALUES ('A', 2, ''); COMMIT").await.unwrap();
+        eventually("the farewell", async || client.is_closed().then_some(())).await;
+    };
+    assert!(tokio::join!(site.stop(leader, Signal::TERM), finish).0.success());
+    assert_eq!(site.count((leader + 1) % 3).await, 2);
+}
+
 /// Does as applications are told to: after any failure, the same request id at the next host.
 async fn write(writer: usize, urls: [String; 3], tally: Arc<Tally>) {
     let (mut host, mut client) = (writer, None);
