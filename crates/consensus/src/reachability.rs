@@ -13,6 +13,11 @@ impl Consensus {
         is_reachable.then_some(leader)
     }
 
+    /// When the latest of this node's hellos that `member` has answered was sent.
+    pub fn answered_at(&self, member: u8) -> Option<Moment> {
+        self.members.answered_at(member)
+    }
+
     pub fn majority_at(&self, now: Moment) -> Moment {
         self.members.majority_at(now)
     }

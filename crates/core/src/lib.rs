@@ -41,7 +41,7 @@ pub use read::{Answer, Attempt, ReadRequest, SchemaVersion, Snapshot, Step, View
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
-    ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, Status, StorageStatus, StreamStatus, TideStatus,
+    ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, TableId, Workload};
 use tidemark_wire::promises::FenceKind;
@@ -54,6 +56,20 @@ pub struct Status {
     pub transactions_shed: u64,
     pub tides: TideStatus,
     pub lanes: LaneStatus,
+}
+
+/// The little of a node's state that explains a stall. Unlike a [`Status`], it is cheap enough to take many times a second.
+#[derive(Clone, Debug, Default)]
+pub struct Pulse {
+    /// At the leader: how long its oldest entry has waited for a majority.
+    pub commit_wait: Duration,
+    /// The member, or at the leader also the site, whose answer is the most overdue, and by how much. One that has been silent
+    /// for some seconds no longer counts.
+    pub overdue_peer: Option<(String, Duration)>,
+    /// How far the site's present is behind the time.
+    pub clock_lag: Duration,
+    /// Those that are open at the leader, or else at this node.
+    pub transactions: usize,
 }
 
 /// How the site uses its lanes. The counts are of commits since the leader began to lead.

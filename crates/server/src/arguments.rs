@@ -57,6 +57,11 @@ pub struct NodeArguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 600, env = "TIDEMARK_CHECK_INTERVAL_SECONDS")]
     pub check_interval_seconds: u32,
 
+    /// Whatever holds the node up for this long is a stall, and its last seconds are then saved in DIR/stalls
+    #[arg(long, value_name = "MS", default_value_t = 100, env = "TIDEMARK_STALL_MS",
+          value_parser = clap::value_parser!(u64).range(1..))]
+    pub stall_ms: u64,
+
     /// The threads that serve clients [default: the cores, shared among the nodes on this host, and at most 8]
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tidemark_base::Moment;
 use tidemark_core::{Input, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
@@ -15,6 +16,7 @@ use crate::background::BackgroundPool;
 use crate::disk::{Disk, Writers};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::{Arrival, Network, Switchboard};
+use crate::recorder::{self, Recorder};
 use crate::{DiskStatus, clock};
 
 /// Whatever the node says, look around this often: it keeps every timeout small enough for the kernel.
@@ -29,6 +31,7 @@ pub struct Services {
     pub disk_status: watch::Sender<DiskStatus>,
     pub writers: Writers,
     pub background: BackgroundPool,
+    pub recorder: Arc<Recorder>,
 }
 
 pub struct Driver {
@@ -38,6 +41,7 @@ pub struct Driver {
     fetch: Option<Fetch>,
     /// Whether the node has had an input since it was last polled.
     has_news: bool,
+    pulse_at: Moment,
 }
 
 /// The snapshot that the node last asked for.
@@ -50,11 +54,12 @@ struct Fetch {
 
 impl Driver {
     pub fn new(node: Node, services: Services) -> Self {
-        Self { node, services, replies: FxHashMap::default(), fetch: None, has_news: true }
+        Self { node, services, replies: FxHashMap::default(), fetch: None, has_news: true, pulse_at: Moment(0) }
     }
 
     pub fn run(mut self) -> ! {
         let (mut events, mut arrivals, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        self.services.recorder.watch_this_thread();
         loop {
             self.pass_wall_clock();
             self.services.mailbox.take(clock::now(), &mut events);
@@ -80,7 +85,20 @@ impl Driver {
             let now = clock::now();
             let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
             let timeout = self.services.mailbox.fall_asleep(now, wake_at, self.node.patience());
+            self.end_turn(now, now + timeout);
             self.services.network.wait(timeout, &mut arrivals);
+            self.services.recorder.turn.start(clock::now().min(now + timeout));
+        }
+    }
+
+    /// The next turn counts from `wake_at` at the latest, so that a thread that is woken late shows as well.
+    fn end_turn(&mut self, now: Moment, wake_at: Moment) {
+        let recorder = &self.services.recorder;
+        recorder.turn.stop(now);
+        recorder.turn.start(wake_at);
+        if now >= self.pulse_at {
+            self.pulse_at = now + recorder::INTERVAL / 2;
+            recorder.note_pulse(self.node.pulse(now));
         }
     }
 

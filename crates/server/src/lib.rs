@@ -7,6 +7,7 @@
 //! | `apply` | Writes committed batches, publishes views, and then gives clients their outcomes. |
 //! | `flush`, `snapshot`, `background` | Work that may take seconds. |
 //! | `client` | The front door, on a runtime of its own. |
+//! | `recorder`, `records` | Keep the node's last few seconds, and save them when it stalls. |
 //! | main | Signals, admin requests, handshakes and free space: all that must work while clients overload the node. |
 //!
 //! Everything reaches the core thread through its mailbox, or through a socket that has passed the handshake.
@@ -32,6 +33,7 @@ mod poller;
 pub mod private_files;
 mod process;
 mod queue;
+mod recorder;
 mod scrub;
 mod secrets;
 mod start;

@@ -22,6 +22,7 @@ use crate::listeners::Listeners;
 use crate::mailbox::Mailbox;
 use crate::peer::{Injector, Network, Switchboard};
 use crate::poller::Poller;
+use crate::recorder::Recorder;
 use crate::scrub::Scrubber;
 use crate::secrets::random_bytes;
 use crate::{DiskStatus, NodeArguments, NodeSecrets, clock, process};
@@ -94,13 +95,16 @@ impl Parts {
         disk.clone().watch_space()?;
 
         let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
+        let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
+        recorder.start(clients.clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
         let services = Services {
             mailbox: mailbox.clone(),
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
             disk_status,
-            writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone())?,
+            writers: Writers::start(&disk, &mailbox, publisher, hot_rows.clone(), recorder.clone())?,
+            recorder: recorder.clone(),
             background: BackgroundPool::start(arguments.background_threads.get(), &mailbox)?,
         };
         process::spawn_urgent("core", move || Driver::new(node, services).run())?;
@@ -119,6 +123,7 @@ impl Parts {
             clients: front_config.connections.clone(),
             stopping: stopping.subscribe(),
             started: Instant::now(),
+            recorder,
             monitor: Monitor::new(config.plan.clone(), config.node, front_config.tally.clone(), hot_rows),
         };
         // Before the admin port, since whoever hears there that the node serves may connect as a client at once.

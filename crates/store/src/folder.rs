@@ -9,6 +9,7 @@
 //! scratch-3/            a snapshot on its way in or out
 //! damaged-1/            all of the above, set aside until the site is known to have all that it held
 //! damaged-store-1/      a store alone, set aside likewise
+//! stalls/               the flight recorder's files, which are no part of the data
 //! ```
 //!
 //! Whatever is set aside gets the next number, and never replaces what was set aside before. Other names are left alone.
@@ -35,6 +36,7 @@ const STORE: &str = "store-";
 const SCRATCH: &str = "scratch-";
 const DAMAGED: &str = "damaged-";
 const DAMAGED_STORE: &str = "damaged-store-";
+pub const STALLS: &str = "stalls";
 /// Present while data is being moved, which makes the rest corrupt.
 const SETTING_ASIDE: &str = "damaged.tmp";
 
@@ -233,7 +235,7 @@ fn inspect(path: &Path, identity: &Identity) -> Result<Contents, OpenError> {
         return Ok(Contents::Data);
     }
     let is_set_aside = |name: &str| [DAMAGED, DAMAGED_STORE].iter().any(|prefix| number_after(prefix, name).is_some());
-    let is_foreign = |name: &&String| !is_ours(name) && *name != "lost+found";
+    let is_foreign = |name: &&String| !is_ours(name) && !["lost+found", STALLS].contains(&name.as_str());
     // Data is set aside only in a folder that is known to be a node's.
     if let Some(name) = names.iter().find(is_foreign).filter(|_| !names.iter().any(|name| is_set_aside(name))) {
         let reason = format!("is not a Tidemark data folder, and holds {name:?}; choose an empty or new folder");

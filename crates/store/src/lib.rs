@@ -21,7 +21,7 @@ mod uncached;
 
 pub use budget::{MEMORY_BYTES_DEFAULT, open_files_max};
 pub use error::OpenError;
-pub use folder::{DataFolder, Discarded};
+pub use folder::{DataFolder, Discarded, STALLS};
 pub use identity::Identity;
 pub use log::{DiskLog, LogDamage};
 pub use snapshot::{Checkpoint, Chunk, IncomingSnapshot, StagedSnapshot};

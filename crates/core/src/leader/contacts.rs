@@ -144,6 +144,12 @@ impl Contacts {
         self.sites.iter().filter(is_troubled).map(|(&site, _)| site)
     }
 
+    /// When each site that is needed last answered.
+    pub fn answers(&self, now: Moment) -> impl Iterator<Item = (SiteId, Moment)> {
+        let needed = self.sites.iter().filter(move |(_, contact)| now < contact.needed_until);
+        needed.map(|(&site, contact)| (site, contact.answered_at))
+    }
+
     pub fn clock_offsets(&self, now: Moment) -> Vec<crate::ClockOffset> {
         let describe = |(&site, contact): (_, &Contact)| {
             let ahead_ms = contact.clock_offset.ahead_ms(now)?;

@@ -73,7 +73,7 @@ use crate::background::Done;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::site::SiteState;
-use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Output, Status, Term};
+use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Output, Pulse, Status, Term};
 
 pub(crate) struct Leader {
     context: Arc<Context>,
@@ -351,6 +351,12 @@ impl Leader {
     /// The sites that do not answer this leader, or take far longer to than the plan says.
     pub fn troubled_sites(&self, now: Moment) -> BTreeSet<SiteId> {
         self.contacts.troubled(now).collect()
+    }
+
+    /// Fills in what only the leader knows, and returns when each site that it needs last answered.
+    pub fn take_pulse(&self, now: Moment, pulse: &mut Pulse) -> impl Iterator<Item = (SiteId, Moment)> + use<'_> {
+        (pulse.commit_wait, pulse.transactions) = (self.pending.uncommitted_for(now), self.scheduler.open_count());
+        self.contacts.answers(now)
     }
 
     pub fn advice(&self) -> Option<String> {

@@ -86,6 +86,10 @@ impl Scheduler {
         status.lanes = self.tally.describe(now);
     }
 
+    pub fn open_count(&self) -> usize {
+        self.transactions.len()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.execution.long.has_site() && self.transactions.has_runnable(TransactionId::MAX)
     }

@@ -4,6 +4,7 @@ mod comparing;
 mod disks;
 mod leading;
 mod messages;
+mod pulse;
 
 use std::sync::Arc;
 

@@ -218,6 +218,8 @@ impl Reading {
         out.gauge("tidemark_disk_free_bytes", "Room on the data folder's disk.", disk.free_bytes as f64)?;
         out.gauge("tidemark_disk_full", "Whether writes are refused for lack of room.", disk.full)?;
         out.gauge("tidemark_uptime_seconds", "Time since this node started.", *uptime_seconds as f64)?;
+        let stalls = self.status.stalls.iter().map(|(cause, &count)| ([("cause", &cause[..])], count as f64));
+        out.counters("tidemark_stalls", "Stalls that the flight recorder has saved.", stalls)?;
         let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         let cpu = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
         out.counters("process_cpu_seconds", "User and system time.", [([], cpu)])?;

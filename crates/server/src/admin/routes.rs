@@ -21,6 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use super::{Expiries, Monitor, monitor};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
+use crate::recorder::Recorder;
 use crate::scrub::Scrubber;
 use crate::secrets::TokenDigest;
 use crate::tls::Stream;
@@ -43,6 +44,7 @@ pub struct Admin {
     pub stopping: watch::Receiver<bool>,
     pub started: Instant,
     pub monitor: Monitor,
+    pub recorder: Arc<Recorder>,
 }
 
 type Rejection = (StatusCode, String);
@@ -54,6 +56,7 @@ impl Admin {
         let router = Router::new()
             .route("/status", get(status))
             .route("/activity", get(monitor::activity))
+            .route("/recent", get(async |State(admin): State<Arc<Admin>>| admin.recorder.table()))
             .route("/check", post(start_check))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
@@ -82,6 +85,7 @@ impl Admin {
             peers,
             disk: *self.disk.borrow(),
             scrub: self.scrubber.status(),
+            stalls: self.recorder.stalls().into_iter().map(|(cause, count)| (cause.name().to_owned(), count)).collect(),
         }
     }
 }

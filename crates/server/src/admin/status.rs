@@ -1,5 +1,7 @@
 //! What `/status` answers: the core's status, and what only its driver knows.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidemark_core::Status;
 
@@ -19,6 +21,9 @@ pub struct NodeStatus {
     pub peers: Vec<PeerStatus>,
     pub disk: DiskStatus,
     pub scrub: ScrubStatus,
+    /// How many the flight recorder has seen since the node started, by cause.
+    #[serde(default)]
+    pub stalls: BTreeMap<String, u64>,
 }
 
 /// When the certificates that the node uses expire, in seconds since 1970.

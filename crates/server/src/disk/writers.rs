@@ -19,6 +19,7 @@ use crate::hot_rows::HotRows;
 use crate::mailbox::{Event, Mailbox};
 use crate::process;
 use crate::queue::Queue;
+use crate::recorder::Recorder;
 
 /// A batch with more versions than this is worth a wake-up, so that a busy leader can go on with its transactions.
 const INLINE_VERSIONS_MAX: usize = 400;
@@ -33,6 +34,7 @@ pub struct Writers {
     flushes: Arc<Queue<u64>>,
     publisher: Arc<Publisher>,
     hot_rows: Arc<HotRows>,
+    recorder: Arc<Recorder>,
 }
 
 /// All that changes the store, or which store is the node's, is done in order by one thread.
@@ -49,10 +51,11 @@ impl Writers {
         mailbox: &Arc<Mailbox>,
         views: watch::Sender<Option<Arc<View>>>,
         hot_rows: Arc<HotRows>,
+        recorder: Arc<Recorder>,
     ) -> std::io::Result<Self> {
         let (log_writes, store_jobs, store_backlog, flushes) = Default::default();
         let publisher = Arc::new(Publisher::new(views));
-        let writers = Self { log_writes, store_jobs, store_backlog, flushes, publisher, hot_rows };
+        let writers = Self { log_writes, store_jobs, store_backlog, flushes, publisher, hot_rows, recorder };
         let share = || (writers.clone(), disk.clone(), mailbox.clone());
         let (own, disk, mailbox) = share();
         process::spawn_urgent("log", move || own.run_log(&disk, &mailbox))?;
@@ -113,7 +116,7 @@ impl Writers {
         let mut writes = Vec::new();
         loop {
             self.log_writes.take_all(&mut writes);
-            disk.expect(disk.insist(WriteKind::Log, || log.write(&writes)));
+            disk.expect(disk.insist(WriteKind::Log, || self.recorder.log_sync.time(|| log.write(&writes))));
             mailbox.post(Event::Input(Input::LogSynced(writes[writes.len() - 1].number)));
             writes.clear();
         }
@@ -146,7 +149,7 @@ impl Writers {
     /// Says whether the batch was written.
     fn write(&self, batch: Batch, disk: &Disk, mailbox: &Mailbox) -> bool {
         let store = disk.folder.store();
-        if let Err(error) = disk.insist(WriteKind::Store, || store.write(&batch)) {
+        if let Err(error) = disk.insist(WriteKind::Store, || self.recorder.store_write.time(|| store.write(&batch))) {
             disk.store_failed(&store, &error);
             self.publisher.abandon_oldest();
             return false;

@@ -7,6 +7,7 @@ mod quota;
 mod restarts;
 mod rolling_restart;
 mod site;
+mod stalls;
 #[path = "../support/mod.rs"]
 mod support;
 

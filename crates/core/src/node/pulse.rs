@@ -1,0 +1,29 @@
+//! What a node tells its driver's flight recorder.
+
+use tidemark_base::Moment;
+
+use super::Node;
+use crate::Pulse;
+
+impl Node {
+    pub fn pulse(&self, now: Moment) -> Pulse {
+        let (placement, tuning) = (self.context.placement(), &self.context.tuning);
+        let mut pulse = Pulse {
+            clock_lag: self.time.at(now).since(self.replica.view.position().tick),
+            transactions: self.gateway.open_count(),
+            ..Pulse::default()
+        };
+        // An answer may wait for a heartbeat at each end.
+        let overdue = |answered_at: Moment| {
+            let silence = now.since(answered_at);
+            silence.checked_sub(2 * tuning.heartbeat).filter(|_| silence < tuning.window)
+        };
+        let members = placement.nodes(self.id.site).filter(|&node| node != self.id);
+        let members = members.filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?)?, node)));
+        let member = members.max().map(|(overdue, node)| (placement.node_name(node), overdue));
+        let sites = self.leader.as_ref().map(|leader| leader.take_pulse(now, &mut pulse)).into_iter().flatten();
+        let site = sites.filter_map(|(site, answered_at)| Some((overdue(answered_at)?, site))).max();
+        let site = site.map(|(overdue, site)| (placement.site_name(site).to_owned(), overdue));
+        Pulse { overdue_peer: member.into_iter().chain(site).max_by_key(|(_, overdue)| *overdue), ..pulse }
+    }
+}

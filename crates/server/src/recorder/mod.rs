@@ -1,0 +1,176 @@
+//! A flight recorder: the node's last few seconds, kept in memory and saved to a file when it stalls.
+//!
+//! The threads that a transaction passes through each run a [`Stopwatch`], which costs them two atomic writes for each
+//! piece of work. A thread of the recorder's own reads those twenty times a second, and adds what the kernel and the core
+//! know. It takes no lock that a stalled thread could hold for long, and writes no file itself. So if it wakes late,
+//! the whole process has been paused.
+
+mod cause;
+mod files;
+mod kernel;
+mod sample;
+mod stopwatch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::Moment;
+use tidemark_core::Pulse;
+use tokio::runtime::Handle;
+
+pub use self::cause::Cause;
+use self::files::Files;
+use self::kernel::{Steal, ThreadClock, ThreadTimes};
+use self::sample::{Sample, table};
+pub use self::stopwatch::Stopwatch;
+use crate::{clock, process};
+
+/// Between two samples.
+pub const INTERVAL: Duration = Duration::from_millis(50);
+const SAMPLES_KEPT: usize = 120;
+/// A record is saved this many samples after the stall began, so that it usually shows the end as well.
+const SAMPLES_AFTER: usize = 30;
+/// How many samples without a stall must pass before the next one counts as new.
+const SAMPLES_BETWEEN: usize = 20;
+
+#[derive(Default)]
+pub struct Recorder {
+    /// One round of the core thread's loop, from when it was due to wake.
+    pub turn: Stopwatch,
+    pub log_sync: Stopwatch,
+    pub store_write: Stopwatch,
+    /// How long a task waits for a client thread.
+    client_queue: Stopwatch,
+    core_thread: OnceLock<ThreadClock>,
+    pulse: Mutex<Pulse>,
+    samples: Mutex<VecDeque<Sample>>,
+    stalls: Mutex<BTreeMap<Cause, u64>>,
+}
+
+/// The recorder's own thread.
+struct Sampler {
+    recorder: Arc<Recorder>,
+    clients: Handle,
+    stall_min: Duration,
+    files: Files,
+    own_thread: ThreadClock,
+    /// As they were at the last sample.
+    own_times: ThreadTimes,
+    core_times: ThreadTimes,
+    steal: Steal,
+    /// How many samples have been taken since the first of a stall that is yet to be saved, and since the last of any.
+    since_onset: Option<usize>,
+    since_stall: usize,
+}
+
+impl Recorder {
+    /// Starts the recorder's threads. Whatever takes `stall_min` or longer is a stall, and its record goes into `folder`.
+    pub fn start(self: &Arc<Self>, clients: Handle, stall_min: Duration, folder: PathBuf) -> std::io::Result<()> {
+        let (recorder, files) = (self.clone(), Files::start(folder)?);
+        process::spawn_urgent("recorder", move || {
+            let own_thread = ThreadClock::of_this_thread();
+            let (own_times, core_times, steal) = (own_thread.read(), ThreadTimes::default(), Steal::default());
+            let (since_onset, since_stall) = (None, SAMPLES_BETWEEN);
+            Sampler {
+                recorder,
+                clients,
+                stall_min,
+                files,
+                own_thread,
+                own_times,
+                core_times,
+                steal,
+                since_onset,
+                since_stall,
+            }
+            .run()
+        })
+    }
+
+    /// For the core thread, once.
+    pub fn watch_this_thread(&self) {
+        self.core_thread.get_or_init(ThreadClock::of_this_thread);
+    }
+
+    /// For the core thread, at least once in each [`INTERVAL`].
+    pub fn note_pulse(&self, pulse: Pulse) {
+        *self.pulse.lock() = pulse;
+    }
+
+    /// The last few seconds, as they would be saved.
+    pub fn table(&self) -> String {
+        table(&self.recent())
+    }
+
+    /// How many stalls there have been since the node started.
+    pub fn stalls(&self) -> BTreeMap<Cause, u64> {
+        self.stalls.lock().clone()
+    }
+
+    fn recent(&self) -> Vec<Sample> {
+        self.samples.lock().iter().cloned().collect()
+    }
+}
+
+impl Sampler {
+    fn run(mut self) {
+        loop {
+            let due = clock::now() + INTERVAL;
+            std::thread::sleep(INTERVAL);
+            let sample = self.take_sample(due);
+            let is_stalled = sample.longest_wait() >= self.stall_min;
+            let mut samples = self.recorder.samples.lock();
+            if samples.len() == SAMPLES_KEPT {
+                samples.pop_front();
+            }
+            samples.push_back(sample);
+            drop(samples);
+            self.follow_stall(is_stalled);
+        }
+    }
+
+    /// It should have woken at `due`.
+    fn take_sample(&mut self, due: Moment) -> Sample {
+        let (now, recorder) = (clock::now(), &self.recorder);
+        let own = self.own_thread.read().since_last(&mut self.own_times);
+        let core =
+            recorder.core_thread.get().map(ThreadClock::read).unwrap_or_default().since_last(&mut self.core_times);
+        let late = now.since(due);
+        let mut sample = Sample {
+            wall: clock::wall(),
+            length: INTERVAL + late,
+            paused: late.saturating_sub(own.waiting),
+            stolen: Duration::ZERO,
+            turn: recorder.turn.read(now),
+            core,
+            log_sync: recorder.log_sync.read(now),
+            store_write: recorder.store_write.read(now),
+            client_queue: recorder.client_queue.read(now),
+            pulse: recorder.pulse.lock().clone(),
+        };
+        sample.stolen = self.steal.since_last(now, sample.longest_wait() >= self.stall_min);
+        if !recorder.client_queue.is_running() {
+            recorder.client_queue.start(now);
+            let recorder = recorder.clone();
+            self.clients.spawn(async move { recorder.client_queue.stop(clock::now()) });
+        }
+        sample
+    }
+
+    /// A stall that goes on, or keeps coming back, is saved once.
+    fn follow_stall(&mut self, is_stalled: bool) {
+        let is_onset = is_stalled && self.since_stall >= SAMPLES_BETWEEN;
+        self.since_stall = if is_stalled { 0 } else { self.since_stall.saturating_add(1) };
+        self.since_onset = self.since_onset.map(|count| count + 1).or(is_onset.then_some(0));
+        if self.since_onset.take_if(|count| *count >= SAMPLES_AFTER).is_none() {
+            return;
+        }
+        let samples = self.recorder.recent();
+        let stall = cause::diagnose(&samples, samples.len() - 1 - SAMPLES_AFTER, self.stall_min);
+        *self.recorder.stalls.lock().entry(stall.cause).or_default() += 1;
+        self.files.save(stall, samples);
+    }
+}
