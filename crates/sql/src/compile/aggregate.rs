@@ -21,10 +21,19 @@ impl Compiler<'_> {
         }
         self.scope().clause = Some("the arguments of an aggregate");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
-        let arguments = self.exprs(&call.arguments)?;
+        // A row is never NULL, so counting distinct rows is `count(*)` with the fields as its keys.
+        let (written, row) = match &call.arguments[..] {
+            [Written::Row(fields)] if call.name.name == "count" && call.order_by.is_empty() => (&[][..], &fields[..]),
+            written => (written, &[][..]),
+        };
+        let arguments = self.exprs(written)?;
         let aggregate = resolve_aggregate(&call.name.name, &types_of(&arguments))?;
         let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
         let sort = self.aggregate_order(call, &aggregate.arguments, &mut arguments)?;
+        for field in row {
+            let field = self.settled(field)?;
+            arguments.push(require_order(field.of).map(|()| field.expr)?);
+        }
         if call.distinct {
             aggregate.arguments.iter().try_for_each(|&of| require_order(of))?;
         }

@@ -74,6 +74,14 @@ impl Compiler<'_> {
 
     /// A subquery, with its first column unless it is for `EXISTS`.
     pub fn subquery(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Option<Column>)> {
+        let (subquery, mut columns) = self.subquery_columns(written, kind)?;
+        if kind != SubqueryKind::Exists && columns.len() != 1 {
+            return Err(syntax_error("subquery must return only one column").into());
+        }
+        Ok((subquery, columns.pop()))
+    }
+
+    pub fn subquery_columns(&mut self, written: &tree::Select, kind: SubqueryKind) -> Result<(Subquery, Vec<Column>)> {
         if self.refuses_subqueries {
             return Err(unsupported("a subquery in a CHECK or a DEFAULT", "Use a function.").into());
         }
@@ -85,10 +93,7 @@ impl Compiler<'_> {
         let lists_all = written.from.is_some() && matches!(written.items[..], [tree::Item::All(None)]);
         let bare = (kind == SubqueryKind::Exists && is_plain && lists_all)
             .then(|| tree::Select { items: vec![], ..written.clone() });
-        let (mut select, mut columns) = self.select(bare.as_ref().unwrap_or(written), &[])?;
-        if kind != SubqueryKind::Exists && columns.len() != 1 {
-            return Err(syntax_error("subquery must return only one column").into());
-        }
+        let (mut select, columns) = self.select(bare.as_ref().unwrap_or(written), &[])?;
         if kind == SubqueryKind::Exists && !select.distinct {
             (select.outputs, select.sort, select.width, select.stops_early) = (vec![], vec![], 0, true);
             select.late = None;
@@ -98,7 +103,7 @@ impl Compiler<'_> {
         let memo = (outer.is_empty() && self.memos.is_some()).then(|| self.allocate(2));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let volatile = self.volatile_calls > volatile_calls;
-        Ok((Subquery { kind, select, cast: None, outer, volatile, memo }, columns.pop()))
+        Ok((Subquery { kind, select, casts: vec![], outer, volatile, memo }, columns))
     }
 
     fn any_expr(&mut self, written: &Written) -> Result<Typed> {
@@ -128,6 +133,9 @@ impl Compiler<'_> {
                 let operands = [self.expr_as(operand, Type::Bool, "IS")?, Expr::Constant((*truth).into())];
                 Typed::boolean(Expr::Same(Box::new(operands)))
             }
+            Written::IsDistinct(left, right) if let (Written::Row(left), Written::Row(right)) = (&**left, &**right) => {
+                Typed::boolean(self.rows_differ(left, right)?)
+            }
             Written::IsDistinct(left, right) => {
                 let (left, right) = (self.expr(left)?, self.expr(right)?);
                 Typed::boolean(Expr::Not(Box::new(Expr::Same(self.comparable(left, right)?.0))))
@@ -143,8 +151,15 @@ impl Compiler<'_> {
             }
             Written::Quantified { operator, all, left, set } => self.quantified(operator, *all, left, set)?,
             Written::Cast(operand, to) => self.explicit_cast(operand, to)?,
-            Written::Case { operand, arms, otherwise } => self.case(operand.as_deref(), arms, otherwise.as_deref())?,
-            Written::Call(call) => self.call(call)?,
+            Written::Case { operand, arms, otherwise } => {
+                self.without_sets(|compiler| compiler.case(operand.as_deref(), arms, otherwise.as_deref()))?
+            }
+            Written::Call(call) if self.allows_sets() && self.returns_set(written)? => self.set_value(call)?,
+            Written::Call(call) if call.name.name == "coalesce" => self.without_sets(|compiler| compiler.call(call))?,
+            Written::Call(call) => self.require_no_window(call).and_then(|()| self.call(call))?,
+            Written::Window(call, over) => self.window_call(call, over)?,
+            Written::Field(row, field) => self.field(row, field)?,
+            Written::ColumnOf { select, index, count } => self.column_of(select, *index, *count)?,
             Written::Array(elements) => self.array(elements)?,
             Written::Element { array, index } => {
                 let (array, element) = self.subscripted(array)?;

@@ -56,15 +56,18 @@ const COLUMNS: [(&str, Type); 8] = [
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
 
 impl Compiler<'_> {
-    pub fn from(&mut self, tree::From { source, alias, column_aliases }: &tree::From) -> Result<(Source, Relation)> {
+    pub fn from(
+        &mut self,
+        tree::From { source, alias, column_aliases, .. }: &tree::From,
+    ) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
                 let source = Source::Function { generator, arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, columns(all)))
             }
             tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
-                let (select, columns) = self.named_query(index)?;
-                (Source::Select(Box::new(select)), self.relation(&name.name, columns))
+                let (source, columns) = self.named_query(index)?;
+                (source, self.relation(&name.name, columns))
             }
             tree::Source::Table(name) => {
                 let table = self.table_to_scan(name)?;
@@ -79,17 +82,9 @@ impl Compiler<'_> {
                 columns.extend(ordinality.then(|| Column::new("ordinality", Type::Int8)));
                 (Source::Function { generator, arguments, ordinality: *ordinality }, self.relation(&name.name, columns))
             }
-            tree::Source::ListedFunction { name, arguments } => {
-                let arguments = self.exprs(arguments)?;
-                let (mut generator, arguments, columns) =
-                    self.generator(name, alias.as_ref().unwrap_or(&name.name), arguments)?;
-                if let Generator::Routine { is_listed, .. } = &mut generator {
-                    *is_listed = true;
-                }
-                (Source::Function { generator, arguments, ordinality: false }, self.relation(&name.name, columns))
-            }
+            tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
-                let (select, columns) = self.select(select, &[])?;
+                let (select, columns) = self.query(select, &[], column_aliases.is_empty())?;
                 (Source::Select(Box::new(select)), self.relation("", columns))
             }
             tree::Source::Values(rows) => self.values(rows)?,
@@ -123,7 +118,7 @@ impl Compiler<'_> {
         Ok(table)
     }
 
-    fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {
+    pub fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {
         Relation { name: name.to_owned(), first: self.allocate(columns.len()), columns, table: None }
     }
 
@@ -137,7 +132,7 @@ impl Compiler<'_> {
     }
 
     /// A function that gives one nameless column has it named `label`.
-    fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Result<Generated> {
+    pub fn generator(&mut self, name: &Name, label: &str, arguments: Vec<Typed>) -> Result<Generated> {
         let arguments = match self.resolve(name, arguments)? {
             Resolved::Other(arguments) => arguments,
             Resolved::User(Invocation { function, callee, arguments }) => {

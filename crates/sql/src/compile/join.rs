@@ -1,63 +1,64 @@
 //! The names in a `FROM` of several sources, and the conditions that join them.
+//!
+//! Inner joins become one flat list of sources, whose order `join_order` is free to choose. The nullable side of an
+//! outer join is one member of that list, even if it is itself a join.
 
 use std::ops::Range;
 
-use tidemark_value::common_type;
+use tidemark_value::{CastContext, common_type};
 
-use super::join_order::plan_join;
+use super::join_order::{Joined, Part, Sources, plan_join};
 use super::scope::{Relation, Scope, locate};
 use super::{Compiler, Typed};
-use crate::error::{Checked, Result, fail, sqlstate, unsupported};
+use crate::Column;
+use crate::error::{Checked, Result, fail, sqlstate, too_complex, unsupported};
 use crate::plan::{Comparison, Expr, Input, Slot, Source};
-use crate::syntax::tree::{self, Join, JoinKind, Matching};
+use crate::syntax::tree::{self, Join, JoinKind, Locking, Matching};
 
-/// A source as it was written, before the order of the join is chosen.
-pub struct Joined {
-    pub source: Source,
-    pub row: Range<Slot>,
-    pub optional: bool,
-    pub for_update: bool,
-    pub on: Option<Expr>,
-    /// The columns that the source itself reads, if it is lateral.
-    pub reads: Vec<Slot>,
-}
+/// The most sources in one `FROM`. The planner keeps sets of them in a word.
+const SOURCES_MAX: usize = 48;
 
-/// The names that the sources so far have brought.
+/// The names that a part of `FROM` has brought.
 #[derive(Default)]
 struct Names {
     relations: Vec<Relation>,
     merged: Vec<Slot>,
     listed: Vec<Slot>,
-    /// How many of `relations`, and of `listed`, came before the last comma. A join's condition cannot see those.
-    relations_before_comma: usize,
-    listed_before_comma: usize,
 }
+
+/// Where in `FROM` a part stands.
+#[derive(Clone, Copy)]
+struct Place<'place> {
+    /// The parts before it, which it may use if it is lateral.
+    earlier: &'place [&'place Names],
+    locking: Option<&'place Locking>,
+    is_nullable: bool,
+}
+
+/// A part of `FROM`, compiled.
+struct Side {
+    sources: Sources,
+    names: Names,
+    /// All the slots that were allocated for it, and the columns that it reads.
+    slots: Range<Slot>,
+    references: Range<usize>,
+}
+
+/// The columns of `USING` that are equal to neither of their pair, and how each is computed.
+type Computed = Vec<(Expr, Column)>;
 
 impl Compiler<'_> {
     /// Compiles `FROM`, and makes its names those of the innermost scope.
-    pub fn sources(&mut self, written: &tree::Select) -> Result<Vec<Joined>> {
-        let (mut sources, mut names) = (Vec::new(), Names::default());
-        if let Some(from) = &written.from {
-            let (source, relation) = self.from(from)?;
-            sources.push(Joined {
-                source,
-                row: relation.slots(),
-                optional: false,
-                for_update: written.locks_rows,
-                on: None,
-                reads: vec![],
-            });
-            names.add(relation)?;
+    pub fn sources(&mut self, written: Option<&tree::From>, locking: Option<&Locking>) -> Result<Sources> {
+        let place = Place { earlier: &[], locking, is_nullable: false };
+        let side = written.map(|written| self.side(written, place)).transpose()?;
+        let (sources, Names { relations, merged, listed }) =
+            side.map(|side| (side.sources, side.names)).unwrap_or_default();
+        let is_missing = |name: &&String| relations.iter().all(|relation| relation.name != **name);
+        if let Some(name) = locking.iter().flat_map(|locking| &locking.tables).find(is_missing) {
+            let message = format!("relation \"{name}\" in FOR UPDATE clause not found in FROM clause");
+            return Err(fail(sqlstate::UNDEFINED_TABLE, message).into());
         }
-        for join in &written.joins {
-            if join.kind == JoinKind::Left && written.locks_rows {
-                return Err(
-                    unsupported("FOR UPDATE on the nullable side of an outer join", "Use an inner join.").into()
-                );
-            }
-            sources.push(self.joined(join, written.locks_rows, &mut names)?);
-        }
-        let Names { relations, merged, listed, .. } = names;
         *self.scope() = Scope { merged, listed, ..Scope::new(relations, "WHERE") };
         Ok(sources)
     }
@@ -65,100 +66,194 @@ impl Compiler<'_> {
     /// Plans a join, whose query has `nodes` expressions and the references from `first_reference` on.
     pub fn join_order(
         &mut self,
-        sources: Vec<Joined>,
+        sources: Sources,
         filter: Option<Expr>,
         first_reference: usize,
         nodes: usize,
     ) -> Result<Vec<Input>> {
         // Each source may be weighed at each step.
-        self.catalog.access.spend(u32::try_from(sources.len().pow(2) * nodes / 4).unwrap_or(u32::MAX))?;
+        self.catalog.access.spend(u32::try_from(sources.count().pow(2) * nodes / 4).unwrap_or(u32::MAX))?;
         Ok(plan_join(sources, filter, &self.references[first_reference..]))
     }
 
-    fn joined(&mut self, join: &Join, for_update: bool, names: &mut Names) -> Result<Joined> {
-        *self.scope() = names.scope(if join.lateral { 0 } else { names.relations.len() }, "FROM");
-        let first_reference = self.references.len();
-        let (source, relation) = self.from(&join.from)?;
-        let (row, reads) = (relation.slots(), self.references[first_reference..].to_vec());
-        if join.kind == JoinKind::Comma {
-            (names.relations_before_comma, names.listed_before_comma) = (names.relations.len(), names.listed.len());
-        }
-        let left = names.listed[names.listed_before_comma..].to_vec();
-        let right: Vec<_> = relation.visible().collect();
-        names.add(relation)?;
-        let on = match &join.matching {
-            Matching::All => None,
-            Matching::On(condition) => {
-                *self.scope() = names.scope(names.relations_before_comma, "JOIN conditions");
-                self.condition(Some(condition), "JOIN/ON")?
-            }
-            Matching::Using(columns) => Some(self.using(columns, [&left, &right], join.kind, names)?),
-            Matching::Natural => {
-                self.count_nodes(left.len() * right.len() / 16)?;
-                let is_shared = |name: &&str| right.iter().any(|&slot| names.of(slot) == *name);
-                let shared: Vec<_> =
-                    left.iter().map(|&slot| names.of(slot)).filter(is_shared).map(String::from).collect();
-                Some(self.using(&shared, [&left, &right], join.kind, names)?)
-            }
+    fn side(&mut self, written: &tree::From, place: Place) -> Result<Side> {
+        let (first_slot, first_reference) = (self.allocate(0), self.references.len());
+        let (sources, names) = match &written.source {
+            tree::Source::Join(join) => self.deeper(1, |compiler| compiler.join(join, place))?,
+            _ => self.single(written, place)?,
         };
-        Ok(Joined { source, row, optional: join.kind == JoinKind::Left, for_update, on, reads })
+        let (slots, references) = (first_slot..self.allocate(0), first_reference..self.references.len());
+        Ok(Side { sources, names, slots, references })
     }
 
-    /// One of each pair of columns stands for both, and is listed first.
-    fn using(
+    fn single(&mut self, written: &tree::From, place: Place) -> Result<(Sources, Names)> {
+        *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
+        let first_reference = self.references.len();
+        let (source, relation) = self.from(written)?;
+        let names_it = |locking: &&Locking| locking.tables.is_empty() || locking.tables.contains(&relation.name);
+        let locking = place.locking.filter(names_it);
+        if locking.is_some() && place.is_nullable && !matches!(source, Source::Function { .. }) {
+            let hint = "Write FOR UPDATE OF the other tables.";
+            return Err(unsupported("FOR UPDATE on the nullable side of an outer join", hint).into());
+        }
+        let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
+        let joined = Joined {
+            for_update: locking.is_some_and(|locking| locking.waits),
+            ..Joined::new(Part::Source(source), relation.slots(), reads)
+        };
+        let names = Names { listed: relation.visible().collect(), relations: vec![relation], merged: vec![] };
+        Ok((Sources::of(joined), names))
+    }
+
+    fn join(&mut self, Join { kind, left, right, matching }: &Join, place: Place) -> Result<(Sources, Names)> {
+        let nullable_in = |one_sided| place.is_nullable || [one_sided, JoinKind::Full].contains(kind);
+        let mut left = self.side(left, Place { is_nullable: nullable_in(JoinKind::Right), ..place })?;
+        let earlier: Vec<_> = place.earlier.iter().copied().chain([&left.names]).collect();
+        let mut right =
+            self.side(right, Place { earlier: &earlier, is_nullable: nullable_in(JoinKind::Left), ..place })?;
+        let reads_left = || self.references[right.references.clone()].iter().any(|slot| left.slots.contains(slot));
+        if matches!(kind, JoinKind::Right | JoinKind::Full) && reads_left() {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
+        }
+        let left_columns = left.names.listed.len();
+        let mut names = std::mem::take(&mut left.names).beside(std::mem::take(&mut right.names))?;
+        self.count_nodes(names.listed.len() / 16)?;
+        let (on, computed) = self.matching(matching, *kind, left_columns, &mut names)?;
+
+        let mut sources = match kind {
+            JoinKind::Inner => left.sources.beside(right.sources, on),
+            JoinKind::Left => left.sources.beside(nullable(right, on), None),
+            JoinKind::Right => right.sources.beside(nullable(left, on), None),
+            JoinKind::Full => {
+                let slots = left.slots.start..right.slots.end;
+                let sides = [left, right].map(|side| (side.sources, side.slots));
+                Sources::of(Joined::new(Part::Full(Box::new(sides), on), slots, vec![]))
+            }
+        };
+        if !computed.is_empty() {
+            sources = sources.beside(Sources::of(self.computed_columns(computed, &mut names)), None);
+        }
+        if sources.count() > SOURCES_MAX {
+            return Err(too_complex().into());
+        }
+        Ok((sources, names))
+    }
+
+    /// The first `left_columns` of the listed `names` are those of the left side.
+    fn matching(
         &mut self,
-        columns: &[String],
-        [left, right]: [&[Slot]; 2],
+        written: &Matching,
         kind: JoinKind,
+        left_columns: usize,
         names: &mut Names,
-    ) -> Result<Expr> {
-        let mut terms = Vec::new();
+    ) -> Result<(Option<Expr>, Computed)> {
+        let (left, right) = names.listed.split_at(left_columns);
+        let columns = match written {
+            Matching::All => return Ok((None, vec![])),
+            Matching::On(condition) => {
+                *self.scope() = Names::scope(&[names], "JOIN conditions");
+                return Ok((self.condition(Some(condition), "JOIN/ON")?, vec![]));
+            }
+            Matching::Using(columns) => columns.clone(),
+            Matching::Natural => {
+                self.count_nodes(left.len() * right.len() / 16)?;
+                let is_shared = |name: &&str| right.iter().any(|&slot| names.of(slot).name == *name);
+                left.iter().map(|&slot| &*names.of(slot).name).filter(is_shared).map(String::from).collect()
+            }
+        };
+        let mut pairs = Vec::new();
         for (index, name) in columns.iter().enumerate() {
             self.count_nodes(3 + names.listed.len() / 16)?;
-            let pair = [names.only(name, left, "left")?, names.only(name, right, "right")?];
+            pairs.push([names.only(name, left, "left")?, names.only(name, right, "right")?]);
             if columns[..index].contains(name) {
                 let message = format!("column name \"{name}\" appears more than once in USING clause");
                 return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
             }
-            let types = pair.map(|slot| locate(&names.relations, slot).2.of);
-            let [kept, merged] = match common_type("JOIN/USING", &types)? {
-                common if common == types[0] => pair,
-                common if common == types[1] && kind != JoinKind::Left => [pair[1], pair[0]],
-                _ => return Err(unsupported("USING on columns of these two types", "Use ON.").into()),
-            };
-            let [one, other] = [0, 1].map(|side| Typed::new(Expr::Slot(pair[side]), types[side]));
-            terms.push(Expr::Compare(Comparison::Equal, self.comparable(one, other)?.0));
-            self.references.extend(pair);
-            names.merged.push(merged);
-            names.listed.retain(|slot| !pair.contains(slot));
-            names.listed.insert(names.listed_before_comma + index, kept);
         }
-        Ok(Expr::And(terms))
+        self.using(&pairs, kind, names)
+    }
+
+    /// One column stands for each pair, and is listed first. Where it can be, it is one of the two, so that a condition
+    /// on it narrows that table's scan. If any cannot, all are computed, and the caller lists them.
+    fn using(&mut self, pairs: &[[Slot; 2]], kind: JoinKind, names: &mut Names) -> Result<(Option<Expr>, Computed)> {
+        let never_null: &[usize] = match kind {
+            JoinKind::Inner => &[0, 1],
+            JoinKind::Left => &[0],
+            JoinKind::Right => &[1],
+            JoinKind::Full => &[],
+        };
+        let (mut terms, mut kept, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for pair in pairs {
+            let value = |side: usize| Typed::new(Expr::Slot(pair[side]), names.of(pair[side]).of);
+            let common = common_type("JOIN/USING", &[value(0).of, value(1).of])?;
+            terms.push(Expr::Compare(Comparison::Equal, self.comparable(value(0), value(1))?.0));
+            self.references.extend(pair);
+            kept.extend(never_null.iter().find(|&&side| value(side).of == common).map(|&side| pair[side]));
+            let sides = never_null.get(..1).unwrap_or(&[0, 1]).iter();
+            let sides = sides.map(|&side| self.convert(value(side), common, CastContext::Implicit));
+            computed
+                .push((Expr::Coalesce(sides.collect::<Result<_>>()?), Column::new(&names.of(pair[0]).name, common)));
+        }
+        if kept.len() == pairs.len() {
+            computed.clear()
+        } else {
+            kept.clear()
+        }
+        names.merged.extend(pairs.as_flattened().iter().filter(|slot| !kept.contains(slot)));
+        names.listed.retain(|slot| !pairs.as_flattened().contains(slot));
+        names.listed.splice(0..0, kept);
+        Ok((Some(Expr::And(terms)), computed))
+    }
+
+    /// A lateral source of one row, which has no name of its own.
+    fn computed_columns(&mut self, computed: Computed, names: &mut Names) -> Joined {
+        let (exprs, columns): (Vec<_>, Vec<_>) = computed.into_iter().unzip();
+        let mut reads = std::collections::BTreeSet::new();
+        exprs.iter().for_each(|expr| expr.add_slots_read(&mut reads));
+        self.references.extend(&reads);
+        let relation = self.relation("", columns);
+        let joined = Joined::new(Part::Source(Source::Values(vec![exprs])), relation.slots(), Vec::from_iter(reads));
+        names.listed.splice(0..0, relation.slots());
+        names.relations.push(relation);
+        joined
     }
 }
 
+/// The nullable side of a left or right join, as one source with its own condition.
+fn nullable(Side { mut sources, slots, .. }: Side, on: Option<Expr>) -> Sources {
+    let joined = match sources.take_only() {
+        Some(only) => only,
+        None => Joined::new(Part::Group(sources), slots, vec![]),
+    };
+    Sources::of(Joined { optional: true, on, ..joined })
+}
+
 impl Names {
-    fn add(&mut self, relation: Relation) -> Checked<()> {
-        if self.relations.iter().any(|earlier| earlier.name == relation.name) {
-            let message = format!("table name \"{}\" specified more than once", relation.name);
-            return Err(fail(sqlstate::DUPLICATE_ALIAS, message));
+    fn beside(mut self, other: Self) -> Checked<Self> {
+        for relation in other.relations {
+            if !relation.name.is_empty() && self.relations.iter().any(|earlier| earlier.name == relation.name) {
+                let message = format!("table name \"{}\" specified more than once", relation.name);
+                return Err(fail(sqlstate::DUPLICATE_ALIAS, message));
+            }
+            self.relations.push(relation);
         }
-        self.listed.extend(relation.visible());
-        self.relations.push(relation);
-        Ok(())
+        self.merged.extend(other.merged);
+        self.listed.extend(other.listed);
+        Ok(self)
     }
 
-    /// A scope of the relations from number `first` on.
-    fn scope(&self, first: usize, clause: &'static str) -> Scope {
-        Scope { merged: self.merged.clone(), ..Scope::new(self.relations[first..].to_vec(), clause) }
+    fn scope(all: &[&Self], clause: &'static str) -> Scope {
+        let relations = all.iter().flat_map(|names| &names.relations).cloned().collect();
+        Scope { merged: all.iter().flat_map(|names| &names.merged).copied().collect(), ..Scope::new(relations, clause) }
     }
 
-    fn of(&self, slot: Slot) -> &str {
-        &locate(&self.relations, slot).2.name
+    fn of(&self, slot: Slot) -> &Column {
+        locate(&self.relations, slot).2
     }
 
     fn only(&self, name: &str, among: &[Slot], side: &str) -> Checked<Slot> {
-        let mut found = among.iter().filter(|&&slot| self.of(slot) == name);
+        let mut found = among.iter().filter(|&&slot| self.of(slot).name == name);
         match (found.next(), found.next()) {
             (Some(&slot), None) => Ok(slot),
             (None, _) => Err(fail(

@@ -7,27 +7,54 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::join::Joined;
 use super::seek::{Precision, plan_input, precision};
 use super::terms::{conjunction, push_down, split_terms};
-use crate::plan::{Comparison, Expr, Hashing, Input, Slot, Source};
+use crate::plan::{Comparison, Expr, FullJoin, Hashing, Input, Slot, Source};
+
+/// Sources that are joined by inner and left joins, before their order is chosen.
+#[derive(Default)]
+pub struct Sources {
+    list: Vec<Joined>,
+    /// The conditions of the inner joins.
+    conditions: Vec<Expr>,
+}
+
+pub struct Joined {
+    pub part: Part,
+    /// Its row, or for a join all the slots of its sources.
+    pub row: Range<Slot>,
+    pub for_update: bool,
+    /// If it is the nullable side of a join, it has its own condition.
+    pub optional: bool,
+    pub on: Option<Expr>,
+    /// The columns that the source itself reads, if it is lateral.
+    pub reads: Vec<Slot>,
+}
+
+pub enum Part {
+    Source(Source),
+    /// A join on the nullable side of another.
+    Group(Sources),
+    /// Each side with its slots, and the condition. No other term may be tested before the sides are matched.
+    Full(Box<[(Sources, Range<Slot>); 2]>, Option<Expr>),
+}
 
 /// A set of sources, by the order in which they were written.
-type Sources = u64;
+type SourceSet = u64;
 
 struct Term {
     expr: Expr,
-    needs: Sources,
+    needs: SourceSet,
 }
 
 /// A source that has no place yet.
 struct Waiting {
     joined: Joined,
-    bit: Sources,
+    bit: SourceSet,
     /// Its own condition, if it is optional.
     on: Vec<Term>,
     /// The sources whose columns it reads itself.
-    lateral: Sources,
+    lateral: SourceSet,
 }
 
 /// Higher goes first. After a single row, what matters most is not to multiply rows that nothing yet relates.
@@ -42,10 +69,66 @@ struct Rank {
 /// The row of each source.
 struct Rows(Vec<Range<Slot>>);
 
+impl Sources {
+    pub fn of(joined: Joined) -> Self {
+        Self { list: vec![joined], conditions: vec![] }
+    }
+
+    /// The inner join of the two.
+    pub fn beside(mut self, other: Self, on: Option<Expr>) -> Self {
+        self.list.extend(other.list);
+        self.conditions.extend(other.conditions.into_iter().chain(on));
+        self
+    }
+
+    /// With those inside nested joins.
+    pub fn count(&self) -> usize {
+        let count = |joined: &Joined| match &joined.part {
+            Part::Source(_) => 1,
+            Part::Group(sources) => sources.count(),
+            Part::Full(sides, _) => sides.iter().map(|(sources, _)| sources.count()).sum(),
+        };
+        self.list.iter().map(count).sum()
+    }
+
+    pub fn take_only(&mut self) -> Option<Joined> {
+        if self.list.len() == 1 { self.list.pop() } else { None }
+    }
+
+    /// The source and its row, unless there is a join.
+    pub fn take_single(&mut self) -> Option<(Source, Range<Slot>)> {
+        match &mut self.list[..] {
+            [] => Some((Source::Nothing, 0..0)),
+            [Joined { part: Part::Source(source), row, .. }] => {
+                Some((std::mem::replace(source, Source::Nothing), row.clone()))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Joined {
+    /// A join reads what its sources read, besides `reads`.
+    pub fn new(part: Part, row: Range<Slot>, mut reads: Vec<Slot>) -> Self {
+        let groups = match &part {
+            Part::Source(_) => vec![],
+            Part::Group(sources) => vec![sources],
+            Part::Full(sides, _) => sides.iter().map(|(sources, _)| sources).collect(),
+        };
+        reads.extend(groups.into_iter().flat_map(|sources| &sources.list).flat_map(|joined| &joined.reads));
+        Self { part, row, for_update: false, optional: false, on: None, reads }
+    }
+}
+
 /// `references` are the query's uses of columns.
-pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]) -> Vec<Input> {
+pub fn plan_join(
+    Sources { list: sources, conditions }: Sources,
+    filter: Option<Expr>,
+    references: &[Slot],
+) -> Vec<Input> {
     let rows = Rows(sources.iter().map(|joined| joined.row.clone()).collect());
     let mut pool = rows.terms(filter);
+    conditions.into_iter().rev().for_each(|condition| pool.extend(rows.terms(Some(condition))));
     let mut waiting = Vec::new();
     // From the last, because the condition of a join that turns out to be inner may do the same to earlier ones.
     for (index, mut joined) in sources.into_iter().enumerate().rev() {
@@ -73,18 +156,18 @@ pub fn plan_join(sources: Vec<Joined>, filter: Option<Expr>, references: &[Slot]
 }
 
 impl Waiting {
-    fn is_ready(&self, placed: Sources) -> bool {
+    fn is_ready(&self, placed: SourceSet) -> bool {
         let needs = self.on.iter().fold(self.lateral, |needs, term| needs | term.needs);
         // A volatile term counts as needing every source, but can name only earlier ones.
         needs & (self.bit - 1) & !placed == 0 && (placed != 0 || !self.joined.optional)
     }
 
-    fn rank(&self, pool: &[Term], placed: Sources) -> Rank {
+    fn rank(&self, pool: &[Term], placed: SourceSet) -> Rank {
         let terms = if self.joined.optional { &self.on } else { pool };
         let usable = || terms.iter().filter(|term| term.needs & !placed == self.bit);
         let related = self.lateral != 0 || usable().any(|term| term.needs != self.bit);
-        let precision = match &self.joined.source {
-            Source::Table(scan) => precision(scan, usable().map(|term| &term.expr).collect()),
+        let precision = match &self.joined.part {
+            Part::Source(Source::Table(scan)) => precision(scan, usable().map(|term| &term.expr).collect()),
             _ => Precision::COMPUTED,
         };
         let required = !self.joined.optional;
@@ -92,31 +175,60 @@ impl Waiting {
     }
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.
-    fn place(self, due: Vec<Term>, before: Sources, rows: &Rows, references: &[Slot]) -> Input {
-        let Joined { mut source, row, optional, for_update, .. } = self.joined;
+    fn place(self, due: Vec<Term>, before: SourceSet, rows: &Rows, references: &[Slot]) -> Input {
+        let Joined { part, row, optional, for_update, .. } = self.joined;
         let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
         let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
-        let rereads = match &source {
+        let seeks = |joined: &Part| {
+            let Part::Source(Source::Table(scan)) = joined else { return false };
+            let with_earlier = precision(scan, terms.iter().map(|term| &term.expr).collect());
+            with_earlier.is_one_row() || with_earlier.narrows(precision(scan, own().collect()))
+        };
+        let rereads = match &part {
             _ if before == 0 || self.lateral != 0 => true,
-            Source::Table(scan) => {
-                let with_earlier = precision(scan, terms.iter().map(|term| &term.expr).collect());
-                with_earlier.is_one_row() || with_earlier.narrows(precision(scan, own().collect()))
-            }
-            _ => false,
+            Part::Group(sources) => sources.list.iter().any(|joined| !joined.optional && seeks(&joined.part)),
+            single => seeks(single),
         };
         let (mut filter, hashing) = match rereads {
             true => (all_of(terms), None),
             false => {
-                let (filter, hashing) = hash(terms, &source, self.bit, rows);
+                let (filter, hashing) = hash(terms, &part, self.bit, rows);
                 (filter, Some(hashing))
+            }
+        };
+        let (mut source, columns) = match part {
+            Part::Source(source) => (source, row.clone().collect()),
+            Part::Group(sources) => {
+                let inputs = plan_join(sources, filter.take(), references);
+                let columns = columns_of(&inputs);
+                (Source::Join(inputs), columns)
+            }
+            Part::Full(sides, on) => {
+                let join = plan_full_join(*sides, on, references);
+                let columns = join.columns.concat();
+                (Source::FullJoin(Box::new(join)), columns)
             }
         };
         if let Source::Table(scan) = &mut source {
             plan_input(scan, &mut filter, references);
         }
         let filter = push_down(filter, &mut source, &row);
-        Input { source, row, filter, hashing, optional, for_update, after: all_of(after) }
+        Input { source, row, columns, filter, hashing, optional, for_update, after: all_of(after) }
     }
+}
+
+fn plan_full_join(sides: [(Sources, Range<Slot>); 2], on: Option<Expr>, references: &[Slot]) -> FullJoin {
+    const RIGHT: SourceSet = 0b10;
+    let rows = Rows(sides.iter().map(|(_, slots)| slots.clone()).collect());
+    // A row of the right side that fails a term of its own is still part of the result.
+    let (own, Hashing { keys, rest, .. }) = hash(rows.terms(on), &Part::Source(Source::Nothing), RIGHT, &rows);
+    let hashing = Hashing { owner: None, keys, rest: conjunction(own.into_iter().chain(rest).collect()) };
+    let sides = sides.map(|(sources, _)| plan_join(sources, None, references));
+    FullJoin { columns: sides.each_ref().map(|inputs| columns_of(inputs)), sides, hashing }
+}
+
+fn columns_of(inputs: &[Input]) -> Vec<Slot> {
+    inputs.iter().flat_map(|input| &input.columns).copied().collect()
 }
 
 impl Rows {
@@ -126,18 +238,19 @@ impl Rows {
         terms.into_iter().map(|expr| Term { needs: self.needs(&expr), expr }).collect()
     }
 
-    fn needs(&self, expr: &Expr) -> Sources {
+    fn needs(&self, expr: &Expr) -> SourceSet {
         self.sources(|row| !expr.is_steady(&|slot| row.contains(&slot)))
     }
 
-    fn sources(&self, chosen: impl Fn(&Range<Slot>) -> bool) -> Sources {
+    fn sources(&self, chosen: impl Fn(&Range<Slot>) -> bool) -> SourceSet {
         self.0.iter().enumerate().filter(|(_, row)| chosen(row)).fold(0, |set, (index, _)| set | 1 << index)
     }
 }
 
 /// Divides the terms between the one reading of a source, and the search among its rows.
-fn hash(terms: Vec<Term>, source: &Source, bit: Sources, rows: &Rows) -> (Option<Expr>, Hashing) {
-    let owner_slot = if let Source::Table(scan) = source { Some(scan.row + scan.table.key[0]) } else { None };
+fn hash(terms: Vec<Term>, part: &Part, bit: SourceSet, rows: &Rows) -> (Option<Expr>, Hashing) {
+    let owner_slot =
+        if let Part::Source(Source::Table(scan)) = part { Some(scan.row + scan.table.key[0]) } else { None };
     let (mut own, mut owner, mut keys, mut rest) = (Vec::new(), None, Vec::new(), Vec::new());
     for Term { expr, needs } in terms {
         let is_key = |[here, earlier]: &[&Expr; 2]| rows.needs(here) == bit && rows.needs(earlier) & bit == 0;

@@ -5,30 +5,31 @@ use super::scope::Scope;
 use crate::Column;
 use crate::error::Result;
 use crate::plan::{JoinedWrite, Write, WriteKind};
-use crate::syntax::tree::{self, Name};
+use crate::syntax::tree::{self, JoinKind, Matching, Name};
 
 impl Compiler<'_> {
     /// Without `assignments` it is a delete.
     pub fn joined_write(
         &mut self,
         target: &tree::Target,
-        joins: &[tree::Join],
+        others: &tree::From,
         filter: Option<&tree::Expr>,
         assignments: Option<&[(String, tree::Expr)]>,
     ) -> Result<(Write, Vec<Column>)> {
         let table = self.catalog.existing_table(&target.table)?;
         // With its schema, so that no query in WITH can hide it.
         let source = tree::Source::Table(Name { qualifier: Some("public".to_owned()), name: table.name.clone() });
-        let from = Some(tree::From { source, alias: target.alias.clone(), column_aliases: vec![] });
+        let written = tree::From { alias: target.alias.clone(), ..tree::From::of(source) };
+        let from = tree::From::join(JoinKind::Inner, written, others.clone(), Matching::All);
         let first_reference = self.references.len();
         self.scopes.push(Scope::new(vec![], "FROM"));
-        let sources = self.sources(&tree::Select { from, joins: joins.to_vec(), ..tree::Select::default() })?;
+        let sources = self.sources(Some(&from), None)?;
         let filter = self.condition(filter, "WHERE")?;
         let change = assignments.map(|assignments| self.assign(&table, assignments)).transpose()?;
 
         let scope = self.scopes.pop().expect("pushed above");
         // The row is written whole, and RETURNING may use any column of any source.
-        let slots: Vec<_> = sources.iter().flat_map(|source| source.row.clone()).collect();
+        let slots: Vec<_> = scope.relations.iter().flat_map(|relation| relation.slots()).collect();
         self.references.extend(&slots);
         let inputs = self.join_order(sources, filter, first_reference, self.nodes)?;
         self.finish_write(table, scope, WriteKind::Joined(Box::new(JoinedWrite { inputs, slots, change })), target)

@@ -6,7 +6,7 @@
 //! One [`Compiler`] has a part in each module:
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
-//! - Expressions: `expr`, `operator`, `call` and `aggregate`.
+//! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window` and `sets`.
 //! - Statements: `select` with `output`, `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //!
@@ -25,15 +25,18 @@ mod joined_write;
 mod operator;
 mod output;
 mod routine;
+mod row;
 mod scope;
 mod seek;
 mod seek_order;
 mod select;
+mod sets;
 mod step;
 mod stored;
 mod summary;
 mod terms;
 mod variable;
+mod window;
 mod with;
 mod write;
 
@@ -104,7 +107,10 @@ struct Compiler<'run> {
     nodes: usize,
     /// As the syntax counts it, but through the queries that `WITH` puts in.
     depth: usize,
+    deepest: usize,
     in_named_query: bool,
+    /// Whether the statement has several parts that write.
+    shares_statement: bool,
     folding_cost: usize,
 }
 
@@ -197,7 +203,9 @@ impl<'run> Compiler<'run> {
             ends_in_query_with_calls: false,
             nodes: 0,
             depth: 0,
+            deepest: 0,
             in_named_query: false,
+            shares_statement: false,
             folding_cost: 0,
         }
     }
@@ -215,19 +223,36 @@ impl<'run> Compiler<'run> {
             select.keeps_snapshot = self.uses.may_read_after_call(earlier);
             return Ok((Data::Select(select), Some(columns)));
         }
-        if let tree::Data::With(queries, write) = data {
-            return self.with(queries, |compiler| compiler.data(write, hints));
-        }
         self.unit.writes = true;
-        self.memos = Some(vec![]);
+        let outermost = self.memos.is_none();
+        self.memos.get_or_insert_default();
+        let (mut plan, columns) = match data {
+            tree::Data::With(queries, main) if queries.iter().any(|query| query.writes()) => {
+                self.with_writes(queries, |compiler| compiler.data(main, hints))?
+            }
+            tree::Data::With(queries, write) => self.with(queries, |compiler| compiler.data(write, hints))?.0,
+            write => self.write(write)?,
+        };
+        if outermost {
+            *match &mut plan {
+                Data::Select(select) => &mut select.memos,
+                Data::Write(write) => &mut write.memos,
+                Data::With(statement) => &mut statement.memos,
+            } = self.memos.take().unwrap_or_default();
+        }
+        Ok((plan, columns))
+    }
+
+    fn write(&mut self, data: &tree::Data) -> Result<(Data, Option<Vec<Column>>)> {
+        let earlier = self.uses;
         let (mut write, columns) = match data {
             tree::Data::Insert(insert) => self.insert(insert)?,
             tree::Data::Update(update) => self.update(update)?,
             tree::Data::Delete(delete) => self.delete(delete)?,
             tree::Data::Select(_) | tree::Data::With(..) => unreachable!("compiled above"),
         };
-        write.memos = self.memos.take().unwrap_or_default();
-        write.row_by_row = self.uses.calls > earlier.calls;
+        write.skips_written = self.shares_statement && self.uses.calls == earlier.calls;
+        write.row_by_row = self.shares_statement || self.uses.calls > earlier.calls;
         // One that changes existing rows also learns from its snapshot whether a function has got to them first.
         write.keeps_snapshot |= self.uses.may_read_after_call(earlier) || write.row_by_row && !write.kind.only_adds();
         Ok((Data::Write(write), (!columns.is_empty()).then_some(columns)))
@@ -240,6 +265,7 @@ impl<'run> Compiler<'run> {
             return Err(too_complex().into());
         }
         self.depth += levels;
+        self.deepest = self.deepest.max(self.depth);
         let compiled = stack::with_stack(|| compile(self));
         self.depth -= levels;
         compiled

@@ -59,6 +59,10 @@ impl Compiler<'_> {
             let tests = rows.iter().map(|row| Ok(self.binary("=", left, row)?.expr));
             return Ok(Typed::boolean(Expr::Or(tests.collect::<Result<_>>()?)));
         }
+        if let (Written::Row(fields), Set::Select(select), ("=", false) | ("<>", true)) = (left, set, (operator, all)) {
+            let member = self.row_member(fields, select)?;
+            return Ok(Typed::boolean(if all { Expr::Not(Box::new(member)) } else { member }));
+        }
         let left = self.expr(left)?;
         let (function, mut array) = self.set(operator, left.of, set)?;
         if function.result != Type::Bool {
@@ -111,7 +115,9 @@ impl Compiler<'_> {
                 let (mut subquery, column) = self.subquery(select, SubqueryKind::SortedArray)?;
                 let of = column.map_or(Type::Unknown, |column| column.of);
                 let function = resolve_operator(operator, &[left, of])?;
-                subquery.cast = Cast::resolve(of, function.arguments[1], CastContext::Implicit);
+                subquery
+                    .casts
+                    .extend(Cast::resolve(of, function.arguments[1], CastContext::Implicit).map(|cast| (0, cast)));
                 Ok((function, Expr::Subquery(Arc::new(subquery))))
             }
         }

@@ -42,6 +42,12 @@ impl Compiler<'_> {
                     let columns = self.all_columns(table.as_deref())?.into_iter();
                     outputs.extend(columns.map(|(name, path)| Output { name, item: Item::Column(path) }));
                 }
+                tree::Item::Fields(call) => {
+                    outputs.extend(self.columns_of_call(call)?.into_iter().map(|name| {
+                        let field = Written::Field(Box::new(Written::Call(call.clone())), name.clone());
+                        Output { name, item: Item::Written(field) }
+                    }));
+                }
                 tree::Item::One { expr, alias } => {
                     let name = alias.clone().or_else(|| default_name(expr)).unwrap_or_else(|| "?column?".to_owned());
                     outputs.push(Output { name, item: self.as_item(expr) });
@@ -132,14 +138,15 @@ fn fallback_name(written: &Written) -> Option<String> {
 fn firm_name(written: &Written) -> Option<String> {
     match written {
         Written::Name(name) => Some(name.name.clone()),
-        Written::Call(call) => Some(call.name.name.clone()),
+        Written::Call(call) | Written::Window(call, _) => Some(call.name.name.clone()),
+        Written::Field(_, field) => Some(field.clone()),
         Written::Cast(inner, _) | Written::Case { otherwise: Some(inner), .. } => firm_name(inner),
         Written::Element { array, .. } | Written::Slice { array, .. } => firm_name(array),
         Written::Array(_) | Written::ArrayOf(_) => Some("array".to_owned()),
         Written::Exists(_) => Some("exists".to_owned()),
         Written::Scalar(select) => match select.items.first()? {
             tree::Item::One { expr, alias } => alias.clone().or_else(|| default_name(expr)),
-            tree::Item::All(_) => None,
+            tree::Item::All(_) | tree::Item::Fields(_) => None,
         },
         _ => None,
     }

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use tidemark_value::{Modifier, Type};
 
+use super::sets::{Sets, is_field};
+use super::window::WindowScope;
 use super::{Compiler, Typed};
 use crate::Column;
 use crate::catalog::{Table, VERSION};
@@ -26,6 +28,8 @@ pub struct Scope {
     pub grouped_exprs: Vec<(tree::Expr, Slot, Type)>,
     /// A column that was used outside both. That is an error if the query turns out to aggregate.
     pub ungrouped: Option<String>,
+    pub windows: WindowScope,
+    pub sets: Sets,
 }
 
 /// A name for a row that is in consecutive slots.
@@ -58,6 +62,8 @@ impl Scope {
             grouped_columns: vec![],
             grouped_exprs: vec![],
             ungrouped: None,
+            windows: WindowScope::default(),
+            sets: Sets::default(),
         }
     }
 }
@@ -170,7 +176,11 @@ impl Compiler<'_> {
             let (at, index, column) = locate(&self.scopes[level].relations, slot);
             (column.name.clone(), ColumnPath { level, relation: at, column: index })
         };
-        Ok(slots.into_iter().map(named).collect())
+        let columns: Vec<_> = slots.into_iter().map(named).collect();
+        if columns.iter().any(|(name, _)| is_field(name)) {
+            return Err(crate::error::unsupported("a row as a value", "Name its fields."));
+        }
+        Ok(columns)
     }
 
     pub fn find_relation(&self, name: &str) -> Option<(usize, usize)> {

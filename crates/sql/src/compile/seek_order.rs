@@ -32,6 +32,7 @@ pub fn wanted_orders(select: &Select) -> Vec<Vec<Ordered<'_>>> {
     let of_result =
         |&SortKey { index, descending, nulls_first }| Ordered { expr: &select.outputs[index], descending, nulls_first };
     match &select.grouping {
+        _ if select.expansion.is_some() => vec![],
         None if !select.sort.is_empty() && !select.distinct => vec![select.sort.iter().map(of_result).collect()],
         Some(grouping) if grouping.keys.is_empty() => {
             grouping.aggregates.iter().map(order_of_extreme).collect::<Option<_>>().unwrap_or_default()

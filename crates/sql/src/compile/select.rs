@@ -8,15 +8,15 @@ use tidemark_value::Type;
 
 use super::Compiler;
 use super::aggregate::require_order;
-use super::join::Joined;
-use super::output::{Item, Output, default_name};
+use super::join_order::Sources;
+use super::output::{Item, Output};
 use super::scope::Scope;
 use super::summary::plan_summaries;
 use super::terms::{having_to_where, push_down};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
-use crate::syntax::tree::{self, Expr as Written, Name, Order};
+use crate::plan::{Expansion, Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
+use crate::syntax::tree::{self, Expr as Written, Order};
 
 /// What a query computes for each row: its select list, and then the keys that it only sorts by.
 struct Outputs {
@@ -28,21 +28,28 @@ struct Outputs {
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
     pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
+        self.query(written, hints, false)
+    }
+
+    /// For `spreads_rows`, see [`Self::spread_rows`].
+    pub fn query(
+        &mut self,
+        written: &tree::Select,
+        hints: &[Type],
+        spreads_rows: bool,
+    ) -> Result<(Select, Vec<Column>)> {
         self.count_nodes(super::QUERY_NODES)?;
         let outermost = self.memos.is_none();
         self.memos.get_or_insert_default();
-        self.unit.locks_rows |= written.locks_rows;
-        let moved = self.move_set_to_from(written)?;
-        let (mut select, columns) = self.with(&written.with, |compiler| {
-            compiler.deeper(4, |compiler| compiler.clauses(moved.as_ref().unwrap_or(written), hints))
+        self.unit.locks_rows |= written.locking.is_some();
+        let ((mut select, columns), memos) = self.with(&written.with, |compiler| {
+            compiler.deeper(4, |compiler| compiler.clauses(written, hints, spreads_rows))
         })?;
-        if outermost {
-            select.memos = self.memos.take().unwrap_or_default();
-        }
+        select.memos = if outermost { self.memos.take().unwrap_or_default() } else { memos };
         Ok((select, columns))
     }
 
-    fn clauses(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
+    fn clauses(&mut self, written: &tree::Select, hints: &[Type], spreads_rows: bool) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let mut count = |clause: &Option<Written>, name| {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
@@ -50,34 +57,38 @@ impl Compiler<'_> {
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
         let (first_reference, first_node) = (self.references.len(), self.nodes);
         let (first_comparison, first_slot) = (self.comparisons.len(), self.allocate(0));
-        let sources = self.sources(written)?;
+        let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
-        let listed = self.expand(&written.items)?;
+        let spread = if spreads_rows { self.spread_rows(&written.items)? } else { None };
+        let listed = self.expand(spread.as_ref().unwrap_or(&written.items))?;
+        self.scope().windows.define(&written.windows)?;
+        self.scope().sets.are_allowed = true;
         let keys = self.group_keys(&written.group_by, &listed)?;
+        let key_sets = self.scope().sets.take();
         self.scope().clause = None;
         let (exprs, columns) = self.outputs(&listed, hints)?;
         let mut outputs = Outputs { exprs, unlisted: vec![] };
-        let having = self.condition(written.having.as_ref(), "HAVING")?;
+        let having = self.having(written.having.as_ref())?;
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
         let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
+        check_distinct_on(&distinct_on, &sort)?;
 
-        // The keys of DISTINCT ON come first in the sort, in any order.
-        let leading = sort.iter().take_while(|key| distinct_on.contains(&key.index)).count();
-        if leading < sort.len() && distinct_on.iter().any(|&index| sort[..leading].iter().all(|key| key.index != index))
-        {
-            let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
-            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
+        let Scope { aggregates, ungrouped, windows, mut sets, .. } = self.scopes.pop().expect("pushed above");
+        let sets = sets.take();
+        let later = outputs.exprs.iter().chain(sets.iter().flatten().flat_map(|call| &call.arguments));
+        let windows = windows.finish(later, first_slot);
+        if written.locking.is_some() && (windows.is_some() || !sets.is_empty()) {
+            return Err(unsupported("FOR UPDATE with window functions or sets", "Lock the rows in a subquery.").into());
         }
-
-        let Scope { aggregates, ungrouped, .. } = self.scopes.pop().expect("pushed above");
+        let expansion = (windows.is_some() || !sets.is_empty()).then(|| Box::new(Expansion { windows, sets }));
         let groups = !keys.is_empty() || !aggregates.is_empty() || having.is_some();
         if let (true, Some(column)) = (groups, ungrouped) {
             let message =
                 format!("column \"{column}\" must appear in the GROUP BY clause or be used in an aggregate function");
             return Err(fail(sqlstate::GROUPING_ERROR, message).into());
         }
-        if written.locks_rows && (groups || written.distinct) {
+        if written.locking.is_some() && (groups || written.distinct) {
             return Err(unsupported("FOR UPDATE with aggregates or DISTINCT", "Select the rows themselves.").into());
         }
         let needs_group = |slot| {
@@ -90,8 +101,9 @@ impl Compiler<'_> {
         let (source, row, filter) = self.one_source(sources, filter, first_reference, self.nodes - first_node)?;
         let mut select = Select {
             keeps_snapshot: false,
-            grouping: groups.then_some(Grouping { keys, aggregates, having, ends: vec![] }),
-            for_update: written.locks_rows,
+            grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
+            expansion,
+            for_update: written.locking.as_ref().is_some_and(|locking| locking.waits),
             width: columns.len(),
             late: None,
             distinct: written.distinct,
@@ -121,15 +133,14 @@ impl Compiler<'_> {
     /// All of `FROM` as one source, with the slots of its row and what it leaves of the `filter`.
     fn one_source(
         &mut self,
-        mut sources: Vec<Joined>,
+        mut sources: Sources,
         filter: Option<Expr>,
         first_reference: usize,
         nodes: usize,
     ) -> Result<(Source, Range<Slot>, Option<Expr>)> {
-        if sources.len() > 1 {
+        let Some((mut source, row)) = sources.take_single() else {
             return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
-        }
-        let (mut source, row) = sources.pop().map_or((Source::Nothing, 0..0), |only| (only.source, only.row));
+        };
         let filter = push_down(filter, &mut source, &row);
         Ok((source, row, filter))
     }
@@ -198,24 +209,23 @@ impl Compiler<'_> {
         Ok((outputs.exprs.len() - 1, typed.of))
     }
 
-    /// Turns `SELECT unnest(a)` into `SELECT * FROM unnest(a)`, which means the same when there is no other source.
-    fn move_set_to_from(&mut self, written: &tree::Select) -> Result<Option<tree::Select>> {
-        for (index, item) in written.items.iter().enumerate().filter(|_| written.from.is_none()) {
-            let tree::Item::One { expr: expr @ Written::Call(call), alias } = item else { continue };
-            if self.returns_set(expr)? {
-                let hidden = "(set)".to_owned();
-                let mut moved = written.clone();
-                let source =
-                    tree::Source::ListedFunction { name: call.name.clone(), arguments: call.arguments.clone() };
-                moved.from =
-                    Some(tree::From { source, alias: Some(hidden.clone()), column_aliases: vec![hidden.clone()] });
-                let alias = alias.clone().or_else(|| default_name(expr));
-                moved.items[index] = tree::Item::One { expr: Written::Name(Name::bare(hidden)), alias };
-                return Ok(Some(moved));
-            }
-        }
-        Ok(None)
+    /// It may have aggregates, but it is tested before windows and sets are computed.
+    fn having(&mut self, written: Option<&Written>) -> Result<Option<Expr>> {
+        self.scope().windows.refused_in = Some("HAVING");
+        let having = self.without_sets(|compiler| compiler.condition(written, "HAVING"))?;
+        self.scope().windows.refused_in = None;
+        Ok(having)
     }
+}
+
+/// The keys of `DISTINCT ON` must come first in the sort, in any order.
+fn check_distinct_on(distinct_on: &[usize], sort: &[SortKey]) -> Checked<()> {
+    let leading = sort.iter().take_while(|key| distinct_on.contains(&key.index)).count();
+    if leading < sort.len() && distinct_on.iter().any(|&index| sort[..leading].iter().all(|key| key.index != index)) {
+        let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+        return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message));
+    }
+    Ok(())
 }
 
 pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {

@@ -43,15 +43,14 @@ impl Compared {
 /// `references` and `comparisons` are the query's. The slots below `first_slot` do not change while it runs: they hold
 /// parameters, variables, and the rows of the queries around it.
 pub fn plan_summaries(select: &mut Select, references: &[Slot], comparisons: &[Compared], first_slot: Slot) {
-    let plan = |source: &mut Source| {
-        if let Source::Table(scan) = source {
-            scan.needs = needs(scan, references, comparisons, first_slot).map(Box::new);
+    let (mut first, mut sources) = ((!select.for_update).then_some(&mut select.source), Vec::new());
+    while let Some(source) = first.take().or_else(|| sources.pop()) {
+        match source {
+            Source::Table(scan) => scan.needs = needs(scan, references, comparisons, first_slot).map(Box::new),
+            Source::Join(inputs) => sources.extend(inputs.iter_mut().map(|input| &mut input.source)),
+            Source::FullJoin(join) => sources.extend(join.sides.iter_mut().flatten().map(|input| &mut input.source)),
+            _ => {}
         }
-    };
-    match &mut select.source {
-        _ if select.for_update => {}
-        Source::Join(inputs) => inputs.iter_mut().for_each(|input| plan(&mut input.source)),
-        source => plan(source),
     }
 }
 

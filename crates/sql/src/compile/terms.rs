@@ -44,8 +44,9 @@ pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -
         }
         _ => vec![],
     };
-    let picks_rows =
-        |query: &&mut Select| query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty();
+    let picks_rows = |query: &&mut Select| {
+        query.limit.is_some() || query.offset.is_some() || !query.distinct_on.is_empty() || query.expansion.is_some()
+    };
     if !queries.is_empty() && !queries.iter().any(picks_rows) {
         let varies =
             |slot: Slot| row.contains(&slot) && queries.iter().any(|query| is_volatile_output(query, slot - row.start));

@@ -1,29 +1,94 @@
-//! `WITH`: a query that has a name is compiled anew wherever that name stands in `FROM`.
+//! `WITH`. A query that has a name is compiled anew wherever that name stands in `FROM`, so that it reads only as many
+//! rows as each use wants.
 //!
-//! PostgreSQL runs it at most once. That gives the same rows unless it is volatile, which is therefore refused.
+//! PostgreSQL runs it at most once. That gives the same rows unless it is volatile or writes. So such a query, and one
+//! that is `MATERIALIZED`, is compiled once, and [`Stored`] keeps its rows for all its uses.
 
+use std::mem::replace;
 use std::sync::Arc;
 
+use tidemark_value::{Cast, common_type};
+
 use super::Compiler;
+use super::aggregate::require_order;
 use crate::Column;
 use crate::error::{Result, fail, sqlstate, unsupported};
-use crate::plan::Select;
-use crate::syntax::tree::{Name, NamedQuery};
+use crate::plan::{Branch, Data, Recursion, Select, Slot, Source, Stored, WithWrites};
+use crate::syntax::tree::{self, Combination, Name, NamedQuery, SetOperator};
 
 /// A named query, with how many scopes were around it. It must not see those of the place where it is used.
 pub struct Visible {
     query: Arc<NamedQuery>,
     scopes: usize,
+    /// How many named queries it may use: those before it, or with `RECURSIVE` all up to the end of its list.
+    sees: usize,
+    state: State,
+}
+
+enum State {
+    Idle,
+    /// It is being compiled, and may not refer to itself here.
+    Compiling,
+    /// What follows its `UNION` is being compiled, in which its name stands for the rows of the last round.
+    Stepping {
+        working: Slot,
+        columns: Vec<Column>,
+        uses: usize,
+    },
+    Stored(StoredQuery),
+}
+
+#[derive(Clone)]
+struct StoredQuery {
+    plan: Arc<Stored>,
+    columns: Option<Vec<Column>>,
+    /// The columns of enclosing queries that it reads.
+    outer: Vec<Slot>,
+    /// How many levels deep its plan is.
+    height: usize,
 }
 
 impl Compiler<'_> {
-    /// Compiles something that may use the names of `queries`.
-    pub fn with<T>(&mut self, queries: &[Arc<NamedQuery>], compile: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let (outer, scopes) = (self.named_queries.len(), self.scopes.len());
-        self.named_queries.extend(queries.iter().map(|query| Visible { query: query.clone(), scopes }));
+    /// Compiles something that may use the names of `queries`. Also returns the memos to clear each time that it runs.
+    pub fn with<T>(
+        &mut self,
+        queries: &[Arc<NamedQuery>],
+        compile: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Vec<Slot>)> {
+        let (first, scopes) = (self.named_queries.len(), self.scopes.len());
+        self.named_queries.extend(queries.iter().zip(first..).map(|(query, index)| {
+            let sees = if query.recursive { first + queries.len() } else { index };
+            Visible { query: query.clone(), scopes, sees, state: State::Idle }
+        }));
         let compiled = compile(self);
-        self.named_queries.truncate(outer);
-        compiled
+        let correlated = self.named_queries.drain(first..).filter_map(|visible| match visible.state {
+            State::Stored(stored) if !stored.outer.is_empty() => Some(stored.plan.memo),
+            _ => None,
+        });
+        let memos = correlated.collect();
+        Ok((compiled?, memos))
+    }
+
+    /// A whole statement, some of whose named queries write. All its parts read the rows as they were when it began.
+    pub fn with_writes<T>(
+        &mut self,
+        queries: &[Arc<NamedQuery>],
+        main: impl FnOnce(&mut Self) -> Result<(Data, T)>,
+    ) -> Result<(Data, T)> {
+        let first = self.named_queries.len();
+        self.shares_statement = true;
+        let compiled = self.with(queries, |compiler| {
+            let indexes = (first..).zip(queries).filter(|(_, query)| query.writes()).map(|(index, _)| index);
+            let mut writes = Vec::new();
+            for index in indexes {
+                compiler.compile_named(index)?;
+                writes.extend(compiler.stored(index).map(|stored| stored.plan));
+            }
+            Ok((writes, main(compiler)?))
+        });
+        self.shares_statement = false;
+        let ((writes, (main, rest)), _) = compiled?;
+        Ok((Data::With(Box::new(WithWrites { main, writes, memos: vec![] })), rest))
     }
 
     /// The innermost query of this name, which hides a table's.
@@ -31,28 +96,160 @@ impl Compiler<'_> {
         self.named_queries.iter().rposition(|visible| name.qualifier.is_none() && visible.query.name == name.name)
     }
 
-    pub fn named_query(&mut self, index: usize) -> Result<(Select, Vec<Column>)> {
+    pub fn named_query(&mut self, index: usize) -> Result<(Source, Vec<Column>)> {
         // Each name may be used twice by the next, so even an empty query must count.
         self.count_nodes(16)?;
-        let (hidden_queries, volatile_calls) = (self.named_queries.split_off(index), self.volatile_calls);
-        let (query, hidden_scopes) = (hidden_queries[0].query.clone(), self.scopes.split_off(hidden_queries[0].scopes));
-        let was_in_named_query = std::mem::replace(&mut self.in_named_query, true);
-        let compiled = self.select(&query.select, &[]);
+        let Visible { query, state, .. } = &mut self.named_queries[index];
+        let name = query.name.clone();
+        match state {
+            State::Stepping { working, columns, uses } if *uses == 0 => {
+                *uses += 1;
+                self.references.push(*working);
+                return Ok((Source::Working(*working), columns.clone()));
+            }
+            State::Compiling if union_of(query).is_none() && is_sorted_or_limited(query) => {
+                return Err(unsupported("ORDER BY or LIMIT in a recursive query", "Put it outside.").into());
+            }
+            State::Stepping { .. } | State::Compiling => {
+                let message = format!("recursive query \"{name}\" must refer to itself once, and only after its UNION");
+                return Err(fail(sqlstate::INVALID_RECURSION, message).into());
+            }
+            State::Idle | State::Stored(_) => {}
+        }
+        if let Some((select, columns)) = self.compile_named(index)? {
+            return Ok((Source::Select(Box::new(select)), columns));
+        }
+        let StoredQuery { plan, columns, outer, height } = self.stored(index).expect("it was not inlined");
+        self.references.extend(outer);
+        let was_in_named_query = replace(&mut self.in_named_query, true);
+        let fits = self.deeper(height, |_| Ok(()));
         self.in_named_query = was_in_named_query;
-        self.scopes.truncate(hidden_queries[0].scopes);
+        let columns = columns.ok_or_else(|| unsupported(format!("reading \"{name}\" without RETURNING"), "Add it."))?;
+        fits.map(|()| (Source::Stored(plan), columns))
+    }
+
+    fn stored(&self, index: usize) -> Option<StoredQuery> {
+        if let State::Stored(stored) = &self.named_queries[index].state { Some(stored.clone()) } else { None }
+    }
+
+    /// Returns the query if it is to be inlined. Otherwise it is stored from now on.
+    fn compile_named(&mut self, index: usize) -> Result<Option<(Select, Vec<Column>)>> {
+        let visible = &mut self.named_queries[index];
+        if matches!(visible.state, State::Stored(_)) {
+            return Ok(None);
+        }
+        visible.state = State::Compiling;
+        let (query, scopes, sees) = (visible.query.clone(), visible.scopes, visible.sees);
+        let (first_slot, first_reference) = (self.allocate(0), self.references.len());
+        let (volatile_calls, deepest) = (self.volatile_calls, replace(&mut self.deepest, self.depth));
+
+        let (hidden_queries, hidden_scopes) = (self.named_queries.split_off(sees), self.scopes.split_off(scopes));
+        let was_in_named_query = replace(&mut self.in_named_query, true);
+        let compiled = self.deeper(0, |compiler| compiler.body(index, &query));
+        self.in_named_query = was_in_named_query;
+        self.scopes.truncate(scopes);
         self.scopes.extend(hidden_scopes);
         self.named_queries.extend(hidden_queries);
+        self.named_queries[index].state = State::Idle;
 
-        let (select, mut columns) = compiled?;
-        if self.volatile_calls > volatile_calls {
-            let hint = "Use a subquery in FROM. If the function only reads, declare it STABLE.";
-            return Err(unsupported("a volatile function in WITH", hint).into());
+        let height = self.deepest - self.depth;
+        self.deepest = self.deepest.max(deepest);
+        let (statement, mut columns) = compiled?;
+        columns.iter_mut().try_for_each(|columns| rename(columns, &query))?;
+        match (statement, columns) {
+            (Data::Select(select), Some(columns)) if self.volatile_calls == volatile_calls && !query.materialized => {
+                Ok(Some((select, columns)))
+            }
+            (statement, columns) => {
+                let mut outer = self.references[first_reference..].to_vec();
+                outer.retain(|&slot| slot < first_slot);
+                outer.sort_unstable();
+                outer.dedup();
+                let plan = Arc::new(Stored { name: query.name.clone(), memo: self.allocate(1), statement });
+                self.memos.iter_mut().for_each(|memos| memos.push(plan.memo));
+                self.named_queries[index].state = State::Stored(StoredQuery { plan, columns, outer, height });
+                Ok(None)
+            }
         }
-        if query.columns.len() > columns.len() {
-            let message = format!("WITH query \"{}\" has fewer columns than are named", query.name);
-            return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
-        }
-        columns.iter_mut().zip(&query.columns).for_each(|(column, name)| column.name.clone_from(name));
-        Ok((select, columns))
     }
+
+    fn body(&mut self, index: usize, query: &NamedQuery) -> Result<(Data, Option<Vec<Column>>)> {
+        let tree::Data::Select(written) = &query.statement else { return self.data(&query.statement, &[]) };
+        if let Some(union) = union_of(query) {
+            let (compiled, memos) = self.with(&written.with, |compiler| compiler.recursion(index, query, union))?;
+            if let Some((select, columns)) = compiled {
+                return Ok((Data::Select(Select { memos, ..select }), Some(columns)));
+            }
+        }
+        self.select(written, &[]).map(|(select, columns)| (Data::Select(select), Some(columns)))
+    }
+
+    /// None if the query turns out not to refer to itself.
+    fn recursion(
+        &mut self,
+        index: usize,
+        query: &NamedQuery,
+        union: &Combination,
+    ) -> Result<Option<(Select, Vec<Column>)>> {
+        let working = self.allocate(1);
+        let (seed, mut columns) = self.select(&union.left, &[])?;
+        rename(&mut columns, query)?;
+        self.named_queries[index].state = State::Stepping { working, columns: columns.clone(), uses: 0 };
+        let types: Vec<_> = columns.iter().map(|column| column.of).collect();
+        let step = self.select(&union.right, &types);
+        let state = replace(&mut self.named_queries[index].state, State::Compiling);
+        let (step, given) = step?;
+        if matches!(state, State::Stepping { uses: 0, .. }) || given.len() != columns.len() {
+            return match state {
+                State::Stepping { uses: 0, .. } => Ok(None),
+                _ => Err(crate::error::syntax_error("each UNION query must have the same number of columns").into()),
+            };
+        }
+        if step.grouping.as_ref().is_some_and(|grouping| !grouping.aggregates.is_empty()) {
+            let message = "aggregate functions are not allowed in a recursive query's recursive term";
+            return Err(fail(sqlstate::INVALID_RECURSION, message).into());
+        }
+        let mut casts = Vec::new();
+        for (at, (first, later)) in columns.iter_mut().zip(&given).enumerate() {
+            let overall = common_type("UNION", &[first.of, later.of])?;
+            if overall != first.of {
+                let (name, number, of) = (&query.name, at + 1, first.of);
+                let message = format!(
+                    "recursive query \"{name}\" column {number} has type {of} in non-recursive term but type {overall} overall"
+                );
+                return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
+            }
+            if !union.all {
+                require_order(overall)?;
+            }
+            if later.of != overall {
+                casts.push((at, Cast::explicit(later.of, overall)?));
+            }
+            *first = Column::new(&first.name, overall);
+        }
+        let recursion = Recursion { seed, step: Branch { select: step, casts }, all: union.all, working };
+        let first = self.allocate(columns.len());
+        Ok(Some((Select::all_of(Source::Recursive(Box::new(recursion)), first..first + columns.len()), columns)))
+    }
+}
+
+/// The `UNION` that a query must be in order to refer to itself.
+fn union_of(query: &NamedQuery) -> Option<&Combination> {
+    let tree::Data::Select(select) = &query.statement else { return None };
+    let tree::Source::Combination(union) = &select.from.as_ref()?.source else { return None };
+    (query.recursive && union.operator == SetOperator::Union && !is_sorted_or_limited(query)).then_some(union)
+}
+
+fn is_sorted_or_limited(query: &NamedQuery) -> bool {
+    matches!(&query.statement, tree::Data::Select(select)
+        if !select.order_by.is_empty() || select.limit.is_some() || select.offset.is_some())
+}
+
+fn rename(columns: &mut [Column], query: &NamedQuery) -> Result {
+    if query.columns.len() > columns.len() {
+        let message = format!("WITH query \"{}\" has fewer columns than are named", query.name);
+        return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
+    }
+    columns.iter_mut().zip(&query.columns).for_each(|(column, name)| column.name.clone_from(name));
+    Ok(())
 }

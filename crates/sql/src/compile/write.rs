@@ -113,9 +113,9 @@ impl Compiler<'_> {
     }
 
     pub fn update(&mut self, written: &tree::Update) -> Result<(Write, Vec<Column>)> {
-        if !written.joins.is_empty() {
+        if let Some(from) = &written.from {
             let tree::Change { assignments, filter } = &written.change;
-            return self.joined_write(&written.target, &written.joins, filter.as_ref(), Some(assignments));
+            return self.joined_write(&written.target, from, filter.as_ref(), Some(assignments));
         }
         let table = self.table_to_scan(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
@@ -130,8 +130,8 @@ impl Compiler<'_> {
     }
 
     pub fn delete(&mut self, written: &tree::Delete) -> Result<(Write, Vec<Column>)> {
-        if !written.joins.is_empty() {
-            return self.joined_write(&written.target, &written.joins, written.filter.as_ref(), None);
+        if let Some(using) = &written.using {
+            return self.joined_write(&written.target, using, written.filter.as_ref(), None);
         }
         let table = self.table_to_scan(&written.target.table)?;
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
@@ -234,7 +234,20 @@ impl Compiler<'_> {
         // RETURNING runs between the writes.
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
-        Ok((Write { table, row, kind, checks, returning, memos: vec![], row_by_row: false, keeps_snapshot }, columns))
+        Ok((
+            Write {
+                table,
+                row,
+                kind,
+                checks,
+                returning,
+                memos: vec![],
+                row_by_row: false,
+                skips_written: false,
+                keeps_snapshot,
+            },
+            columns,
+        ))
     }
 
     fn column_value(&mut self, written: &Written, column: &TableColumn) -> Result<Expr> {

@@ -24,6 +24,8 @@ pub enum Expr {
         operands: Box<[Expr; 2]>,
         sorted: bool,
     },
+    /// Whether the row of all the operands but the last is among the [`SubqueryKind::SortedRows`] of the last.
+    RowMember(Vec<Expr>),
     /// Any other `ANY` or `ALL`: `operands[1]` is tested with each element of `operands[0]` in the slot.
     Quantified {
         all: bool,
@@ -76,8 +78,8 @@ pub struct Builtin {
 pub struct Subquery {
     pub kind: SubqueryKind,
     pub select: Select,
-    /// Applied to each value that it returns.
-    pub cast: Option<Cast>,
+    /// Applied to these columns of each row that it returns.
+    pub casts: Vec<(usize, Cast)>,
     /// The columns of enclosing queries that it reads.
     pub outer: Vec<Slot>,
     pub volatile: bool,
@@ -91,6 +93,15 @@ pub enum SubqueryKind {
     Scalar,
     Array,
     SortedArray,
+    /// Its only row, as an array.
+    Row,
+    /// An array of sorted arrays: the rows without a NULL, the other rows, and then the values of each column.
+    SortedRows,
+}
+
+impl SubqueryKind {
+    /// Where the columns start in the value of [`Self::SortedRows`].
+    pub const FIRST_COLUMN: usize = 2;
 }
 
 impl Expr {
@@ -108,7 +119,7 @@ impl Expr {
             Self::Slice(three) => &three[..],
             Self::Builtin(builtin) => &builtin.arguments,
             Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
-            Self::Extreme(_, many) | Self::Call { arguments: many, .. } => many,
+            Self::Extreme(_, many) | Self::RowMember(many) | Self::Call { arguments: many, .. } => many,
         }
     }
 

@@ -7,16 +7,18 @@
 mod expr;
 mod query;
 mod routine;
+mod window;
 mod write;
 
 use std::sync::Arc;
 
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
 pub use query::{
-    AggregateCall, Bound, Branch, Choice, Combination, Generator, Grouping, Hashing, Input, LateOutputs, Needs, Probe,
-    Scan, Select, SortKey, Source,
+    AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
+    LateOutputs, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
+pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
 use crate::Description;
@@ -52,9 +54,19 @@ pub enum Action {
     Introspect(Introspection),
 }
 
+#[expect(clippy::large_enum_variant, reason = "the two large ones are those that a booking runs")]
 pub enum Data {
     Select(Select),
     Write(Write),
+    With(Box<WithWrites>),
+}
+
+/// A statement with named queries that write.
+pub struct WithWrites {
+    pub main: Data,
+    pub writes: Vec<Arc<Stored>>,
+    /// Those of all its parts.
+    pub memos: Vec<Slot>,
 }
 
 impl Data {
@@ -64,7 +76,13 @@ impl Data {
         match self {
             Self::Select(select) => select.keeps_snapshot,
             Self::Write(write) => write.keeps_snapshot,
+            Self::With(_) => true,
         }
+    }
+
+    /// The part that gives the statement its rows and its command tag.
+    pub fn main(&self) -> &Self {
+        if let Self::With(statement) = self { &statement.main } else { self }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_base::{Direction, Summary};
 use tidemark_value::{Aggregate, Cast, Function};
 
-use super::{Comparison, Expr, Slot};
+use super::{Comparison, Data, Expr, Slot, Windows};
 use crate::catalog::{Index, Table};
 use crate::syntax::tree::SetOperator;
 
@@ -23,6 +23,7 @@ pub struct Select {
     pub keeps_snapshot: bool,
     pub for_update: bool,
     pub grouping: Option<Grouping>,
+    pub expansion: Option<Box<Expansion>>,
     /// The first `width` are the result. The rest are only for sorting.
     pub outputs: Vec<Expr>,
     pub width: usize,
@@ -38,8 +39,48 @@ pub struct Select {
     pub stops_early: bool,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
-    /// The memos of the subqueries in it, if it is a whole statement.
+    /// The memos to clear when it starts: those of its correlated named queries, and all if it is a whole statement.
     pub memos: Vec<Slot>,
+}
+
+impl Select {
+    /// Every row and column of `source`, which puts them in `row`.
+    pub fn all_of(source: Source, row: Range<Slot>) -> Self {
+        Self {
+            outputs: row.clone().map(Expr::Slot).collect(),
+            width: row.len(),
+            source,
+            row,
+            filter: None,
+            keeps_snapshot: false,
+            for_update: false,
+            grouping: None,
+            expansion: None,
+            late: None,
+            distinct: false,
+            distinct_on: vec![],
+            sort: vec![],
+            direction: Direction::Forward,
+            stops_early: true,
+            limit: None,
+            offset: None,
+            memos: vec![],
+        }
+    }
+}
+
+/// What is computed from the rows or groups of a query before its outputs, in this order.
+pub struct Expansion {
+    pub windows: Option<Windows>,
+    /// The calls of each list advance together, and may read the rows of earlier lists.
+    pub sets: Vec<Vec<SetCall>>,
+}
+
+/// A function that returns a set, in a select list.
+pub struct SetCall {
+    pub generator: Generator,
+    pub arguments: Vec<Expr>,
+    pub row: Range<Slot>,
 }
 
 /// Volatile outputs. As in PostgreSQL, `SELECT book(id) ... ORDER BY priority LIMIT 1` books once, for the first row.
@@ -63,7 +104,36 @@ pub enum Source {
         ordinality: bool,
     },
     Join(Vec<Input>),
+    FullJoin(Box<FullJoin>),
     Combination(Box<Combination>),
+    Stored(Arc<Stored>),
+    Recursive(Box<Recursion>),
+    /// Inside a [`Recursion`]'s step, the rows of the round before, which are in this slot.
+    Working(Slot),
+}
+
+/// The right side is read once into a hash table, and its rows that nothing has matched come last.
+pub struct FullJoin {
+    pub sides: [Vec<Input>; 2],
+    /// The slots that each side fills.
+    pub columns: [Vec<Slot>; 2],
+    pub hashing: Hashing,
+}
+
+/// A named query or write that runs once, however often it is read.
+pub struct Stored {
+    pub name: String,
+    /// It is NULL until the statement has run, and then has its rows.
+    pub memo: Slot,
+    pub statement: Data,
+}
+
+/// `seed UNION [ALL] step`, in which the step runs again until it gives no new row.
+pub struct Recursion {
+    pub seed: Select,
+    pub step: Branch,
+    pub all: bool,
+    pub working: Slot,
 }
 
 pub struct Combination {
@@ -81,7 +151,10 @@ pub struct Branch {
 /// One source of a join. It is matched with each combination of rows from the inputs before it.
 pub struct Input {
     pub source: Source,
+    /// Where the source puts its row, unless it is a join.
     pub row: Range<Slot>,
+    /// All the slots that it fills.
+    pub columns: Vec<Slot>,
     /// Tested as the source is read.
     pub filter: Option<Expr>,
     /// Without it, the source is read anew for each combination.
@@ -218,6 +291,8 @@ pub enum Bound {
 pub struct Grouping {
     /// Each with the slot that holds it once the groups are made.
     pub keys: Vec<(Expr, Slot)>,
+    /// Those in the keys, which are expanded before the rows are grouped.
+    pub sets: Vec<Vec<SetCall>>,
     pub aggregates: Vec<AggregateCall>,
     pub having: Option<Expr>,
     /// If not empty, the first row in each of these directions is all that the aggregates need.

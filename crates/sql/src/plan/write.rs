@@ -16,6 +16,8 @@ pub struct Write {
     pub memos: Vec<Slot>,
     /// Whether it calls a user's function, which must see each row written before the next is worked out.
     pub row_by_row: bool,
+    /// Whether it leaves alone a row that another part of its statement has written, as writes in `WITH` do.
+    pub skips_written: bool,
     /// See [`super::Data::keeps_snapshot`].
     pub keeps_snapshot: bool,
 }

@@ -36,12 +36,10 @@ impl<'run> Machine<'run> {
         })
     }
 
-    fn branch(&mut self, branch: &Branch, sink: Sink<'_, 'run>) -> Result {
+    pub fn branch(&mut self, branch: &Branch, sink: Sink<'_, 'run>) -> Result {
         let mut convert = |machine: &mut Self, row: &mut [Value]| {
             machine.spend(16 + row.len())?;
-            for (index, cast) in &branch.casts {
-                row[*index] = machine.cast(cast, &row[*index])?;
-            }
+            machine.cast_row(&branch.casts, row)?;
             sink(machine, row)
         };
         stack::with_stack(|| self.select(&branch.select, ALL, &mut convert)).map(drop)

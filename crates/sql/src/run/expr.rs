@@ -73,6 +73,7 @@ impl Machine<'_> {
                 self.spend(compared)?;
                 found
             }
+            Expr::RowMember(operands) => self.row_member(operands)?,
             Expr::Quantified { all, element, operands } => self.quantified(*all, *element, operands)?,
             _ => self.value(expr)?.as_bool(),
         })
@@ -99,6 +100,7 @@ impl Machine<'_> {
             | Expr::Compare(..)
             | Expr::Same(_)
             | Expr::Member { .. }
+            | Expr::RowMember(_)
             | Expr::Quantified { .. } => self.truth(expr).map(Value::from),
             Expr::Builtin(builtin) => self.builtin(builtin),
             Expr::Call { callee, arguments, .. } => self.call_for_value(*callee, arguments),
@@ -218,13 +220,14 @@ impl Machine<'_> {
         Ok(self.slot(memo + 1).clone())
     }
 
-    fn subquery(&mut self, Subquery { kind, select, cast, .. }: &Subquery) -> Result<Value> {
+    fn subquery(&mut self, subquery @ Subquery { kind, select, casts, .. }: &Subquery) -> Result<Value> {
         match kind {
             SubqueryKind::Exists => Ok(Value::Bool(self.select(select, 1, &mut |_, _| Ok(()))? > 0)),
-            SubqueryKind::Scalar => {
+            SubqueryKind::SortedRows => self.sorted_rows(subquery),
+            SubqueryKind::Scalar | SubqueryKind::Row => {
                 let mut value = Value::Null;
                 let rows = self.select(select, 2, &mut |_, row| {
-                    std::mem::swap(&mut value, &mut row[0]);
+                    value = if *kind == SubqueryKind::Row { row.to_vec().into() } else { std::mem::take(&mut row[0]) };
                     Ok(())
                 })?;
                 if rows > 1 {
@@ -236,9 +239,9 @@ impl Machine<'_> {
             SubqueryKind::Array | SubqueryKind::SortedArray => {
                 let (mut elements, mut held) = (Vec::new(), Held::new(self.memory));
                 self.select(select, ALL, &mut |machine, row| {
-                    let value = std::mem::take(&mut row[0]);
-                    held.add(value.footprint())?;
-                    elements.push(if let Some(cast) = cast { machine.cast(cast, &value)? } else { value });
+                    machine.cast_row(casts, row)?;
+                    held.add(row[0].footprint())?;
+                    elements.push(std::mem::take(&mut row[0]));
                     Ok(())
                 })?;
                 if *kind == SubqueryKind::SortedArray {

@@ -39,7 +39,7 @@ impl<'run> Machine<'run> {
         }
         let mut groups = BTreeMap::<Vec<Value>, States>::new();
         let mut key = Values::new();
-        self.rows(select, Direction::Forward, ALL, &mut |machine| {
+        let mut add = |machine: &mut Self| {
             key.clear();
             for (expr, _) in &grouping.keys {
                 key.push(machine.value(expr)?);
@@ -51,7 +51,8 @@ impl<'run> Machine<'run> {
             held.add_row(&key)?;
             held.add(size_of::<States>() + size_of::<State>() * grouping.aggregates.len())?;
             machine.accumulate(grouping, groups.entry(key.to_vec()).or_insert(start(grouping)), &mut held)
-        })?;
+        };
+        self.rows(select, Direction::Forward, ALL, &mut |machine| machine.sets(&grouping.sets, &mut add))?;
         for (key, states) in groups {
             grouping.keys.iter().zip(key).for_each(|((_, slot), value)| self.set(*slot, value));
             self.finish(grouping, states, visit)?;
@@ -81,7 +82,7 @@ impl<'run> Machine<'run> {
                 if call.aggregate.keeps_its_input() {
                     held.add_row(&arguments)?;
                 }
-                state.accumulator.add(&arguments)?;
+                state.accumulator.add(&arguments[..call.aggregate.arguments.len()])?;
             }
         }
         Ok(())

@@ -23,7 +23,7 @@ impl<'run> Machine<'run> {
         let (mut rows, mut held) = (Buffer::new(self.memory), Held::new(self.memory));
         let read = self.join(&joined.inputs, ALL, &mut |machine| {
             let key = machine.encode_key(write)?;
-            if !seen.insert(key.clone()) {
+            if write.skips_written && machine.snapshots.hides_write_of(&key) || !seen.insert(key.clone()) {
                 return Ok(());
             }
             held.add(2 * size_of::<Bytes>() + key.len())?;

@@ -6,9 +6,9 @@
 //!
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
-//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `generator`
+//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `generator`
 //!   and `views` make the other rows.
-//! - Queries: `select` filters, sorts and limits them, and `group` aggregates them.
+//! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
@@ -16,6 +16,7 @@
 mod combination;
 mod constraints;
 mod cursor;
+mod expansion;
 mod explain;
 mod expr;
 mod generator;
@@ -26,11 +27,14 @@ mod join;
 mod joined_write;
 mod memory;
 mod routine;
+mod row;
 mod scan;
 mod seek;
 mod select;
 mod snapshot;
 mod views;
+mod window;
+mod with;
 mod write;
 
 use std::cell::Cell;
@@ -198,9 +202,9 @@ impl<'run> Machine<'run> {
                     machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
                     result.push(row)
                 })?;
-                Ok(match data {
+                Ok(match data.main() {
                     _ if matches!(action, Action::Copy(_)) => Tag::Copy(*count),
-                    Data::Select(_) => Tag::Select(*count),
+                    Data::Select(_) | Data::With(_) => Tag::Select(*count),
                     Data::Write(write) => match write.kind {
                         WriteKind::Insert(_) => Tag::Insert(*count),
                         _ if write.kind.deletes() => Tag::Delete(*count),
@@ -239,6 +243,7 @@ impl<'run> Machine<'run> {
                 machine.writes_begun += 1;
                 machine.write(write, sink)
             }
+            Data::With(statement) => machine.with_writes(statement, wanted, sink),
         };
         if data.keeps_snapshot() { self.with_snapshot(run) } else { run(self) }
     }
@@ -279,6 +284,13 @@ impl<'run> Machine<'run> {
 
     fn cast(&mut self, cast: &Cast, value: &Value) -> Result<Value> {
         self.metered(|_| cast.apply(value.clone()))
+    }
+
+    fn cast_row(&mut self, casts: &[(usize, Cast)], row: &mut [Value]) -> Result {
+        for (index, cast) in casts {
+            row[*index] = self.cast(cast, &row[*index])?;
+        }
+        Ok(())
     }
 
     fn fit(&mut self, modifier: Modifier, context: CastContext, value: &Value) -> Result<Value> {

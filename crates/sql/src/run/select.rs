@@ -93,9 +93,11 @@ impl<'run> Machine<'run> {
             machine.values(&select.outputs, &mut row)?;
             sink(machine, &mut row)
         };
-        match &select.grouping {
-            Some(grouping) => self.groups(select, grouping, &mut visit),
-            None => self.rows(select, select.direction, if select.stops_early { wanted } else { ALL }, &mut visit),
+        let wanted = if select.stops_early { wanted } else { ALL };
+        match (&select.expansion, &select.grouping) {
+            (None, None) => self.rows(select, select.direction, wanted, &mut visit),
+            (None, Some(grouping)) => self.groups(select, grouping, &mut visit),
+            (Some(expansion), _) => self.expanded(select, expansion, wanted, &mut visit),
         }
     }
 
@@ -181,6 +183,14 @@ impl<'run> Machine<'run> {
             Source::Combination(combination) => {
                 self.while_wanted(&mut offer, |machine, sink| machine.combination(combination, sink))?
             }
+            Source::FullJoin(join) => self.while_wanted(&mut offer, |machine, sink| {
+                machine.full_join(join, &mut |machine| sink(machine, &mut []))
+            })?,
+            Source::Recursive(recursion) => {
+                self.while_wanted(&mut offer, |machine, sink| machine.recursion(recursion, sink))?
+            }
+            Source::Stored(stored) => self.stored_rows(stored, &mut offer)?,
+            Source::Working(slot) => self.rows_in_slot(*slot, &mut offer)?,
             Source::Values(rows) => {
                 for exprs in rows {
                     let mut row = Values::new();
@@ -228,7 +238,7 @@ impl<'run> Machine<'run> {
     }
 }
 
-fn compare(left: &Value, right: &Value, key: &SortKey) -> Ordering {
+pub fn compare(left: &Value, right: &Value, key: &SortKey) -> Ordering {
     // By themselves, values put NULL last.
     let reversed = if left.is_null() || right.is_null() { key.nulls_first } else { key.descending };
     if reversed { right.cmp(left) } else { left.cmp(right) }

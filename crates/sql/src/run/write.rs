@@ -72,6 +72,9 @@ impl<'run> Machine<'run> {
             &Reading { scan, filter, direction: Direction::Forward, writing: true },
             ALL,
             &mut |machine, key| {
+                if write.skips_written && machine.snapshots.hides_write_of(key) {
+                    return Ok(0);
+                }
                 count += 1;
                 machine.write_at_once(write, change, key, sink).map(|()| 1)
             },

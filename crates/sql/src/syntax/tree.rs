@@ -21,7 +21,7 @@ pub enum Data {
     Insert(Box<Insert>),
     Update(Box<Update>),
     Delete(Box<Delete>),
-    /// Around a statement that writes. A query holds its own.
+    /// Around a statement that writes, or with a named query that does. Any other query holds its own.
     With(Vec<Arc<NamedQuery>>, Box<Data>),
 }
 
@@ -33,15 +33,23 @@ pub struct Select {
     pub distinct_on: Vec<Expr>,
     pub items: Vec<Item>,
     pub from: Option<From>,
-    /// What follows `from`, each joined to all before it.
-    pub joins: Vec<Join>,
     pub filter: Option<Expr>,
     pub group_by: Vec<Expr>,
     pub having: Option<Expr>,
+    pub windows: Vec<(String, Window)>,
     pub order_by: Vec<Order>,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
-    pub locks_rows: bool,
+    pub locking: Option<Locking>,
+}
+
+/// `FOR UPDATE`, or a weaker lock: all four strengths are the same queue here.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Locking {
+    /// What follows `OF`. None means all.
+    pub tables: Vec<String>,
+    /// False with `NOWAIT`.
+    pub waits: bool,
 }
 
 /// One query of a `WITH`.
@@ -49,7 +57,11 @@ pub struct Select {
 pub struct NamedQuery {
     pub name: String,
     pub columns: Vec<String>,
-    pub select: Box<Select>,
+    /// Only the `WITH` of a whole statement may have one that writes.
+    pub statement: Data,
+    /// Whether its list is `RECURSIVE`, which it need not be itself.
+    pub recursive: bool,
+    pub materialized: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -71,6 +83,8 @@ pub enum SetOperator {
 pub enum Item {
     /// `*` or `name.*`.
     All(Option<String>),
+    /// `(call).*`.
+    Fields(Box<Call>),
     One {
         expr: Expr,
         alias: Option<String>,
@@ -82,23 +96,24 @@ pub struct From {
     pub source: Source,
     pub alias: Option<String>,
     pub column_aliases: Vec<String>,
+    /// Whether it may use the columns before it.
+    pub lateral: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Join {
     pub kind: JoinKind,
-    pub from: From,
-    /// Whether `from` may use the columns before it.
-    pub lateral: bool,
+    pub left: From,
+    pub right: From,
     pub matching: Matching,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JoinKind {
-    /// A cross join that the conditions of later joins cannot look back across.
-    Comma,
     Inner,
     Left,
+    Right,
+    Full,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -117,14 +132,11 @@ pub enum Source {
         arguments: Vec<Expr>,
         ordinality: bool,
     },
-    /// A function that was written in the select list of a query with no `FROM`.
-    ListedFunction {
-        name: Name,
-        arguments: Vec<Expr>,
-    },
     Select(Box<Select>),
     Values(Vec<Vec<Expr>>),
     Combination(Combination),
+    /// It has no alias.
+    Join(Box<Join>),
 }
 
 /// The name of a table, function or column, with its schema or table if that was given.
@@ -188,16 +200,14 @@ pub struct Change {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Update {
     pub target: Target,
-    /// What follows `FROM`.
-    pub joins: Vec<Join>,
+    pub from: Option<From>,
     pub change: Change,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Delete {
     pub target: Target,
-    /// What follows `USING`.
-    pub joins: Vec<Join>,
+    pub using: Option<From>,
     pub filter: Option<Expr>,
 }
 
@@ -248,7 +258,10 @@ pub enum Expr {
         otherwise: Option<Box<Expr>>,
     },
     Call(Box<Call>),
+    Window(Box<Call>, Box<Over>),
     Row(Vec<Expr>),
+    /// `(row).field`.
+    Field(Box<Expr>, String),
     Array(Vec<Expr>),
     Element {
         array: Box<Expr>,
@@ -262,6 +275,12 @@ pub enum Expr {
     Exists(Box<Select>),
     Scalar(Box<Select>),
     ArrayOf(Box<Select>),
+    /// One of the `count` columns of a subquery that stands for a row, as in `SET (a, b) = (SELECT ...)`.
+    ColumnOf {
+        select: Arc<Select>,
+        index: usize,
+        count: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -282,6 +301,44 @@ pub struct Call {
     pub distinct: bool,
     pub filter: Option<Expr>,
     pub order_by: Vec<Order>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Over {
+    Named(String),
+    Window(Box<Window>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    /// The named window that it adds to.
+    pub base: Option<String>,
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<Order>,
+    pub frame: Option<Frame<Expr>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame<Offset> {
+    pub unit: FrameUnit,
+    pub start: FrameBound<Offset>,
+    pub end: FrameBound<Offset>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameUnit {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum FrameBound<Offset> {
+    UnboundedPreceding,
+    Preceding(Offset),
+    CurrentRow,
+    Following(Offset),
+    UnboundedFollowing,
 }
 
 /// A type as written, such as `numeric(10, 2)[]`.
@@ -341,7 +398,29 @@ impl Expr {
 impl Select {
     /// `SELECT * FROM source`.
     pub fn all_of(source: Source) -> Self {
-        let from = From { source, alias: None, column_aliases: vec![] };
-        Self { items: vec![Item::All(None)], from: Some(from), ..Self::default() }
+        Self { items: vec![Item::All(None)], from: Some(From::of(source)), ..Self::default() }
+    }
+}
+
+impl From {
+    pub fn of(source: Source) -> Self {
+        Self { source, alias: None, column_aliases: vec![], lateral: false }
+    }
+
+    pub fn join(kind: JoinKind, left: Self, right: Self, matching: Matching) -> Self {
+        Self::of(Source::Join(Box::new(Join { kind, left, right, matching })))
+    }
+}
+
+impl Data {
+    /// Whether its main part is a query, whatever its named queries do.
+    pub fn is_query(&self) -> bool {
+        matches!(self, Self::Select(_)) || matches!(self, Self::With(_, main) if main.is_query())
+    }
+}
+
+impl NamedQuery {
+    pub fn writes(&self) -> bool {
+        !matches!(self.statement, Data::Select(_))
     }
 }

@@ -1,4 +1,4 @@
-//! Random writes, index reads and joins, on the engine and on PostgreSQL, while indexes are built and after.
+//! Random writes, index reads, joins, windows and named queries, on the engine and on PostgreSQL, while indexes are built and after.
 
 use postgres::SimpleQueryMessage;
 use postgres::error::SqlState;
@@ -19,14 +19,17 @@ const SCHEMA: &str = "
     CREATE INDEX ON t (a, b);
     CREATE UNIQUE INDEX ON t (port, u);
     CREATE INDEX ON s (b)";
-const STATEMENTS: usize = 1500;
+const STATEMENTS: usize = 2750;
 
 #[test]
 fn the_engine_and_postgres_agree_on_random_statements() {
     let server = Server::start();
     let (mut postgres, mut database) = (server.connect().0, Database::new(SCHEMA));
     postgres.batch_execute(SCHEMA).unwrap();
-    let (statements, mut runner) = (prop_oneof![write(), read(), join()], TestRunner::deterministic());
+    let (statements, mut runner) = (
+        prop_oneof![2 => write(), 2 => read(), 2 => join(), 2 => nested_join(), 1 => window(), 1 => row_member(), 1 => with()],
+        TestRunner::deterministic(),
+    );
     for number in 1..=STATEMENTS {
         if number % (STATEMENTS / 5) == 0 {
             database.build_indexes(1);
@@ -125,4 +128,89 @@ fn join() -> impl Strategy<Value = String> {
             filter.as_deref().unwrap_or("true")
         )
     })
+}
+
+/// PostgreSQL wants an equality in the condition of a full join.
+fn nested_join() -> impl Strategy<Value = String> {
+    let join = |one: &'static [&'static str], other: &'static [&'static str], both| {
+        let column = || of(&["a", "b", "u", "id"]);
+        let (kind, rest) =
+            (of(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]), proptest::option::of(condition(both)));
+        (kind, of(one), column(), of(other), column(), rest).prop_map(|(kind, one, left, other, right, rest)| {
+            (kind, format!("{one}.{left} = {other}.{right} AND {}", rest.as_deref().unwrap_or("true")))
+        })
+    };
+    let joins = (
+        join(&["x"], &["y"], &["x", "y"]),
+        join(&["z"], &["w"], &["z", "w"]),
+        join(&["x", "y"], &["z", "w"], &["x", "y", "z", "w"]),
+    );
+    let filter = proptest::option::of(condition(&["x", "y", "z", "w"]));
+    let last = of(&["s", "(SELECT * FROM s)", "(SELECT * FROM t WHERE id < 9)"]);
+    (joins, last, filter).prop_map(|(((first, one), (second, other), (outer, on)), last, filter)| {
+        format!(
+            "SELECT count(*), count(x.id), count(y.id), count(z.id), count(w.id), \
+             sum(coalesce(x.id, 5) * coalesce(y.u, 7) + coalesce(z.u, 11) * coalesce(w.a, 13)) \
+             FROM s x {first} s y ON {one} {outer} (s z {second} {last} w ON {other}) ON {on} WHERE {}",
+            filter.as_deref().unwrap_or("true")
+        )
+    })
+}
+
+/// Unless the order is total, only what is the same for all peers has one right answer.
+fn window() -> impl Strategy<Value = String> {
+    let by_peers = (
+        of(&["sum(u)", "count(b)", "max(b)", "count(*) FILTER (WHERE b > 1)", "rank()", "dense_rank()", "cume_dist()"]),
+        of(&["a", "a DESC", "b NULLS FIRST", "b DESC NULLS LAST"]),
+        of(&["RANGE", "GROUPS"]),
+    );
+    let by_rows = (
+        of(&[
+            "row_number()",
+            "ntile(4)",
+            "lag(b)",
+            "lead(u, 2, a)",
+            "first_value(b)",
+            "last_value(u)",
+            "nth_value(u, 2)",
+            "sum(a)",
+        ]),
+        of(&["port, id", "a DESC, id, port"]),
+        of(&["ROWS", "GROUPS"]),
+    );
+    let frame = of(&[
+        "UNBOUNDED PRECEDING",
+        "2 PRECEDING",
+        "BETWEEN 3 PRECEDING AND 1 PRECEDING",
+        "BETWEEN 1 PRECEDING AND 1 FOLLOWING",
+        "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+        "BETWEEN 1 FOLLOWING AND 2 FOLLOWING",
+        "BETWEEN UNBOUNDED PRECEDING AND 0 FOLLOWING",
+    ]);
+    let partition = of(&["", "PARTITION BY port", "PARTITION BY b, port"]);
+    (prop_oneof![by_peers, by_rows], partition, frame).prop_map(|((call, order, unit), partition, frame)| {
+        format!("SELECT id, {call} OVER ({partition} ORDER BY {order} {unit} {frame}) FROM t WHERE id < 20 ORDER BY port, id")
+    })
+}
+
+fn row_member() -> impl Strategy<Value = String> {
+    let row = || of(&["port, id", "port, a", "port, b"]);
+    let rows = prop_oneof![(row(), row()), (of(&["a, b", "id, a", "b, u"]), of(&["a, b", "b, id"]))];
+    (rows, of(&["", "IS NULL", "IS FALSE"]), condition(&["s"])).prop_map(|((outer, inner), test, condition)| {
+        format!("SELECT count(*), sum(u) FROM t WHERE ({outer}) IN (SELECT {inner} FROM s WHERE {condition}) {test}")
+    })
+}
+
+fn with() -> impl Strategy<Value = String> {
+    let change = of(&["UPDATE t SET a = b", "UPDATE t SET b = a % 4", "DELETE FROM t"]);
+    prop_oneof![
+        (change, 0..200, 0..200).prop_map(|(change, one, other)| format!(
+            "WITH gone AS (DELETE FROM t WHERE id % 200 = {other} AND b = 1), done AS ({change} WHERE id % 200 = {one} RETURNING *) \
+             SELECT count(*), sum(a), (SELECT sum(b) FROM t) FROM done"
+        )),
+        (condition(&["s"]), of(&["a", "b", "u"])).prop_map(|(condition, link)| format!(
+            "WITH RECURSIVE r AS (SELECT port, id FROM s WHERE {condition} \
+             UNION SELECT t.port, t.{link} FROM r JOIN t USING (port, id)) SELECT count(*), sum(id) FROM r"
+        )),
+    ]
 }

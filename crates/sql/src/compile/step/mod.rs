@@ -179,7 +179,7 @@ impl<'body, 'run> Body<'body, 'run> {
             }
             let allowed = match into {
                 Some(into) if into.strict => RowsAllowed::ExactlyOne,
-                Some(_) if !matches!(statement, Data::Select(_)) => RowsAllowed::AtMostOne,
+                Some(_) if !statement.is_query() => RowsAllowed::AtMostOne,
                 _ => RowsAllowed::Any,
             };
             Ok(Step::Run(Box::new(rows), allowed))

@@ -47,14 +47,23 @@ impl Explainer<'_, '_, '_> {
             }
             Data::Select(select) => self.select(select),
             Data::Write(write) => self.write(write),
+            Data::With(statement) => {
+                for write in &statement.writes {
+                    self.node(&format!("WITH {}", write.name), |this| this.data(&write.statement))?;
+                }
+                self.data(&statement.main)
+            }
         }
     }
 
     fn select(&mut self, select: &Select) -> Result {
+        let windows = select.expansion.as_ref().and_then(|expansion| expansion.windows.as_ref());
         let stages = [
             (select.limit.is_some(), "Limit"),
             (!select.sort.is_empty(), "Sort"),
             (select.distinct, "Distinct"),
+            (select.expansion.as_ref().is_some_and(|expansion| !expansion.sets.is_empty()), "Sets"),
+            (windows.is_some(), "Window"),
             (select.grouping.is_some(), "Aggregate"),
         ];
         let stages: Vec<_> = stages.iter().filter(|(applies, _)| *applies).map(|(_, stage)| *stage).collect();
@@ -63,6 +72,11 @@ impl Explainer<'_, '_, '_> {
             if let Some(grouping) = &select.grouping {
                 this.exprs(grouping.keys.iter().map(|(key, _)| key).chain(&grouping.having))?;
                 this.exprs(grouping.aggregates.iter().flat_map(|call| call.arguments.iter().chain(&call.filter)))?;
+            }
+            this.exprs(windows.iter().flat_map(|windows| &windows.inputs))?;
+            let in_keys = select.grouping.iter().flat_map(|grouping| &grouping.sets);
+            for call in in_keys.chain(select.expansion.iter().flat_map(|expansion| &expansion.sets)).flatten() {
+                this.generator(&call.generator, &call.arguments)?;
             }
             this.exprs(select.late.iter().flat_map(|late| &late.outputs).map(|(_, output)| output))?;
             this.exprs(select.outputs.iter().chain(&select.limit).chain(&select.offset))
@@ -78,18 +92,29 @@ impl Explainer<'_, '_, '_> {
             Source::Values(_) => "Values".to_owned(),
             Source::Function { .. } => "Function Scan".to_owned(),
             Source::Join(_) => "Join".to_owned(),
+            Source::FullJoin(_) => "Full Join".to_owned(),
+            Source::Stored(stored) => format!("Rows of {}, computed once", stored.name),
+            Source::Recursive(_) => "Recursive UNION".to_owned(),
+            Source::Working(_) => "Rows of the last round".to_owned(),
             Source::Combination(combination) => combination.operator.word().to_owned(),
         };
         self.node(&format!("{role}{title}"), |this| {
             match source {
-                Source::Nothing => {}
+                Source::Nothing | Source::Working(_) => {}
                 Source::Table(scan) => this.scan(scan, filter)?,
                 Source::Select(select) => this.select(select)?,
                 Source::Values(rows) => this.exprs(rows.iter().flatten())?,
-                Source::Function { generator: Generator::Routine { callee, .. }, arguments, .. } => {
-                    this.call(*callee, arguments)?
+                Source::Function { generator, arguments, .. } => this.generator(generator, arguments)?,
+                Source::FullJoin(join) => {
+                    join.sides.iter().try_for_each(|side| this.inputs(side))?;
+                    this.exprs(join.hashing.keys.iter().flatten().chain(&join.hashing.rest))?
                 }
-                Source::Function { arguments, .. } => this.exprs(arguments)?,
+                // A write is shown before the statement's main part.
+                Source::Stored(stored) if let Data::Select(select) = &stored.statement => this.select(select)?,
+                Source::Stored(_) => {}
+                Source::Recursive(recursion) => {
+                    this.select(&recursion.seed).and_then(|()| this.select(&recursion.step.select))?
+                }
                 Source::Join(inputs) => this.inputs(inputs)?,
                 Source::Combination(combination) => {
                     combination.branches.iter().try_for_each(|branch| this.select(&branch.select))?
@@ -97,6 +122,14 @@ impl Explainer<'_, '_, '_> {
             }
             this.exprs(filter)
         })
+    }
+
+    fn generator(&mut self, generator: &Generator, arguments: &[Expr]) -> Result {
+        if let Generator::Routine { callee, .. } = generator {
+            self.call(*callee, arguments)
+        } else {
+            self.exprs(arguments)
+        }
     }
 
     fn inputs(&mut self, inputs: &[Input]) -> Result {

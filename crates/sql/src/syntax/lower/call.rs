@@ -12,6 +12,9 @@ use crate::syntax::tree::{Call, Expr, TypeName};
 impl Lowering<'_> {
     pub fn any_call(self, written: &Node) -> Checked<Expr> {
         Ok(match inner(written)? {
+            NodeEnum::FuncCall(call) if let Some(over) = &call.over => {
+                Expr::Window(Box::new(self.call(call)?), Box::new(self.over(over)?))
+            }
             NodeEnum::FuncCall(call) => Expr::Call(Box::new(self.call(call)?)),
             NodeEnum::CoalesceExpr(call) => Expr::call("coalesce", self.list(&call.args)?),
             NodeEnum::MinMaxExpr(call) => {
@@ -25,11 +28,10 @@ impl Lowering<'_> {
     fn call(self, written: &pg::FuncCall) -> Checked<Call> {
         #[rustfmt::skip]
         let pg::FuncCall {
-            funcname, args, agg_order, agg_filter, over, agg_within_group, agg_star, agg_distinct, func_variadic,
-            funcformat: _, location: _,
+            funcname, args, agg_order, agg_filter, agg_within_group, agg_star, agg_distinct, func_variadic,
+            over: _, funcformat: _, location: _,
         } = written;
-        let clauses = [(over.is_some(), "a window function"), (*agg_within_group, "WITHIN GROUP")];
-        refuse(&clauses, "Use GROUP BY, or a loop in a function.")?;
+        refuse(&[(*agg_within_group, "WITHIN GROUP")], "Sort the values into an array, and pick from that.")?;
         refuse(&[(*func_variadic, "VARIADIC")], "Pass the arguments one by one.")?;
         let (mut arguments, mut named) = (Vec::with_capacity(args.len()), Vec::new());
         for argument in args {

@@ -1,11 +1,12 @@
 //! Lowers expressions other than calls.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use pg_query::protobuf::{self as pg, AExprKind, BoolExprType, BoolTestType, NullTestType, SubLinkType, a_const::Val};
 use pg_query::{Node, NodeEnum};
 
-use super::names::{name, operator, type_name};
+use super::names::{column_name, name, operator, type_name};
 use super::{Lowering, each, inner, items, required, unexpected};
 use crate::error::{Checked, fail, sqlstate, unsupported};
 use crate::stack;
@@ -53,7 +54,7 @@ impl Lowering<'_> {
             NodeEnum::AConst(constant) => self.constant(constant)?,
             NodeEnum::ColumnRef(column) => match column.fields.last().and_then(|last| last.node.as_ref()) {
                 Some(NodeEnum::AStar(_)) => return Err(unsupported("* in an expression", "Name the columns.")),
-                _ => Expr::Name(name(&column.fields)?),
+                _ => Expr::Name(column_name(&column.fields)?),
             },
             NodeEnum::ParamRef(parameter) => match parameter.number {
                 number @ 1..=PARAMETERS_MAX => Expr::Parameter(number as usize - 1),
@@ -111,7 +112,14 @@ impl Lowering<'_> {
         }
         let left = self.operand(lexpr)?;
         Ok(match kind {
-            AExprKind::AexprOp => Expr::Binary { operator, left, right: self.operand(rexpr)? },
+            AExprKind::AexprOp => match (&*left, *self.operand(rexpr)?) {
+                (Expr::Row(fields), Expr::Scalar(select)) => {
+                    let (select, count) = (Arc::new(*select), fields.len());
+                    let columns = (0..count).map(|index| Expr::ColumnOf { select: Arc::clone(&select), index, count });
+                    Expr::Binary { operator, left, right: Box::new(Expr::Row(columns.collect())) }
+                }
+                (_, right) => Expr::Binary { operator, left, right: Box::new(right) },
+            },
             AExprKind::AexprLike | AExprKind::AexprIlike | AExprKind::AexprSimilar => {
                 let (negated, operator) = (operator.starts_with('!'), operator.trim_start_matches('!').to_owned());
                 not(negated, Expr::Binary { operator, left, right: self.operand(rexpr)? })
@@ -155,16 +163,25 @@ impl Lowering<'_> {
     }
 
     fn access(self, pg::AIndirection { arg, indirection }: &pg::AIndirection) -> Checked<Expr> {
-        let [Node { node: Some(NodeEnum::AIndices(subscript)) }] = &indirection[..] else {
-            return Err(unsupported("a field of a value, or a second subscript", "Arrays have one dimension."));
-        };
-        let (array, pg::AIndices { is_slice, lidx, uidx }) = (self.operand(arg)?, &**subscript);
-        Ok(match is_slice {
-            true => {
-                Expr::Slice { array, low: self.optional(lidx)?.map(Box::new), high: self.optional(uidx)?.map(Box::new) }
-            }
-            false => Expr::Element { array, index: self.operand(uidx)? },
-        })
+        let lowering = self.deeper(indirection.len().saturating_sub(1))?;
+        let (mut value, mut is_subscripted) = (lowering.operand(arg)?, false);
+        for link in indirection {
+            let link = inner(link)?;
+            value = Box::new(match link {
+                NodeEnum::String(field) => Expr::Field(value, field.sval.clone()),
+                NodeEnum::AIndices(subscript) if !is_subscripted => {
+                    let pg::AIndices { is_slice, lidx, uidx } = &**subscript;
+                    let bound = |bound| lowering.optional(bound).map(|bound| bound.map(Box::new));
+                    match is_slice {
+                        true => Expr::Slice { array: value, low: bound(lidx)?, high: bound(uidx)? },
+                        false => Expr::Element { array: value, index: lowering.operand(uidx)? },
+                    }
+                }
+                _ => return Err(unsupported("a second subscript, or .* here", "Arrays have one dimension.")),
+            });
+            is_subscripted = matches!(link, NodeEnum::AIndices(_));
+        }
+        Ok(*value)
     }
 }
 

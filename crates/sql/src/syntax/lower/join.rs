@@ -1,61 +1,27 @@
-//! Lowers `FROM` to a flat list, in which each source is joined to all before it.
-//!
-//! A comma binds less tightly than `JOIN`, but with only inner and left joins that changes no rows. It only limits the
-//! names that a condition may use.
+//! Lowers `FROM` to a tree of joins. A comma is a cross join that binds less tightly than `JOIN`.
 
 use pg_query::protobuf::{self as pg, JoinType};
 use pg_query::{Node, NodeEnum};
 
 use super::names::{identifiers, table_name};
 use super::{Lowering, inner, items, refuse, required, unexpected};
-use crate::error::{Checked, syntax_error, too_complex, unsupported};
-use crate::syntax::tree::{Call, Expr, From, Join, JoinKind, Matching, Source};
-
-/// The most sources in one `FROM`. The planner keeps sets of them in a word.
-const SOURCES_MAX: usize = 32;
+use crate::error::{Checked, syntax_error, unsupported};
+use crate::stack;
+use crate::syntax::tree::{Call, Expr, From, JoinKind, Matching, Select, Source};
 
 impl Lowering<'_> {
-    pub fn from(self, written: &[Node]) -> Checked<(Option<From>, Vec<Join>)> {
-        let mut joins = self.joins(written)?;
-        Ok(((!joins.is_empty()).then(|| joins.remove(0).from), joins))
+    pub fn from(self, written: &[Node]) -> Checked<Option<From>> {
+        let lowering = self.deeper(written.len().saturating_sub(1))?;
+        written.iter().try_fold(None, |earlier: Option<From>, item| {
+            let item = lowering.source(item)?;
+            Ok(Some(match earlier {
+                Some(earlier) => From::join(JoinKind::Inner, earlier, item, Matching::All),
+                None => item,
+            }))
+        })
     }
 
-    /// The first is joined, by a comma, to whatever comes before.
-    pub fn joins(self, written: &[Node]) -> Checked<Vec<Join>> {
-        let mut joins = Vec::new();
-        written.iter().try_for_each(|item| self.flatten(item, &mut joins))?;
-        Ok(joins)
-    }
-
-    fn flatten(self, written: &Node, out: &mut Vec<Join>) -> Checked<()> {
-        let NodeEnum::JoinExpr(join) = inner(written)? else {
-            return self.join(JoinKind::Comma, written, Matching::All, out);
-        };
-        #[rustfmt::skip]
-        let pg::JoinExpr {
-            is_natural, larg, rarg, using_clause, join_using_alias, quals, alias, jointype: _, rtindex: _,
-        } = &**join;
-        let aliases = [(alias.is_some(), "an alias for a join"), (join_using_alias.is_some(), "an alias for USING")];
-        refuse(&aliases, "Name the columns by their tables.")?;
-        let kind = match join.jointype() {
-            JoinType::JoinInner => JoinKind::Inner,
-            JoinType::JoinLeft => JoinKind::Left,
-            _ => return Err(unsupported("RIGHT JOIN or FULL JOIN", "Use LEFT JOIN.")),
-        };
-        self.deeper(1)?.flatten(required(larg)?, out)?;
-        let matching = match self.optional(quals)? {
-            Some(condition) => Matching::On(condition),
-            None if *is_natural => Matching::Natural,
-            None if using_clause.is_empty() => Matching::All,
-            None => Matching::Using(identifiers(using_clause)?),
-        };
-        self.join(kind, required(rarg)?, matching, out)
-    }
-
-    fn join(self, kind: JoinKind, written: &Node, matching: Matching, out: &mut Vec<Join>) -> Checked<()> {
-        if out.len() + 1 > SOURCES_MAX {
-            return Err(too_complex());
-        }
+    fn source(self, written: &Node) -> Checked<From> {
         let (source, alias, lateral) = match inner(written)? {
             NodeEnum::RangeVar(table) => (Source::Table(table_name(table)?), &table.alias, false),
             NodeEnum::RangeFunction(function) => (self.function_source(function)?, &function.alias, true),
@@ -65,15 +31,41 @@ impl Lowering<'_> {
             NodeEnum::RangeSubselect(query) => {
                 (Source::Select(self.query(inner(required(&query.subquery)?)?)?), &query.alias, query.lateral)
             }
-            NodeEnum::JoinExpr(_) => {
-                return Err(unsupported("a join in parentheses here", "Put it first, or make it a subquery."));
+            NodeEnum::JoinExpr(join) if join.alias.is_none() => {
+                return stack::with_stack(|| self.deeper(1)?.join(join));
+            }
+            // An alias hides the names inside the join, just as a subquery does.
+            NodeEnum::JoinExpr(join) => {
+                let joined = stack::with_stack(|| self.deeper(5)?.join(join))?;
+                (Source::Select(Box::new(Select::all_of(joined.source))), &join.alias, false)
             }
             _ => return Err(unexpected(written)),
         };
         let column_aliases = alias.as_ref().map_or(Ok(vec![]), |alias| identifiers(&alias.colnames))?;
-        let from = From { source, alias: alias.as_ref().map(|alias| alias.aliasname.clone()), column_aliases };
-        out.push(Join { kind, from, lateral, matching });
-        Ok(())
+        Ok(From { source, alias: alias.as_ref().map(|alias| alias.aliasname.clone()), column_aliases, lateral })
+    }
+
+    fn join(self, written: &pg::JoinExpr) -> Checked<From> {
+        #[rustfmt::skip]
+        let pg::JoinExpr {
+            is_natural, larg, rarg, using_clause, join_using_alias, quals, alias: _, jointype: _, rtindex: _,
+        } = written;
+        refuse(&[(join_using_alias.is_some(), "an alias for USING")], "Name the columns by their tables.")?;
+        let kind = match written.jointype() {
+            JoinType::JoinInner => JoinKind::Inner,
+            JoinType::JoinLeft => JoinKind::Left,
+            JoinType::JoinRight => JoinKind::Right,
+            JoinType::JoinFull => JoinKind::Full,
+            _ => return Err(unsupported("this kind of join", "Use an inner or an outer join.")),
+        };
+        let (left, right) = (self.source(required(larg)?)?, self.source(required(rarg)?)?);
+        let matching = match self.optional(quals)? {
+            Some(condition) => Matching::On(condition),
+            None if *is_natural => Matching::Natural,
+            None if using_clause.is_empty() => Matching::All,
+            None => Matching::Using(identifiers(using_clause)?),
+        };
+        Ok(From::join(kind, left, right, matching))
     }
 
     fn function_source(self, written: &pg::RangeFunction) -> Checked<Source> {

@@ -25,6 +25,7 @@ mod session;
 mod source;
 mod statement;
 mod table;
+mod window;
 mod write;
 
 pub use names::{NAME_BYTES_MAX, qualified};

@@ -18,6 +18,11 @@ pub fn name(written: &[Node]) -> Checked<Name> {
     qualified(identifiers(written)?)
 }
 
+/// A column's name. A query cannot have two tables of one name, so a schema before the table says nothing more.
+pub fn column_name(written: &[Node]) -> Checked<Name> {
+    name(if written.len() == 3 { &written[1..] } else { written })
+}
+
 pub fn qualified(mut parts: Vec<String>) -> Checked<Name> {
     if parts.len() == 3 && parts[0] == "public" {
         parts.remove(0);

@@ -2,47 +2,61 @@
 
 use std::sync::Arc;
 
-use pg_query::protobuf::{self as pg, LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls};
+use pg_query::protobuf::{
+    self as pg, CoercionForm, CteMaterialize, LimitOption, LockWaitPolicy, SetOperation, SortByDir, SortByNulls,
+};
 use pg_query::{Node, NodeEnum};
 
-use super::names::{given, identifiers, name};
+use super::names::{column_name, given, identifiers, operator};
 use super::{Lowering, each, inner, items, refuse, refused, required};
 use crate::error::{Checked, fail, sqlstate, syntax_error, too_complex, unsupported};
 use crate::stack;
-use crate::syntax::tree::{Combination, Expr, Item, NamedQuery, Order, Select, SetOperator, Source};
+use crate::syntax::tree::{Combination, Data, Expr, Item, Locking, NamedQuery, Order, Select, SetOperator, Source};
 
 const NAMED_QUERIES_MAX: usize = 64;
 
 impl Lowering<'_> {
+    /// A query that is part of a statement.
     pub fn query(self, written: &NodeEnum) -> Checked<Box<Select>> {
-        match written {
-            NodeEnum::SelectStmt(select) => self.select(select),
-            NodeEnum::InsertStmt(_) | NodeEnum::UpdateStmt(_) | NodeEnum::DeleteStmt(_) => {
-                let hint = "Send the statements together, or use RETURNING ... INTO in a function.";
-                Err(unsupported("INSERT, UPDATE or DELETE inside a query", hint))
-            }
-            other => Err(refused::node(Some(other))),
+        let NodeEnum::SelectStmt(select) = written else { return Err(refused::node(Some(written))) };
+        self.inner_select(select)
+    }
+
+    /// A query that is a statement, so that its named queries may write.
+    pub fn whole_query(self, written: &pg::SelectStmt) -> Checked<Data> {
+        let mut select = self.select(written)?;
+        if select.with.iter().any(|query| query.writes()) {
+            return Ok(Data::With(std::mem::take(&mut select.with), Box::new(Data::Select(select))));
         }
+        Ok(Data::Select(select))
     }
 
     pub fn with(self, written: &Option<pg::WithClause>) -> Checked<Vec<Arc<NamedQuery>>> {
         let Some(pg::WithClause { ctes, recursive, location: _ }) = written else { return Ok(vec![]) };
-        refuse(&[(*recursive, "WITH RECURSIVE")], "Use generate_series, or a loop in a function.")?;
         if ctes.len() > NAMED_QUERIES_MAX {
             return Err(too_complex());
         }
         let mut queries: Vec<Arc<NamedQuery>> = Vec::new();
         for query in each!(ctes, CommonTableExpr) {
-            // MATERIALIZED changes no answer of a query that is not volatile. The other fields are for later passes.
-            let pg::CommonTableExpr { ctename, aliascolnames, ctequery, search_clause, cycle_clause, .. } = &**query?;
-            refuse(&[(search_clause.is_some(), "SEARCH"), (cycle_clause.is_some(), "CYCLE")], "Keep an array.")?;
-            let select = self.query(inner(required(ctequery)?)?)?;
-            refuse(&[(select.locks_rows, "FOR UPDATE in WITH")], "Use a subquery.")?;
+            let query = query?;
+            // The other fields are for later passes.
+            let pg::CommonTableExpr { ctename, aliascolnames, ctequery, search_clause, cycle_clause, .. } = &**query;
+            let clauses = [(search_clause.is_some(), "SEARCH"), (cycle_clause.is_some(), "CYCLE")];
+            refuse(&clauses, "Keep the path in an array column.")?;
+            let statement = match inner(required(ctequery)?)? {
+                other @ (NodeEnum::SelectStmt(_) | NodeEnum::MergeStmt(_)) => Data::Select(self.query(other)?),
+                write => stack::with_stack(|| self.deeper(4)?.data(write))?,
+            };
+            if let Data::With(inner, _) = &statement {
+                refuse_writes(inner)?;
+            }
             if queries.iter().any(|earlier| earlier.name == *ctename) {
                 let message = format!("WITH query name \"{ctename}\" specified more than once");
                 return Err(fail(sqlstate::DUPLICATE_ALIAS, message));
             }
-            queries.push(Arc::new(NamedQuery { name: ctename.clone(), columns: identifiers(aliascolnames)?, select }));
+            let (name, columns) = (ctename.clone(), identifiers(aliascolnames)?);
+            let materialized = query.ctematerialized() == CteMaterialize::Always;
+            queries.push(Arc::new(NamedQuery { name, columns, statement, recursive: *recursive, materialized }));
         }
         Ok(queries)
     }
@@ -54,7 +68,15 @@ impl Lowering<'_> {
             if let NodeEnum::ColumnRef(column) = inner(value)?
                 && let Some((Node { node: Some(NodeEnum::AStar(_)) }, table)) = column.fields.split_last()
             {
-                return Ok(Item::All(if table.is_empty() { None } else { Some(name(table)?.name) }));
+                return Ok(Item::All(if table.is_empty() { None } else { Some(column_name(table)?.name) }));
+            }
+            if let NodeEnum::AIndirection(access) = inner(value)?
+                && let [Node { node: Some(NodeEnum::AStar(_)) }] = &access.indirection[..]
+            {
+                return match *self.operand(&access.arg)? {
+                    Expr::Call(call) => Ok(Item::Fields(call)),
+                    _ => Err(unsupported("all the fields of this kind of value", "Write table.*.")),
+                };
             }
             Ok(Item::One { expr: self.expr(value)?, alias: given(&target.name) })
         };
@@ -63,8 +85,14 @@ impl Lowering<'_> {
 
     pub fn order(self, keys: &[Node]) -> Checked<Vec<Order>> {
         let lower = |key: &pg::SortBy| {
-            refuse(&[(!key.use_op.is_empty(), "ORDER BY ... USING")], "Write ASC or DESC.")?;
-            let descending = key.sortby_dir() == SortByDir::SortbyDesc;
+            let descending = match key.sortby_dir() {
+                SortByDir::SortbyUsing => match operator(&key.use_op)?.as_str() {
+                    "<" => false,
+                    ">" => true,
+                    other => return Err(unsupported(format!("ORDER BY ... USING {other}"), "Write ASC or DESC.")),
+                },
+                direction => direction == SortByDir::SortbyDesc,
+            };
             let nulls_first = match key.sortby_nulls() {
                 SortByNulls::SortbyNullsFirst => true,
                 SortByNulls::SortbyNullsLast => false,
@@ -73,6 +101,11 @@ impl Lowering<'_> {
             Ok(Order { expr: *self.operand(&key.node)?, descending, nulls_first })
         };
         each!(keys, SortBy).map(|key| lower(key?)).collect()
+    }
+
+    fn inner_select(self, written: &pg::SelectStmt) -> Checked<Box<Select>> {
+        let select = self.select(written)?;
+        refuse_writes(&select.with).map(|()| select)
     }
 
     fn select(self, written: &pg::SelectStmt) -> Checked<Box<Select>> {
@@ -90,7 +123,6 @@ impl Lowering<'_> {
             group_distinct: _,
         } = written;
         refuse(&[(into_clause.is_some(), "SELECT INTO a table")], "Use CREATE TABLE, then INSERT ... SELECT.")?;
-        refuse(&[(!window_clause.is_empty(), "WINDOW")], "Use GROUP BY, or a loop in a function.")?;
         refuse(&[(written.limit_option() == LimitOption::WithTies, "FETCH ... WITH TIES")], "Write ONLY.")?;
         let operator = match written.op() {
             SetOperation::SetopUnion => Some(SetOperator::Union),
@@ -101,22 +133,21 @@ impl Lowering<'_> {
         let mut select = Box::new(if let Some(operator) = operator {
             let locks = (!locking_clause.is_empty(), "FOR UPDATE with UNION, INTERSECT or EXCEPT");
             refuse(&[locks], "Lock each query's rows by itself.")?;
-            let (left, right) = (self.select(required(larg)?)?, self.select(required(rarg)?)?);
+            let (left, right) = (self.inner_select(required(larg)?)?, self.inner_select(required(rarg)?)?);
             Select::all_of(Source::Combination(Combination { operator, all: *all, left, right }))
         } else if !values_lists.is_empty() {
             Select::all_of(Source::Values(self.values(values_lists)?))
         } else {
-            let (from, joins) = self.from(from_clause)?;
             // Plain DISTINCT is a list of one empty node.
             let has_keys = distinct_clause.first().is_some_and(|first| first.node.is_some());
             Select {
                 distinct: !distinct_clause.is_empty(),
                 distinct_on: if has_keys { self.list(distinct_clause)? } else { vec![] },
                 items: self.items(target_list)?,
-                from,
-                joins,
+                from: self.from(from_clause)?,
                 filter: self.optional(where_clause)?,
-                group_by: self.list(group_clause)?,
+                group_by: self.group_keys(group_clause)?,
+                windows: self.named_windows(window_clause)?,
                 having: self.optional(having_clause)?,
                 ..Select::default()
             }
@@ -125,14 +156,22 @@ impl Lowering<'_> {
         select.order_by = self.order(sort_clause)?;
         select.limit = self.optional(limit_count)?.filter(|limit| *limit != Expr::Null);
         select.offset = self.optional(limit_offset)?;
-        for lock in each!(locking_clause, LockingClause) {
-            // All four strengths of lock are the same queue here.
-            let lock = lock?;
-            let is_plain = lock.locked_rels.is_empty() && lock.wait_policy() == LockWaitPolicy::LockWaitBlock;
-            refuse(&[(!is_plain, "OF, NOWAIT or SKIP LOCKED")], "Use plain FOR UPDATE.")?;
-            select.locks_rows = true;
-        }
+        select.locking = locking(locking_clause)?;
         Ok(select)
+    }
+
+    /// `GROUP BY (a, b)` is `GROUP BY a, b`.
+    fn group_keys(self, written: &[Node]) -> Checked<Vec<Expr>> {
+        let mut keys = Vec::new();
+        for key in written {
+            match inner(key)? {
+                NodeEnum::RowExpr(row) if row.row_format() == CoercionForm::CoerceImplicitCast => {
+                    keys.extend(self.deeper(1)?.group_keys(&row.args)?)
+                }
+                _ => keys.push(self.expr(key)?),
+            }
+        }
+        Ok(keys)
     }
 
     fn values(self, written: &[Node]) -> Checked<Vec<Vec<Expr>>> {
@@ -142,4 +181,26 @@ impl Lowering<'_> {
         }
         Ok(rows)
     }
+}
+
+fn refuse_writes(queries: &[Arc<NamedQuery>]) -> Checked<()> {
+    let writes = queries.iter().any(|query| query.writes());
+    refuse(&[(writes, "a write in a WITH that is not at the top level")], "Move it to the statement's own WITH.")
+}
+
+/// No row is ever locked, so `SKIP LOCKED` has none to skip. It queues like a plain `FOR UPDATE`.
+fn locking(written: &[Node]) -> Checked<Option<Locking>> {
+    let locks = each!(written, LockingClause).collect::<Checked<Vec<_>>>()?;
+    let mut tables = Vec::new();
+    for table in locks.iter().flat_map(|lock| each!(lock.locked_rels, RangeVar)) {
+        match table? {
+            table if table.schemaname.is_empty() => tables.push(table.relname.clone()),
+            _ => return Err(syntax_error("FOR UPDATE must specify unqualified relation names")),
+        }
+    }
+    if locks.iter().any(|lock| lock.locked_rels.is_empty()) {
+        tables.clear();
+    }
+    let waits = locks.iter().all(|lock| lock.wait_policy() != LockWaitPolicy::LockWaitError);
+    Ok((!locks.is_empty()).then_some(Locking { tables, waits }))
 }

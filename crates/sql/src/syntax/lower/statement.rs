@@ -31,7 +31,7 @@ impl Lowering<'_> {
 
     pub fn data(self, written: &NodeEnum) -> Checked<Data> {
         match written {
-            NodeEnum::SelectStmt(_) => self.query(written).map(Data::Select),
+            NodeEnum::SelectStmt(select) => self.whole_query(select),
             NodeEnum::InsertStmt(insert) => self.insert(insert),
             NodeEnum::UpdateStmt(update) => self.update(update),
             NodeEnum::DeleteStmt(delete) => self.delete(delete),

@@ -29,15 +29,15 @@ impl Lowering<'_> {
     pub fn update(self, written: &pg::UpdateStmt) -> Checked<Data> {
         let pg::UpdateStmt { relation, target_list, where_clause, from_clause, returning_clause, with_clause } =
             written;
-        let (target, joins) = (self.target(relation, returning_clause)?, self.joins(from_clause)?);
-        let update = Update { target, joins, change: self.change(target_list, where_clause)? };
+        let (target, from) = (self.target(relation, returning_clause)?, self.from(from_clause)?);
+        let update = Update { target, from, change: self.change(target_list, where_clause)? };
         self.within(with_clause, Data::Update(Box::new(update)))
     }
 
     pub fn delete(self, written: &pg::DeleteStmt) -> Checked<Data> {
         let pg::DeleteStmt { relation, using_clause, where_clause, returning_clause, with_clause } = written;
-        let (target, joins) = (self.target(relation, returning_clause)?, self.joins(using_clause)?);
-        let delete = Delete { target, joins, filter: self.optional(where_clause)? };
+        let (target, using) = (self.target(relation, returning_clause)?, self.from(using_clause)?);
+        let delete = Delete { target, using, filter: self.optional(where_clause)? };
         self.within(with_clause, Data::Delete(Box::new(delete)))
     }
 
@@ -100,7 +100,12 @@ impl Lowering<'_> {
         match inner(required(source)?)? {
             NodeEnum::RowExpr(row) if row.args.len() == *ncolumns as usize => self.expr(&row.args[*colno as usize - 1]),
             NodeEnum::RowExpr(_) => Err(syntax_error("number of columns does not match number of values")),
-            _ => Err(unsupported("assigning several columns from a query", "Assign each by itself.")),
+            _ => match *self.operand(source)? {
+                Expr::Scalar(select) => {
+                    Ok(Expr::ColumnOf { select: select.into(), index: *colno as usize - 1, count: *ncolumns as usize })
+                }
+                _ => Err(unsupported("this source for several columns", "Write ROW(...) or a subquery.")),
+            },
         }
     }
 }

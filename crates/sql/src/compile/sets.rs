@@ -1,0 +1,156 @@
+//! Functions that return sets or rows, where they stand in a select list.
+//!
+//! Each call gets slots for its row, and the expressions around it read those. As in PostgreSQL, the calls of one list
+//! advance together until the longest ends, and a call in another's arguments is expanded first.
+
+use tidemark_value::is_set_function;
+
+use super::scope::Relation;
+use super::{Compiler, Typed};
+use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::plan::{Expr, Generator, SetCall};
+use crate::syntax::tree::{self, Call, Expr as Written, Item, Name};
+
+/// Joins a subquery's column to one of its fields. No identifier has this character.
+const FIELD_SEPARATOR: char = '\0';
+
+/// The calls in one query so far.
+#[derive(Default)]
+pub struct Sets {
+    pub are_allowed: bool,
+    /// Those in the first list have no set in their arguments, and so on.
+    levels: Vec<Vec<SetCall>>,
+    /// Each with its level, and its row.
+    known: Vec<(Call, usize, Relation)>,
+    /// How many levels the expression that is being compiled has used.
+    levels_used: usize,
+}
+
+impl Sets {
+    pub fn take(&mut self) -> Vec<Vec<SetCall>> {
+        self.known.clear();
+        std::mem::take(&mut self.levels)
+    }
+}
+
+impl Compiler<'_> {
+    pub fn allows_sets(&self) -> bool {
+        self.scopes
+            .last()
+            .is_some_and(|scope| scope.sets.are_allowed && matches!(scope.clause, None | Some("GROUP BY")))
+    }
+
+    /// Compiles something that is not evaluated for every row, or not before the sets are expanded.
+    pub fn without_sets<T>(&mut self, compile: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if !self.allows_sets() {
+            return compile(self);
+        }
+        self.scope().sets.are_allowed = false;
+        let compiled = compile(self)?;
+        self.scope().sets.are_allowed = true;
+        Ok(compiled)
+    }
+
+    /// A call that returns a set of single values.
+    pub fn set_value(&mut self, call: &Call) -> Result<Typed> {
+        let row = self.set_call(call)?;
+        let [column] = &row.columns[..] else {
+            return Err(unsupported("a row as a value", &format!("Write ({}(...)).*.", call.name)).into());
+        };
+        Ok(Typed::new(Expr::Slot(row.first), column.of))
+    }
+
+    /// `(row).field`.
+    pub fn field(&mut self, row: &Written, field: &str) -> Result<Typed> {
+        let missing = || fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{field}\" not found in the row"));
+        match row {
+            Written::Call(call) => {
+                let row = self.set_call(call)?;
+                let index = row.columns.iter().position(|column| column.name == field).ok_or_else(missing)?;
+                Ok(Typed::new(Expr::Slot(row.first + index), row.columns[index].of))
+            }
+            Written::Name(name) => {
+                let spread = Name { name: format!("{}{FIELD_SEPARATOR}{field}", name.name), ..name.clone() };
+                match self.find_column(&spread)? {
+                    Some(path) => Ok(self.column(path)),
+                    None if self.find_column(name)?.is_some() => {
+                        let message = format!("column notation .{field} applied to a value that is not a row");
+                        Err(fail(sqlstate::WRONG_OBJECT_TYPE, message).into())
+                    }
+                    None => Ok(self.name(&Name { qualifier: Some(name.name.clone()), name: field.to_owned() })?),
+                }
+            }
+            _ => Err(unsupported("a field of this kind of value", "Name a column.").into()),
+        }
+    }
+
+    /// The names of the columns of a call. It is compiled only to find them, so no set is added to the query.
+    pub fn columns_of_call(&mut self, call: &Call) -> Result<Vec<String>> {
+        let (sets, clause) = (std::mem::take(&mut self.scope().sets), self.scope().clause.replace("GROUP BY"));
+        self.scope().sets.are_allowed = true;
+        let row = self.set_call(call)?;
+        (self.scope().sets, self.scope().clause) = (sets, clause);
+        Ok(row.columns.into_iter().map(|column| column.name).collect())
+    }
+
+    /// No value can hold a row. So a subquery in `FROM` gives each field of a built-in's row as a column of its own,
+    /// which only [`Self::field`] finds. JDBC reads a table's primary key through such a row.
+    pub fn spread_rows(&mut self, items: &[Item]) -> Result<Option<Vec<Item>>> {
+        let is_set = |item: &Item| matches!(item, Item::One { expr: Written::Call(call), .. } if is_set_function(&call.name.name));
+        if !items.iter().any(is_set) {
+            return Ok(None);
+        }
+        let mut spread = Vec::new();
+        for item in items {
+            if let Item::One { expr: expr @ Written::Call(call), alias } = item
+                && is_set(item)
+                && let fields @ [_, _, ..] = &self.columns_of_call(call)?[..]
+            {
+                let name = alias.as_ref().unwrap_or(&call.name.name);
+                spread.extend(fields.iter().map(|field| tree::Item::One {
+                    expr: Written::Field(Box::new(expr.clone()), field.clone()),
+                    alias: Some(format!("{name}{FIELD_SEPARATOR}{field}")),
+                }));
+            } else {
+                spread.push(item.clone());
+            }
+        }
+        Ok(Some(spread))
+    }
+
+    fn set_call(&mut self, call: &Call) -> Result<Relation> {
+        let is_plain = call.named.is_empty() && !call.distinct && call.filter.is_none() && call.order_by.is_empty();
+        if !self.allows_sets() || !is_plain || call.star {
+            let hint = format!("Write SELECT * FROM {}(...).", call.name);
+            return Err(unsupported(format!("this use of the rows of {}", call.name), &hint).into());
+        }
+        let compared = self.scope().sets.known.len();
+        self.count_nodes(compared)?;
+        let sets = &mut self.scope().sets;
+        if let Some((_, level, row)) = sets.known.iter().find(|(known, ..)| known == call) {
+            sets.levels_used = sets.levels_used.max(level + 1);
+            return Ok(row.clone());
+        }
+        let used_beside = std::mem::take(&mut sets.levels_used);
+        let arguments = self.exprs(&call.arguments)?;
+        let (mut generator, arguments, columns) = self.generator(&call.name, &call.name.name, arguments)?;
+        if let Generator::Routine { is_listed, .. } = &mut generator {
+            *is_listed = true;
+        }
+        let row = self.relation("", columns);
+        let sets = &mut self.scope().sets;
+        let level = sets.levels_used;
+        sets.levels_used = used_beside.max(level + 1);
+        if sets.levels.len() == level {
+            sets.levels.push(vec![]);
+        }
+        sets.levels[level].push(SetCall { generator, arguments, row: row.slots() });
+        sets.known.push((call.clone(), level, row.clone()));
+        Ok(row)
+    }
+}
+
+/// Whether a subquery's column is one field of a row, which `*` cannot stand for.
+pub fn is_field(column: &str) -> bool {
+    column.contains(FIELD_SEPARATOR)
+}

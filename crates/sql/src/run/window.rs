@@ -1,0 +1,223 @@
+//! Runs window functions. All the rows are collected, and sorted once for each pass. Each call's result is appended to
+//! its row.
+//!
+//! An aggregate goes on from the last row's frame if this one starts at the same row, as a running total does.
+//! Otherwise it starts again, so a sliding frame costs its width for each row.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use tidemark_value::{Accumulator, Aggregate, Interval, Numeric, Value};
+
+use super::expr::Values;
+use super::select::compare;
+use super::{Buffer, Held, Machine, Visit};
+use crate::error::{Checked, Result, fail, sqlstate};
+use crate::plan::{SortKey, WindowCall, WindowFunction, WindowPass, Windows};
+use crate::syntax::tree::{FrameBound, FrameUnit};
+
+/// The sorted rows of one partition.
+struct Partition<'rows> {
+    rows: &'rows [Vec<Value>],
+    /// Where each group of peers starts, and then where the last ends.
+    peers: &'rows [usize],
+    order: &'rows [SortKey],
+}
+
+/// A row of a partition, and the number of its group of peers.
+#[derive(Clone, Copy)]
+struct Current {
+    row: usize,
+    group: usize,
+}
+
+/// An aggregate over the last frame.
+struct Running {
+    frame: Range<usize>,
+    accumulator: Accumulator,
+    result: Value,
+}
+
+impl<'run> Machine<'run> {
+    /// Visits the rows that `source` visits, with the results of the window functions in their slots.
+    pub fn windows(
+        &mut self,
+        windows: &Windows,
+        source: impl FnOnce(&mut Self, Visit<'_, 'run>) -> Result,
+        visit: Visit<'_, 'run>,
+    ) -> Result {
+        let (mut buffer, mut held, mut row) = (Buffer::new(self.memory), Held::new(self.memory), Values::new());
+        source(self, &mut |machine| {
+            row.clear();
+            machine.values(&windows.inputs, &mut row)?;
+            buffer.push(&mut row)
+        })?;
+        windows.passes.iter().try_for_each(|pass| self.window_pass(pass, &mut buffer.rows, &mut held))?;
+        let results = windows.passes.iter().flat_map(|pass| &pass.calls).map(|call| call.result);
+        let slots: Vec<_> = windows.carried.iter().copied().chain(results).collect();
+        for row in &mut buffer.rows {
+            self.spend(slots.len())?;
+            let values = row.drain(windows.inputs.len() - windows.carried.len()..);
+            slots.iter().zip(values).for_each(|(&slot, value)| self.set(slot, value));
+            visit(self)?;
+        }
+        Ok(())
+    }
+
+    fn window_pass(&mut self, pass: &WindowPass, rows: &mut [Vec<Value>], held: &mut Held) -> Result {
+        self.sort(rows, &pass.sort)?;
+        let (partition_keys, order) = pass.sort.split_at(pass.partition_keys);
+        let agree = |keys: &[SortKey], one: &[Value], other: &[Value]| {
+            keys.iter().all(|key| one[key.index] == other[key.index])
+        };
+        for rows in rows.chunk_by_mut(|one, other| agree(partition_keys, one, other)) {
+            let mut peers = vec![0];
+            for group in rows.chunk_by(|one, other| agree(order, one, other)) {
+                peers.push(peers[peers.len() - 1] + group.len());
+            }
+            rows.iter_mut().for_each(|row| row.reserve_exact(pass.calls.len()));
+            for call in &pass.calls {
+                let results = self.window_results(call, &Partition { rows, peers: &peers, order }, held)?;
+                rows.iter_mut().zip(results).for_each(|(row, result)| row.push(result));
+            }
+        }
+        Ok(())
+    }
+
+    fn window_results(&mut self, call: &WindowCall, partition: &Partition, held: &mut Held) -> Result<Vec<Value>> {
+        let (mut results, mut running) = (Vec::with_capacity(partition.rows.len()), None);
+        for (group, edges) in partition.peers.windows(2).enumerate() {
+            for row in edges[0]..edges[1] {
+                self.spend(16)?;
+                let current = Current { row, group };
+                let result = match &call.function {
+                    WindowFunction::Aggregate(aggregate) => {
+                        let frame = partition.frame(call, current)?;
+                        self.over_frame(call, aggregate, partition.rows, frame, &mut running)?
+                    }
+                    _ => partition.result(call, current)?,
+                };
+                held.add(result.footprint())?;
+                results.push(result);
+            }
+        }
+        Ok(results)
+    }
+
+    fn over_frame(
+        &mut self,
+        call: &WindowCall,
+        aggregate: &Aggregate,
+        rows: &[Vec<Value>],
+        frame: Range<usize>,
+        running: &mut Option<Running>,
+    ) -> Result<Value> {
+        let (added, mut accumulator) = match running.take() {
+            Some(last) if last.frame == frame => return Ok(running.insert(last).result.clone()),
+            Some(last) if last.frame.start == frame.start && last.frame.end < frame.end => {
+                (last.frame.end..frame.end, last.accumulator)
+            }
+            _ => (frame.clone(), aggregate.start()),
+        };
+        for row in &rows[added] {
+            self.spend(4)?;
+            if call.filter.is_none_or(|filter| row[filter].as_bool() == Some(true)) {
+                accumulator.add(&row[call.arguments.clone()])?;
+            }
+        }
+        // Such an accumulator is copied with all that it holds.
+        self.spend(if aggregate.keeps_its_input() { frame.len() } else { 0 })?;
+        let result = self.made(accumulator.clone().finish()?)?;
+        Ok(running.insert(Running { frame, accumulator, result }).result.clone())
+    }
+}
+
+impl Partition<'_> {
+    /// Of a function that is no aggregate.
+    fn result(&self, call: &WindowCall, current: Current) -> Checked<Value> {
+        let (count, Current { row, group }) = (self.rows.len(), current);
+        let argument = |at: usize| &self.rows[row][call.arguments.start + at];
+        let value_of = |row: Option<usize>| row.map(|row| self.rows[row][call.arguments.start].clone());
+        let positive = |value: &Value, code, name: &str| {
+            let number = value.as_int().map(|number| usize::try_from(number).ok().filter(|&number| number > 0));
+            number
+                .map(|number| number.ok_or_else(|| fail(code, format!("argument of {name} must be greater than zero"))))
+                .transpose()
+        };
+        let ordinal = |index: usize| Value::Int(index as i64 + 1);
+        Ok(match call.function {
+            WindowFunction::RowNumber => ordinal(row),
+            WindowFunction::Rank => ordinal(self.peers[group]),
+            WindowFunction::DenseRank => ordinal(group),
+            WindowFunction::PercentRank => Value::Float(self.peers[group] as f64 / (count - 1).max(1) as f64),
+            WindowFunction::CumulativeDistribution => Value::Float(self.peers[group + 1] as f64 / count as f64),
+            WindowFunction::Tile => {
+                let tiles =
+                    positive(&self.rows[0][call.arguments.start], sqlstate::INVALID_ARGUMENT_FOR_NTILE, "ntile")?;
+                // The first few tiles have one row more than the rest.
+                tiles.map_or(Value::Null, |tiles| {
+                    let (size, larger) = (count / tiles, count % tiles);
+                    ordinal(if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size })
+                })
+            }
+            WindowFunction::Shift(direction) => argument(1).as_int().map_or(Value::Null, |distance| {
+                let other = usize::try_from(row as i64 + direction * distance).ok().filter(|&other| other < count);
+                value_of(other).unwrap_or_else(|| argument(2).clone())
+            }),
+            WindowFunction::First => value_of(self.frame(call, current)?.next()).unwrap_or_default(),
+            WindowFunction::Last => value_of(self.frame(call, current)?.next_back()).unwrap_or_default(),
+            WindowFunction::Nth => {
+                let nth = positive(argument(1), sqlstate::INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value")?;
+                let mut frame = self.frame(call, current)?;
+                value_of(nth.and_then(|nth| frame.nth(nth - 1))).unwrap_or_default()
+            }
+            WindowFunction::Aggregate(_) => unreachable!("the machine computes aggregates"),
+        })
+    }
+
+    fn frame(&self, call: &WindowCall, current: Current) -> Checked<Range<usize>> {
+        let start = self.edge(call.frame.unit, &call.frame.start, current, false)?;
+        Ok(start..self.edge(call.frame.unit, &call.frame.end, current, true)?.max(start))
+    }
+
+    /// The first row of a frame, or the first after its end.
+    fn edge(&self, unit: FrameUnit, bound: &FrameBound<usize>, current: Current, is_end: bool) -> Checked<usize> {
+        let (input, sign) = match *bound {
+            FrameBound::UnboundedPreceding => return Ok(0),
+            FrameBound::UnboundedFollowing => return Ok(self.rows.len()),
+            FrameBound::CurrentRow if unit == FrameUnit::Rows => return Ok(current.row + usize::from(is_end)),
+            FrameBound::CurrentRow => return Ok(self.peers[current.group + usize::from(is_end)]),
+            FrameBound::Preceding(input) => (input, -1),
+            FrameBound::Following(input) => (input, 1),
+        };
+        let row = &self.rows[current.row];
+        let distance = check_offset(&row[input])?.as_int().unwrap_or(0);
+        let moved = |from: usize, last: usize| {
+            (from as i64 + i64::from(is_end)).saturating_add(sign * distance).clamp(0, last as i64) as usize
+        };
+        Ok(match unit {
+            FrameUnit::Rows => moved(current.row, self.rows.len()),
+            FrameUnit::Groups => self.peers[moved(current.group, self.peers.len() - 1)],
+            FrameUnit::Range => {
+                self.rows.partition_point(|other| match compare(&other[input + 1], &row[input + 2], &self.order[0]) {
+                    Ordering::Equal => is_end,
+                    ordering => ordering.is_lt(),
+                })
+            }
+        })
+    }
+}
+
+fn check_offset(offset: &Value) -> Checked<&Value> {
+    let zero = match offset {
+        Value::Null => return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "a frame's offset must not be null")),
+        Value::Numeric(_) => Value::Numeric(Numeric::from(0)),
+        Value::Float(_) => Value::Float(0.0),
+        Value::Interval(_) => Value::Interval(Interval::default()),
+        _ => Value::Int(0),
+    };
+    if *offset < zero {
+        return Err(fail(sqlstate::INVALID_PRECEDING_OR_FOLLOWING_SIZE, "a frame's offset must not be negative"));
+    }
+    Ok(offset)
+}
