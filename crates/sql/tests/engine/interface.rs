@@ -36,7 +36,7 @@ fn session_commands_are_told_from_engine_statements() {
         assert_eq!(command(text), Ok(expected), "{text}");
     }
     for (text, code) in [
-        ("ROLLBACK TO a", "0A000"),
+        ("ROLLBACK AND CHAIN", "0A000"),
         ("COPY t TO '/etc/passwd'", "0A000"),
         ("COPY t FROM STDIN (FORMAT nothing)", "22023"),
         ("BEGIN nothing", "42601"),
