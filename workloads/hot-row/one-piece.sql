@@ -1,1 +1,1 @@
-UPDATE hot SET total = total + 1 WHERE grp = 'ASIA';
+UPDATE hot SET total = total + 1, port = :port WHERE grp = 'ASIA';

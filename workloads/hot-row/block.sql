@@ -1,0 +1,4 @@
+BEGIN;
+SELECT total FROM hot WHERE grp = 'ASIA' \gset
+UPDATE hot SET total = :total::bigint + 1, port = :port WHERE grp = 'ASIA';
+COMMIT;
