@@ -9,13 +9,14 @@ use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, Node, RECOVERY_TIME_MAX, User};
 use crate::history::{Attempt, Outcome, Record};
-use crate::script::{Action, Position, Request, Statement};
+use crate::script::{Action, Position, Request, Statement, Value};
 use crate::wire::{Connection, Reply, Response};
 use crate::workload::Workload;
 
 /// Under faults, a node that is silent for this long is given up, and the outcome is unknown.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 const ATTEMPTS_MAX: usize = 4;
+const CONTENDED_TRIES: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Client<'a> {
@@ -67,9 +68,33 @@ impl<'a> Client<'a> {
     }
 
     pub fn send_random(&mut self) {
+        if self.workload.uses("contention", 0.02) {
+            return self.contend();
+        }
         let latest = self.latest.lock().clone();
         let request = self.workload.random_request(&latest);
         self.send(request);
+    }
+
+    /// Changes a row that other clients want too, as an application does: it reads, writes, and tries again if it has lost.
+    fn contend(&mut self) {
+        let dice = &mut self.workload.dice;
+        let owner = dice.holdings.groups().into_iter().next().map_or(dice.here(), Value::Text);
+        let (row, variant) = ([owner, 1.into()], dice.between(0, 5));
+        let mut has_lost = false;
+        for _ in 0..CONTENDED_TRIES {
+            if variant >= 4 {
+                for is_write in [false, true] {
+                    let request = self.workload.compare_and_set(&row, is_write);
+                    self.send(request);
+                }
+                continue;
+            }
+            let request = self.workload.contended_block(&row, variant, has_lost);
+            self.send(request);
+            let outcome = self.records.last().and_then(|record| record.attempts.last()).map(|it| &it.outcome);
+            has_lost = matches!(outcome, Some(Outcome::Refused(error)) if error.code == "40001");
+        }
     }
 
     pub fn send(&mut self, request: Request) {

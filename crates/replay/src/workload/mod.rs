@@ -7,13 +7,13 @@ pub use dice::Dice;
 use rand::seq::IndexedRandom;
 use statements::KINDS;
 
-use crate::script::{Action, Bound, Effect, Position, Request, Statement};
+use crate::script::{Action, Bound, Effect, Position, Request, Statement, Value};
 
 pub const SCHEMA: &str = include_str!("schema.sql");
 
 /// What `--skip` can name, beside the kinds of statement.
-const FEATURES: [&str; 8] =
-    ["ddl", "portal", "row-limit-on-writes", "after", "late-after", "at", "reused-id", "write-under-at"];
+const FEATURES: [&str; 9] =
+    ["ddl", "portal", "row-limit-on-writes", "after", "late-after", "at", "reused-id", "write-under-at", "contention"];
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Mix {
@@ -44,6 +44,28 @@ impl Workload<'_> {
         let mut statements = Vec::from_iter((0..count).map(|_| self.statement(only_reads)));
         let bound = self.add_settings(&mut statements, latest);
         self.frame(statements, bound)
+    }
+
+    /// A block that reads `row` of the pools, perhaps after a partner's sailing, and then changes it. It has the same first
+    /// statement each time that it is made with the same `variant`, so that a node can recognise a retry.
+    pub fn contended_block(&mut self, row: &[Value; 2], variant: i64, is_retry: bool) -> Request {
+        self.begin_request();
+        let partner = statements::read_hot_sailing(&mut self.dice).filter(|_| variant % 2 == 0);
+        let mut statements = vec![Statement::plain("BEGIN"), statements::read_pool(row, variant >= 2)];
+        statements.extend(partner.into_iter().chain([statements::add_to_pool(&mut self.dice, row, None)]));
+        statements.push(Statement::plain("COMMIT"));
+        let exchanges = statements.into_iter().map(|statement| self.pipeline(vec![statement])).collect();
+        self.request(if is_retry { "retried-block" } else { "contended-block" }, exchanges)
+    }
+
+    /// The read of a compare-and-set on `row`, or else its write.
+    pub fn compare_and_set(&mut self, row: &[Value; 2], is_write: bool) -> Request {
+        self.begin_request();
+        let read = statements::read_pool(row, false);
+        let version = read.remember_as.as_ref().map(|name| self.dice.recall(name));
+        let statement = if is_write { statements::add_to_pool(&mut self.dice, row, version) } else { read };
+        let exchange = self.pipeline(vec![statement]);
+        self.request("compare-and-set", vec![exchange])
     }
 
     /// A change to the schema, sometimes with other statements before or after it.

@@ -148,6 +148,30 @@ fn pool(dice: &mut Dice) -> Option<Statement> {
     })
 }
 
+pub fn read_pool(row: &[Value; 2], for_update: bool) -> Statement {
+    let text = "SELECT free, _version FROM pools WHERE port = $1 AND kind = $2";
+    let statement = match for_update {
+        true => Statement::new(ReadsOrStamps, format!("{text} FOR UPDATE"), row.clone()),
+        false => Statement::new(Reads, text, row.clone()),
+    };
+    let [owner, kind] = row.clone().map(|value| value.text().unwrap_or_default());
+    Statement { kind: "pool", remember_as: Some(format!("version of {owner} {kind}")), ..statement }
+}
+
+/// With a `version`, it is a compare-and-set.
+pub fn add_to_pool(dice: &mut Dice, row: &[Value; 2], version: Option<i64>) -> Statement {
+    let condition = if version.is_some() { " AND _version = $4" } else { "" };
+    let text = format!("UPDATE pools SET free = free + 1, tx = $3 WHERE port = $1 AND kind = $2{condition}");
+    let parameters = row.clone().into_iter().chain([dice.tx()]).chain(version.map(Value::from));
+    Statement { kind: "pool", ..Statement::new(Stamps, text, parameters) }
+}
+
+pub fn read_hot_sailing(dice: &mut Dice) -> Option<Statement> {
+    let partner = dice.partners().into_iter().next()?;
+    let text = "SELECT free FROM sailings WHERE port = $1 AND voyage = 1";
+    Some(Statement { kind: "quote", ..Statement::new(Reads, text, [partner.into()]) })
+}
+
 fn cargo_row(dice: &mut Dice) -> [Value; 7] {
     [dice.writable(), dice.cargo_id(), dice.customer(), dice.tag(), dice.weight(), dice.label(), dice.tx()]
 }
