@@ -13,8 +13,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Executor, Moment, NodeId, Plan, Tick};
+use tidemark_wire::client::LockerId;
 use tidemark_wire::message::Body;
 
 #[cfg(doc)]
@@ -65,6 +67,8 @@ pub enum Input {
         ticket: Ticket,
         request: Request,
     },
+    /// A block has been given rows that this node found free. See [`crate::View::claim_rows`].
+    GrantedRows(LockerId, Vec<Bytes>),
     /// Asks that a request be refused if it has not run yet.
     Cancel(Ticket),
     /// Every [`LogWrite`] up to this number is durable.

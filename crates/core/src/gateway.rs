@@ -254,7 +254,7 @@ impl Gateway {
                 }
                 _ => {
                     bytes = request.request.program.len();
-                    messages.push(GatewayMessage::Run { term, oldest_open, requests: vec![request] });
+                    messages.push(GatewayMessage::Run { term, oldest_open, requests: vec![request], rows: None });
                 }
             }
         }

@@ -37,7 +37,7 @@ pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
-pub use read::{Answer, Attempt, ReadRequest, SchemaVersion, Snapshot, Step, View};
+pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
@@ -48,7 +48,9 @@ pub use tidemark_consensus::{
     DiskError, EntryId, HardState, Log, LogEntry, LogId, LogIndex, LogState, LogWrite, LostLog, RecoveryState, Role,
     Term,
 };
-pub use tidemark_wire::client::{Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Request, Ticket};
+pub use tidemark_wire::client::{
+    Finished, Freshness, LockerId, Outcome, Queueing, Refusal, Request, RowRequest, Ticket,
+};
 pub use tidemark_wire::stream::Version;
 pub use tidemark_wire::traffic::LateTables;
 pub use tuning::Tuning;

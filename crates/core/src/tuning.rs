@@ -43,8 +43,14 @@ pub struct Tuning {
     /// The lease of a block that has lost to a conflict, and has all its statements still to send. Also that of one in the
     /// late lane that has read other sites' rows.
     pub retry_lease_max: Duration,
-    /// A clock that leases have held at one tick for this long must move before another is granted.
+    /// The longest lease, for a retry whose client is known to be slow. A clock that stops for much longer counts as stalled.
+    pub slow_lease_max: Duration,
+    /// A row that others have written within this time is not free: a block that selects it `FOR UPDATE` asks the leader.
+    pub contended_for: Duration,
+    /// An early clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,
+    /// The same for a late clock. It may be longer, because late clocks stop side by side and not one after the other.
+    pub late_lease_hold_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -140,7 +146,10 @@ impl Default for Tuning {
             place_max: Duration::from_secs(1),
             lease_max: Duration::from_millis(20),
             retry_lease_max: Duration::from_millis(100),
+            slow_lease_max: Duration::from_millis(300),
+            contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
+            late_lease_hold_max: Duration::from_millis(150),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),

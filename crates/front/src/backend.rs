@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_base::{Access, Moment, Position, Workload};
-use tidemark_core::{Attempt, Budget, Freshness, Outcome, ReadRequest, Request, Ticket, View};
+use tidemark_core::{Attempt, Budget, Freshness, LockerId, Outcome, ReadRequest, Request, Ticket, View};
 use tidemark_sql::Error;
 use tidemark_value::SqlError;
 use tokio::sync::{oneshot, watch};
@@ -20,6 +21,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Asks that a request be refused if it has not run yet. Its outcome still arrives.
     fn cancel(&self, ticket: Ticket);
+
+    /// Passes on [`tidemark_core::Input::GrantedRows`]. It only saves retries, so a node may ignore it.
+    fn announce_rows(&self, _: LockerId, _: Vec<Bytes>) {}
 
     /// The time on the clock that drives the node.
     fn now(&self) -> Moment;

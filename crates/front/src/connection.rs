@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use tidemark_base::{Moment, Workload};
-use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_value::{SqlError, Timestamp, sqlstate};
@@ -194,6 +195,10 @@ impl Host for Connection {
 
     fn submit_and_forget(&mut self, request: Request) {
         self.front.backend.submit(request);
+    }
+
+    fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>) {
+        self.front.backend.announce_rows(locker, rows);
     }
 
     fn start_lease(&mut self, index: &Validation) -> Lease {

@@ -37,7 +37,12 @@ impl Front {
         let (memory, threads) = (client_pools(config.limits.memory_bytes_max), config.limits.long_runs_max);
         Self {
             backend,
-            sessions: Arc::new(Shared { executor, limits: config.limits.clone(), memory }),
+            sessions: Arc::new(Shared {
+                executor,
+                limits: config.limits.clone(),
+                memory,
+                forecast: Default::default(),
+            }),
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),
             registry: config.connections.0.clone(),

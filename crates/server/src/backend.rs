@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use tidemark_base::Moment;
-use tidemark_core::{Input, Request, Ticket, View};
+use tidemark_core::{Input, LockerId, Request, Ticket, View};
 use tidemark_front::{Backend, Submitted};
 use tokio::sync::{oneshot, watch};
 
@@ -37,6 +38,10 @@ impl Backend for NodeBackend {
 
     fn cancel(&self, ticket: Ticket) {
         self.mailbox.post(Event::Input(Input::Cancel(ticket)));
+    }
+
+    fn announce_rows(&self, locker: LockerId, rows: Vec<Bytes>) {
+        self.mailbox.post(Event::Input(Input::GrantedRows(locker, rows)));
     }
 
     fn now(&self) -> Moment {

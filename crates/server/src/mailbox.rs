@@ -21,6 +21,8 @@ use crate::{PeerStatus, clock};
 const EVENTS_MAX: usize = 1 << 16;
 /// More submissions than this do not wait, or the leader could not run them all before it closes its next entry.
 const HELD_SUBMISSIONS_MAX: usize = 5;
+/// Rows that were found free wake the core at most this often. Until the other members have heard, they may find them free too.
+const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub enum Event {
     Input(Input),
@@ -63,6 +65,7 @@ struct State {
     /// They wait until `held_until`, so that they go to the leader in one message and run one after another.
     held_submissions: Vec<Event>,
     held_until: Option<Moment>,
+    announced_at: Moment,
     /// What the core said when it last fell asleep.
     patience: Patience,
     /// When the core will wake by itself, if it is asleep and nobody has woken it.
@@ -87,6 +90,10 @@ impl State {
             }
             Event::Input(Input::LogSynced(_)) => self.has_sync = true,
             Event::Input(Input::Applied(_)) => {}
+            Event::Input(Input::GrantedRows(..)) => {
+                let due = std::mem::replace(&mut self.announced_at, clock::now()) + ANNOUNCE_INTERVAL;
+                self.held_until = Some(self.held_until.map_or(due, |until| until.min(due)));
+            }
             // It may cancel one of the submissions, and must then come after it.
             _ => {
                 self.release_submissions();

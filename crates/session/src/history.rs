@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Placement, Position};
+use tidemark_base::{Placement, Position};
 use tidemark_executor::Statement;
 
 use crate::errors;
-use crate::transaction::{Cause, Receipt, RetryHint};
+use crate::transaction::{Cause, Receipt};
 
 /// The settings that describe the last committed transaction.
 pub const RECEIPT_SETTINGS: [&str; 3] = ["tidemark.position", "tidemark.lag_ms", "tidemark.waited_for"];
@@ -20,8 +20,6 @@ pub struct History {
     /// The highest position that the client has seen anything of. No read goes below it unless a copy has stalled.
     newest_seen: Position,
     last_commit: Option<Receipt>,
-    /// From a block's `40001` until the next transaction begins, with the time of that error.
-    retry_hint: Option<(Box<RetryHint>, Moment)>,
     /// Statements that a stalled copy sent back to before a change of their columns, and to which position. The client
     /// is told to prepare such a statement again, which helps only if it is then described at that position.
     stalled_statements: Vec<(Arc<Statement>, Position)>,
@@ -29,7 +27,7 @@ pub struct History {
 
 impl History {
     pub fn new(newest_seen: Position) -> Self {
-        Self { newest_seen, last_commit: None, retry_hint: None, stalled_statements: Vec::new() }
+        Self { newest_seen, last_commit: None, stalled_statements: Vec::new() }
     }
 
     pub fn newest_seen(&self) -> Position {
@@ -45,9 +43,8 @@ impl History {
     }
 
     /// `receipt` is that of the run that failed, if it got as far as one.
-    pub fn note_failure(&mut self, cause: Cause, receipt: Option<&Receipt>, now: Moment) {
+    pub fn note_failure(&mut self, cause: Cause, receipt: Option<&Receipt>) {
         match (cause, receipt) {
-            (Cause::AnswerChanged { retry_hint, .. }, _) => self.retry_hint = retry_hint.map(|hint| (hint, now)),
             (Cause::AlreadyCommitted(_), Some(receipt)) => self.note_commit(receipt.clone()),
             (Cause::ResultTypeChanged(statement), Some(receipt)) => {
                 self.stalled_statements.retain(|(other, _)| other.text != statement.text);
@@ -58,12 +55,6 @@ impl History {
             }
             _ => {}
         }
-    }
-
-    /// For a transaction that begins with the statement `first`.
-    pub fn take_retry_hint(&mut self, first: &Statement, now: Moment) -> Option<Box<RetryHint>> {
-        let (hint, failed_at) = self.retry_hint.take()?;
-        hint.applies(first, failed_at, now).then_some(hint)
     }
 
     /// The old position at which the statement with this text last ran, if it did not fit the schema there.

@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_base::{MemoryPool, Moment, PerWorkload, Plan, SiteId, Workload};
-use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_executor::SqlExecutor;
 use tidemark_sql::Validation;
 use tidemark_value::{SqlState, Timestamp};
 
-use crate::Limits;
 use crate::protocol::{Frame, Hangup};
+use crate::{Forecast, Limits};
 
 /// One client's connection, and the node that it is connected to.
 #[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`, and the server's are known to be")]
@@ -75,6 +76,9 @@ pub trait Host {
     /// Sends a request whose outcome is of no interest.
     fn submit_and_forget(&mut self, request: Request);
 
+    /// Tells the site that a block has been given `rows`, which this node found free.
+    fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>);
+
     fn start_lease(&mut self, index: &Validation) -> Self::Lease;
 
     /// Why the lease cannot be renewed, if it cannot.
@@ -94,6 +98,7 @@ pub struct Shared {
     pub limits: Limits,
     /// See [`crate::memory`].
     pub memory: PerWorkload<Arc<MemoryPool>>,
+    pub forecast: Forecast,
 }
 
 /// Where a node stands in its cluster.

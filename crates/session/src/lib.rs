@@ -16,11 +16,13 @@
 //! | `Block` | Whether the client is inside BEGIN...COMMIT, with its `Savepoints` and its `Transaction`. |
 //! | `Transaction` | The calls, and the state machine that decides where they run and what came of them. |
 //! | `History` | What earlier transactions mean for later ones, such as the newest position seen. |
+//! | `Retries` | Which transactions are retries of those that lost, and so get a lease. |
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
 mod block;
 mod describe;
 pub mod errors;
+mod forecast;
 mod history;
 mod host;
 mod job;
@@ -30,6 +32,7 @@ mod parameters;
 mod portals;
 pub mod protocol;
 mod replies;
+mod retries;
 mod runner;
 mod savepoints;
 mod scoped_settings;
@@ -39,6 +42,7 @@ mod statements;
 mod transaction;
 mod validation;
 
+pub use forecast::Forecast;
 pub use host::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission};
 pub use limits::Limits;
 pub use session::{Login, Session};

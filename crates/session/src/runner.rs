@@ -6,16 +6,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
-use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, View};
+use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, View};
 use tidemark_executor::{Identity, Program, rights_of};
 use tidemark_sql::{Description, Error, Rights, Validation};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
-use crate::transaction::{Cause, Conclusion, State, is_missing_name};
+use crate::retries::Retries;
+use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
 use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
@@ -25,6 +25,8 @@ const INLINE_BUDGET: Budget = Budget { units: 20_000, interrupted: &|| false };
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// How long to wait for the present, before saying that a table, a function or a right does not exist.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a block waits for a group's rows to be fresh. A healthy site is never further behind than this.
+const REFRESH_TIME_MAX: Duration = Duration::from_millis(600);
 
 pub struct Runner<H: Host> {
     pub host: H,
@@ -34,17 +36,46 @@ pub struct Runner<H: Host> {
     pub identity: Option<Arc<Identity>>,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
     queue_id: Option<LockerId>,
+    /// Whether the place is for the next transaction, as it is after the read of a compare-and-set.
+    keeps_place: bool,
+    /// The same rows, in this node's own account of them.
+    claim: Option<RowClaim>,
+    retries: Retries,
     /// Of the unique indexes that the open transaction makes.
     validations: Validations<H::Lease>,
 }
 
 impl<H: Host> Runner<H> {
     pub fn new(host: H, shared: Arc<Shared>, location: Location, identity: Option<Arc<Identity>>) -> Self {
-        Self { host, shared, location, identity, queue_id: None, validations: Validations::default() }
+        let (queue_id, keeps_place, claim, retries, validations) = Default::default();
+        Self { host, shared, location, identity, queue_id, keeps_place, claim, retries, validations }
     }
 
-    /// Takes a transaction from `state` to a conclusion. Also says whether it was sent to the leader.
-    pub async fn drive(&mut self, mut state: State, mut limit: TimeLimit) -> (Conclusion, bool) {
+    /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
+    pub async fn execute(
+        &mut self,
+        mut transaction: Box<Transaction>,
+        ending: Ending,
+        is_block: bool,
+        newest_seen: Position,
+        limit: TimeLimit,
+    ) -> (Conclusion, bool) {
+        if !transaction.has_answered() {
+            self.keeps_place = false;
+            self.retries.begin(&mut transaction, ending, &self.shared.forecast, limit.began);
+        }
+        let state = transaction.execute(ending, is_block, newest_seen, limit.began);
+        let (mut conclusion, was_sent) = self.drive(state, limit).await;
+        if let Conclusion::Committed(results) = &conclusion
+            && let Some(claim) = self.claim.take_if(|_| was_sent)
+        {
+            claim.end(results.receipt.position);
+        }
+        self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
+        (conclusion, was_sent)
+    }
+
+    async fn drive(&mut self, mut state: State, mut limit: TimeLimit) -> (Conclusion, bool) {
         let mut was_sent = false;
         loop {
             state = match state {
@@ -61,10 +92,17 @@ impl<H: Host> Runner<H> {
                 State::CheckingRequestId(checking, request) => {
                     checking.resume(Box::pin(self.submit(*request, limit)).await)
                 }
-                State::Queueing(queueing) => {
-                    match Box::pin(self.queue_for(queueing.rows(), queueing.request(), &mut limit)).await {
-                        Ok(turn) => queueing.resume(turn),
-                        Err(error) => State::failed(error),
+                State::Queueing(queueing) if self.take_free_rows(&queueing) => queueing.resume_without_queue(),
+                State::Queueing(queueing) => match Box::pin(self.queue(&queueing, &mut limit)).await {
+                    Ok(turn) => queueing.resume(turn),
+                    Err(error) => State::failed(error),
+                },
+                State::Refreshing(refreshing) => {
+                    let is_wanted = self.retries.should_refresh(refreshing.statement(), &self.shared.forecast);
+                    let job = (is_wanted && refreshing.lag() < REFRESH_TIME_MAX).then(|| refreshing.job());
+                    match Box::pin(self.run_briefly(job, REFRESH_TIME_MAX, limit)).await {
+                        Ok(refreshed) => refreshing.resume(refreshed),
+                        Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
                 State::Validating(validating) => {
@@ -74,6 +112,7 @@ impl<H: Host> Runner<H> {
                 State::AtLeader(at_leader, mut request) => {
                     was_sent = true;
                     request.queueing = self.queue_id.take().map(Queueing::Leave);
+                    request.lease = self.retries.expected_back_within();
                     at_leader.resume(self.submit(request, limit).await, limit.timeout.is_some())
                 }
                 State::Concluded(conclusion) => return (conclusion, was_sent),
@@ -88,9 +127,14 @@ impl<H: Host> Runner<H> {
         }
     }
 
-    /// Gives up all that the transaction holds at the leader, without waiting.
-    pub fn release(&mut self) {
+    /// Gives up all that the transaction holds at the leader, without waiting. It is `abandoned` if it has no conclusion.
+    pub fn release(&mut self, abandoned: Option<&Transaction>) {
         self.validations = Validations::default();
+        abandoned.inspect(|it| self.retries.abandon(it.has_written(), &self.shared.forecast));
+        if self.keeps_place {
+            return;
+        }
+        self.claim = None;
         if let Some(id) = self.queue_id.take() {
             let queueing = Some(Queueing::Leave(id));
             self.host.submit_and_forget(Request { queueing, ..request_for(&Program::empty()) });
@@ -224,6 +268,18 @@ impl<H: Host> Runner<H> {
         }
     }
 
+    /// Runs a job that the statement can do without, for `time_max` or half of the statement's own time.
+    async fn run_briefly<J: Job>(
+        &mut self,
+        job: Option<J>,
+        time_max: Duration,
+        limit: TimeLimit,
+    ) -> Result<Option<J::Output>, Cancelled> {
+        let Some(job) = job else { return Ok(None) };
+        let timeout = limit.timeout.map_or(time_max, |timeout| time_max.min(timeout / 2));
+        self.catch_up(job, TimeLimit { timeout: Some(timeout), ..limit }).await
+    }
+
     async fn attempt_in_background<J: Job>(
         &mut self,
         mut job: J,
@@ -282,21 +338,32 @@ impl<H: Host> Runner<H> {
         Err(self.explain_refusal(&Refusal::Stopped(Stop::OutOfMemory)))
     }
 
-    /// Waits at the leader to be first in the queues for `rows`. Gives the position at which it was, if it came to be.
-    async fn queue_for(
-        &mut self,
-        rows: Vec<Bytes>,
-        request: Request,
-        limit: &mut TimeLimit,
-    ) -> Result<Option<Position>> {
+    /// Claims the transaction's rows at this node. If they are free, it has them without asking the leader.
+    fn take_free_rows(&mut self, queueing: &transaction::Queueing) -> bool {
+        let (rows, read_at, now) = (queueing.rows(), queueing.read_at(), self.host.now());
+        let claim = |view: Arc<View>| view.claim_rows(now, &mut self.claim, &rows, read_at.unwrap_or(Position::MIN));
+        let are_free = self.host.view().is_some_and(claim) && read_at.is_some();
+        if are_free {
+            let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
+            self.host.announce_rows(id, rows);
+        }
+        are_free
+    }
+
+    /// Waits at the leader to be first in the queues for its rows. Gives the position at which it was, if it came to be.
+    async fn queue(&mut self, queueing: &transaction::Queueing, limit: &mut TimeLimit) -> Result<Option<Position>> {
         let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
-        let request = Request { queueing: Some(Queueing::Join(id, rows)), ..request };
-        let Submission { outcome, was_cancelled } = self.submit(request, *limit).await;
+        let request = Request { queueing: Some(Queueing::Join(id, queueing.rows())), ..queueing.request() };
+        // A read has its answer already, and must not fail for want of a turn.
+        let is_read = queueing.is_for_next_transaction();
+        let timeout = limit.timeout.map(|timeout| if is_read { timeout / 2 } else { timeout });
+        let Submission { outcome, was_cancelled } = self.submit(request, TimeLimit { timeout, ..*limit }).await;
+        self.keeps_place = is_read && matches!(outcome, Outcome::Finished(_)) && !was_cancelled;
         limit.restart_defaults(self.host.now());
         match outcome {
             _ if was_cancelled => Err(errors::cancelled()),
             Outcome::Finished(finished) => Ok(Some(finished.position)),
-            _ if limit.has_timed_out(self.host.now()) => Err(errors::timed_out()),
+            _ if limit.has_timed_out(self.host.now()) && !is_read => Err(errors::timed_out()),
             _ => Ok(None),
         }
     }

@@ -86,6 +86,7 @@ impl Simulation {
             timeout,
             queueing: queueing.clone(),
             is_retry,
+            lease: None,
             peers: Vec::new(),
         };
         let site_had_acknowledged = self.history.acknowledged.get(&node.site).copied().unwrap_or(Position::MIN);

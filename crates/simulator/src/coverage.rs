@@ -23,7 +23,7 @@ paths! {
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,
     SnapshotAnswered, SnapshotReplayed, SnapshotConflicted,
     SqlCommittedInOnePiece, SqlBlockCommitted, SqlRead, SqlReadWithWarning, SqlRanInBackground, SqlFunctionReplaced,
-    SqlConflicted, SqlRetried, SqlReportCopyRefused, SqlCancelledTooLate, SqlInDoubt, SqlUnknownButCommitted,
+    SqlConflicted, SqlRetried, SqlRetryWon, SqlRowsFoundFree, SqlReportCopyRefused, SqlCancelledTooLate, SqlInDoubt, SqlUnknownButCommitted,
     SqlRepeatAnswered, SqlRepeatRefused, SqlRequestIdTaken,
     LogWritesLost, BatchesLost, LogTrimmed, StoreCopied, VersionsCollected, TableReclaimed,
     OldDiskCaughtUp, EmptyDiskCaughtUp, MajorityRestarted,

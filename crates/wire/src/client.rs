@@ -31,6 +31,22 @@ pub struct Request {
     /// that the program would write, and its lease is long enough for all its statements.
     #[cbor(n(5), default)]
     pub is_retry: bool,
+    /// How long the retry may need from its first statement to its COMMIT. The leader keeps the lease within its own bounds.
+    /// With [`Queueing::Leave`]: how soon the client is expected to ask for the same rows again.
+    #[n(6)]
+    pub lease: Option<Duration>,
+}
+
+/// Tells the members of a site that a block wants some rows. It gets no answer, and may be lost.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct RowRequest {
+    #[n(0)]
+    pub locker: LockerId,
+    #[cbor(n(1), with = "adapter")]
+    pub keys: Vec<Bytes>,
+    /// Its node has found them free, and has given them to it. The leader makes others queue behind it.
+    #[n(2)]
+    pub is_granted: bool,
 }
 
 /// Names a *locker*: an open BEGIN...COMMIT that has a place in its site's queues for rows. Drawn at random; a clash would cost only a retry.

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Moment, Tick};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
-use crate::client::Request;
+use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber};
 use crate::survey::SurveyMessage;
@@ -169,6 +169,9 @@ pub enum GatewayMessage {
         oldest_open: u64,
         #[n(2)]
         requests: Vec<Forwarded>,
+        /// A message that has this has no requests, and goes to every member.
+        #[n(3)]
+        rows: Option<RowRequest>,
     },
     #[n(1)]
     Cancel {

@@ -71,6 +71,11 @@ impl EarlyLane {
             Some((_, keys)) if ran.writes.is_empty() && ranges.is_empty() => Needs::of(&self.context, keys.iter(), &[]),
             _ => Needs::of(&self.context, ran.writes.keys(), ranges),
         };
+        // With one client at each site, a group's row has no queue anywhere, and yet is wanted by all.
+        let (newest, clock) = (ran.newest_seen, env.pending.frontier.clock(Lane::Early));
+        let is_just_changed =
+            newest.rank != self.context.rank() && clock.since(newest.tick) < self.context.tuning.contended_for;
+        it.claim.has_queued |= is_just_changed && it.joining().is_some();
         it.early_writes.clone_from(&needs.all_fragments);
         let frontier = &env.pending.frontier;
         let reads_late = || frontier.has_late_lane() && ran.reads.has_late_rows(&self.context, frontier);

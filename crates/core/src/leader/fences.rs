@@ -55,7 +55,8 @@ pub(super) struct Claim {
     /// The fragments whose standing fences its last run relied on.
     shared: SmallVec<[Fragment; 4]>,
     is_counted: bool,
-    /// Whether its transaction has waited in the queue for a row, and so has collided with another.
+    /// Whether its transaction has waited in the queue for a row, or for a lease on one that another site has just changed,
+    /// and so has collided with another.
     pub has_queued: bool,
     wrong_guesses: u8,
 }

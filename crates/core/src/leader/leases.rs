@@ -6,16 +6,17 @@
 //! - It keeps those fences, which hold off other sites' writes to its rows.
 //! - The clock of its lane stands still, if a step would bring other sites' writes into view or make a copy incomplete.
 //!   The site's other transactions go on meanwhile, at that same tick.
-//! - This site's transactions wait if they would change what it has read.
+//! - This site's transactions wait if they would change a row that it has queued for or, if it is a retry, any that it has read.
 //!
 //! Leases only save retries, and every wait for one ends by time alone. A clock that leases have held for
 //! [`crate::Tuning::lease_hold_max`] must move before another is granted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Keys, Lane, Mode, Moment, Position, Tick};
+use tidemark_base::{Fragment, Keys, Lane, Mode, Moment, Position, Tick};
 
 use super::fences::Claim;
 use super::late::fences::LateClaim;
@@ -33,6 +34,8 @@ pub(super) struct Leases {
     /// For each lane: the last tick at which its clock was held for a lease, and since when.
     early_held: Option<(Tick, Moment)>,
     late_held: Option<(Tick, Moment)>,
+    /// Until when the early clock stays at a tide for a client that has just committed, and is expected straight back.
+    lingers_until: Option<Moment>,
 }
 
 /// The fences of a lease, in either lane.
@@ -46,6 +49,7 @@ struct Lease {
     /// The rows that it has queued for, which it is expected to write.
     rows: Vec<Bytes>,
     reads: Reads,
+    is_retry: bool,
     /// Whether it keeps the clock from every step, and not only from those that would make one of its copies incomplete.
     stops_clock: bool,
     /// Whether a transaction is waiting for it that would miss its own turn or tide if the clock moved on.
@@ -55,7 +59,7 @@ struct Lease {
 
 impl Leases {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None }
+        Self { context, leases: BTreeMap::new(), early_held: None, late_held: None, lingers_until: None }
     }
 
     /// Gives a lease to the block that `join` speaks for, which has just run and read `reads`. The lease takes over the
@@ -69,17 +73,47 @@ impl Leases {
         let depends_on_clock = reads.iter().any(|read| self.changes_with_clock(frontier, join.lane, read));
         // A COMMIT that has missed its turn keeps its rows until the next, which costs the queue far more than a long lease.
         let is_long = join.is_retry || join.lane == Lane::Late && depends_on_clock;
+        let asked = join.lease.min(tuning.slow_lease_max).min(tuning.stall * 3 / 5);
         let lease = Lease {
             lane: join.lane,
             has_standing_fence: join.claim.is_sharing(),
             claims: (std::mem::take(&mut join.claim), std::mem::take(&mut join.late_claim)),
+            is_retry: join.is_retry,
             stops_clock: join.is_retry && depends_on_clock,
             is_awaited: false,
-            until: now + if is_long { tuning.retry_lease_max } else { tuning.lease_max },
+            until: now + if is_long { tuning.retry_lease_max.max(asked) } else { tuning.lease_max },
             rows,
             reads,
         };
+        tracing::debug!(?locker, ?lease.lane, lease.is_retry, lease.stops_clock, "a lease begins");
         (join.claim, join.late_claim) = self.leases.insert(locker, lease).map(|it| it.claims).unwrap_or_default();
+    }
+
+    /// Keeps this site's writers off `rows`, which a node has given to `locker` without asking. Such a lease has no fences.
+    pub fn protect(&mut self, now: Moment, frontier: &Frontier, locker: LockerId, rows: Vec<Bytes>) {
+        let is_late = |key: &Bytes| frontier.own.late.contains_key(&Fragment::of(key));
+        let is_in_way = |(&other, lease): (&LockerId, &Lease)| other != locker && lease.protects(rows.iter());
+        // With two lanes, an early row's writers are far ahead of the present, and cannot wait for it.
+        if frontier.has_late_lane() && !rows.iter().any(is_late) || self.leases.iter().any(is_in_way) {
+            return;
+        }
+        let lease = self.leases.entry(locker).or_insert_with(|| Lease {
+            lane: if frontier.has_late_lane() { Lane::Late } else { Lane::Early },
+            claims: Claims::default(),
+            has_standing_fence: false,
+            rows: Vec::new(),
+            reads: Reads::default(),
+            is_retry: false,
+            stops_clock: false,
+            is_awaited: false,
+            until: now + self.context.tuning.lease_max,
+        });
+        for key in rows {
+            if !lease.rows.contains(&key) {
+                lease.reads.push(Read::whole(Keys::One(&key)));
+                lease.rows.push(key);
+            }
+        }
     }
 
     /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance.
@@ -93,34 +127,47 @@ impl Leases {
     /// Ends the lease of `locker`, and returns its fences to be lifted.
     pub fn end(&mut self, locker: LockerId, waiting: &mut Waiting) -> Option<Claims> {
         let lease = self.leases.remove(&locker)?;
+        tracing::debug!(?locker, "a lease ends");
+        waiting.wake_ahead(Blocker::LeasedRow(locker));
         waiting.wake(Blocker::Lease(locker));
         Some(lease.claims)
     }
 
+    /// Keeps the early clock at its tide for a moment. A lone client could otherwise commit only once in each period.
+    pub fn linger(&mut self, now: Moment, asked: Duration) {
+        self.lingers_until = self.lingers_until.max(Some(now + asked.min(self.context.tuning.lease_max)));
+    }
+
     /// Those whose leases last no longer than `now`.
-    pub fn expired(&self, now: Moment) -> Vec<LockerId> {
+    pub fn expired(&mut self, now: Moment) -> Vec<LockerId> {
+        self.lingers_until.take_if(|until| now >= *until);
         self.leases.iter().filter(|(_, lease)| now >= lease.until).map(|(&locker, _)| locker).collect()
     }
 
     /// The lease that a transaction must wait for, although its run could commit now.
     ///
-    /// That is one whose reads it would change or, if it asks for a lease itself, one that would change its own reads. A
-    /// COMMIT under a lease therefore never waits for another. Leases can follow each other without a gap, so a writer
-    /// gives way for only as long as two of them may last.
+    /// That is one that protects a row which it would write or, if it asks for a retry's lease, one that would change its own
+    /// reads. The COMMIT of a retry therefore never waits for another lease, and that of any other block with a lease waits only
+    /// for retries. A writer runs as soon as the lease has ended, ahead of the next block in line. It may then meet a lease on
+    /// another of its rows, so it gives way to only about two.
     pub fn blocker(&mut self, now: Moment, it: &mut Transaction, ran: &Ran) -> Option<Blocker> {
-        let is_long = ran.memo.is_none();
-        if self.leases.is_empty() || is_long || it.locker().is_some_and(|locker| self.leases.contains_key(&locker)) {
+        let own = it.locker().and_then(|locker| self.leases.get(&locker)).map(|lease| lease.is_retry);
+        if self.leases.is_empty() || own == Some(true) {
             return None;
         }
         let conflicts = |lease: &Lease| match it.joining() {
-            Some((_, rows)) => has_any(&lease.reads, rows.iter()) || has_any(&ran.reads, lease.rows.iter()),
-            None => now < it.gives_way_until && has_any(&lease.reads, ran.writes.keys()),
+            _ if own.is_some() && !lease.is_retry => false,
+            Some((_, rows)) => lease.protects(rows.iter()) || it.is_retry && has_any(&ran.reads, lease.rows.iter()),
+            None => now < it.gives_way_until && lease.protects(ran.writes.keys()),
         };
         let is_in_way = |lease: &Lease| lease.lane == it.lane && lease.until < it.deadline && conflicts(lease);
         let (&locker, lease) = self.leases.iter_mut().find(|(_, lease)| is_in_way(lease))?;
         lease.is_awaited = true;
+        if it.joining().is_some() {
+            return Some(Blocker::Lease(locker));
+        }
         it.gives_way_until = it.gives_way_until.min(now + 2 * self.context.tuning.retry_lease_max);
-        Some(Blocker::Lease(locker))
+        Some(Blocker::LeasedRow(locker))
     }
 
     /// A block whose turn has come is waiting for rows that others have.
@@ -130,8 +177,11 @@ impl Leases {
 
     /// Whether the clock of `lane`, which is at `clock`, has been held for so long that it must move before the next lease.
     pub fn has_held_for_long(&self, now: Moment, lane: Lane, clock: Tick) -> bool {
-        let held = if lane == Lane::Late { self.late_held } else { self.early_held };
-        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.lease_hold_max)
+        let (held, hold_max) = match lane {
+            Lane::Early => (self.early_held, self.context.tuning.lease_hold_max),
+            Lane::Late => (self.late_held, self.context.tuning.late_lease_hold_max),
+        };
+        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > hold_max)
     }
 
     /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the
@@ -145,7 +195,9 @@ impl Leases {
         let holds = self.leases.values().filter(|lease| lease.lane == Lane::Early).any(|lease| {
             lease.stops_clock || is_at_tide && (lease.has_standing_fence || lease.is_awaited) || meets_fence(lease)
         });
-        holds && note_hold(&mut self.early_held, now, frontier.clock(Lane::Early))
+        let clock = frontier.clock(Lane::Early);
+        let lingers = is_at_tide && self.lingers_until.is_some() && !self.has_held_for_long(now, Lane::Early, clock);
+        (holds || lingers) && note_hold(&mut self.early_held, now, clock)
     }
 
     /// The same for the late clock.
@@ -159,7 +211,7 @@ impl Leases {
 
     /// When the next lease expires.
     pub fn wake_at(&self) -> Moment {
-        self.leases.values().map(|lease| lease.until).min().unwrap_or(Moment::MAX)
+        self.leases.values().map(|lease| lease.until).chain(self.lingers_until).min().unwrap_or(Moment::MAX)
     }
 
     /// Whether a step of the clock alone can change what `read` finds: other sites write those rows, or the other lane.
@@ -167,6 +219,13 @@ impl Leases {
         let fragment = read.keys.fragment();
         let is_own = self.context.holding(fragment).is_some_and(|holding| holding.mode == Mode::Own);
         !fragment.is_schema() && (!is_own || lane == Lane::Late && !frontier.own.late.contains_key(&fragment))
+    }
+}
+
+impl Lease {
+    /// A block that has not lost yet may well have read other columns than writers change, so only its own rows count.
+    fn protects<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> bool {
+        if self.is_retry { has_any(&self.reads, keys) } else { keys.any(|key| self.rows.contains(key)) }
     }
 }
 

@@ -179,7 +179,11 @@ impl Leader {
     ) -> Vec<u64> {
         let origin = |sequence| Origin { member, incarnation, sequence };
         let (oldest_open, requests) = match message {
-            GatewayMessage::Run { term, oldest_open, requests } if term == self.term => (oldest_open, requests),
+            GatewayMessage::Run { rows: Some(rows), .. } => {
+                self.with_scheduler(host, |scheduler, env| scheduler.note_row_request(env, rows));
+                return Vec::new();
+            }
+            GatewayMessage::Run { term, oldest_open, requests, .. } if term == self.term => (oldest_open, requests),
             GatewayMessage::Cancel { sequence } => {
                 self.with_scheduler(host, |scheduler, env| scheduler.cancel(env, origin(sequence)));
                 return Vec::new();

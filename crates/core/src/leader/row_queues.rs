@@ -4,8 +4,8 @@
 //! They only save retries. Safety comes from the replay at COMMIT, so a place may be lost at any time, and transactions
 //! that did not ask for one never look here.
 //!
-//! A locker joins all its rows' queues at once, so lockers that ask once cannot deadlock. Those that ask again can, until
-//! the first of their places expires; its locker then goes to the back of every queue.
+//! A locker joins all its rows' queues at once, so lockers that ask once cannot deadlock. One that asks again may close a
+//! circle. It then goes to the back of every queue, as it does when its place expires.
 //!
 //! A locker that read its rows a round trip before its COMMIT would nearly always lose to other sites. So it gets its place
 //! only when it could commit, and a [lease](super::leases) with it. While it waits for a turn of the late clock, those
@@ -25,6 +25,11 @@ use crate::{LockerId, Queueing, Tuning};
 
 /// A locker that wants more rows queues for the first of them.
 const ROWS_MAX: usize = 64;
+/// Only this many at the front of a queue take part in its turns. Each runs again at every turn, and a long queue that did so
+/// would keep the leader too busy to serve it.
+const PASSING_MAX: usize = 12;
+/// A longer circle of lockers that wait for each other ends when one of their places expires.
+const CIRCLE_LENGTH_MAX: usize = 4;
 
 pub(super) struct RowQueues {
     context: Arc<Context>,
@@ -40,6 +45,9 @@ struct Place {
     expires: Moment,
     /// Whether those behind it may pass.
     has_stepped_aside: bool,
+    /// Whether the leader has granted it, and to a retry. Neither holds if its node has found the rows free.
+    has_had_turn: bool,
+    is_retry: bool,
 }
 
 impl RowQueues {
@@ -67,18 +75,36 @@ impl RowQueues {
     /// Has a request to queue ask for `more` rows too, and drops those that have no queue here.
     pub fn add_rows(&self, transaction: &mut Transaction, more: &[Bytes]) {
         let Some(Queueing::Join(_, keys)) = &mut transaction.queueing else { return };
-        let is_writable = |key: &Bytes| self.context.holding(Fragment::of(key)).is_some_and(|it| it.is_writable());
         keys.extend_from_slice(more);
-        keys.retain(|key| key.len() >= Fragment::BYTES && is_writable(key));
-        keys.sort();
-        keys.dedup();
-        keys.truncate(ROWS_MAX);
+        self.keep_queueable(keys);
+    }
+
+    /// Gives a place to a locker whose node has already given it these rows. Returns them if nobody is ahead of it.
+    pub fn adopt(
+        &mut self,
+        now: Moment,
+        locker: LockerId,
+        mut keys: Vec<Bytes>,
+        waiting: &mut Waiting,
+    ) -> Option<Vec<Bytes>> {
+        self.keep_queueable(&mut keys);
+        let is_first = self.enqueue(locker, &keys, waiting);
+        self.places.get_mut(&locker).expect("it has just joined").expires = now + self.context.tuning.place_max;
+        // If the message was late, the locker may be waiting here for other rows by now.
+        waiting.wake(Blocker::RowQueue(locker));
+        is_first.then_some(keys)
     }
 
     /// If the transaction is a request to queue for rows, and others are ahead of it: what it must wait for.
     pub fn join(&mut self, now: Moment, it: &mut Transaction, waiting: &mut Waiting) -> Option<Blocker> {
         let (locker, keys) = it.joining()?;
-        if !self.enqueue(locker, keys, waiting) {
+        let mut is_first = self.enqueue(locker, keys, waiting);
+        if !is_first && self.places[&locker].expires != Moment::MAX && self.waits_for(locker, locker, CIRCLE_LENGTH_MAX)
+        {
+            self.leave(locker, waiting);
+            is_first = self.enqueue(locker, keys, waiting);
+        }
+        if !is_first {
             // The time in the queue is no sign that fences are starving it.
             it.arrived = Moment::MAX;
             return Some(Blocker::RowQueue(locker));
@@ -95,15 +121,28 @@ impl RowQueues {
         self.places[&locker].keys.iter().for_each(|key| self.wake_first(key, waiting));
     }
 
+    /// The COMMIT of `locker` must wait for a turn. If it is a retry, it has outlasted its lease and will most likely lose
+    /// again, so the queue does not wait with it. On a busy node that would leave a hot row idle most of the time.
+    pub fn note_missed_lease(&mut self, locker: LockerId, waiting: &mut Waiting) {
+        if self.places.get(&locker).is_some_and(|place| place.is_retry) {
+            self.leave(locker, waiting);
+        }
+    }
+
     /// `locker` keeps its place for a while, ahead of any that it has passed. Returns false if it has lost it meanwhile.
-    pub fn grant(&mut self, now: Moment, locker: LockerId) -> bool {
+    pub fn grant(&mut self, now: Moment, locker: LockerId, is_retry: bool) -> bool {
         let Some(place) = self.places.get_mut(&locker) else { return false };
+        (place.has_had_turn, place.is_retry) = (true, is_retry);
         (place.expires, place.has_stepped_aside) = (now + self.context.tuning.place_max, false);
         for key in &place.keys {
             let (queue, index) = find(&mut self.queues, locker, key);
             queue.make_contiguous()[..=index].rotate_right(1);
         }
         true
+    }
+
+    pub fn has_had_turn(&self, locker: LockerId) -> bool {
+        self.places.get(&locker).is_some_and(|place| place.has_had_turn)
     }
 
     pub fn leave(&mut self, locker: LockerId, waiting: &mut Waiting) {
@@ -121,9 +160,23 @@ impl RowQueues {
         }
     }
 
+    fn keep_queueable(&self, keys: &mut Vec<Bytes>) {
+        let is_writable = |key: &Bytes| self.context.holding(Fragment::of(key)).is_some_and(|it| it.is_writable());
+        keys.retain(|key| key.len() >= Fragment::BYTES && is_writable(key));
+        keys.sort();
+        keys.dedup();
+        keys.truncate(ROWS_MAX);
+    }
+
     /// Puts `locker` in the queues for `keys` and no others, and says whether it is first in them all.
     fn enqueue(&mut self, locker: LockerId, keys: &[Bytes], waiting: &mut Waiting) -> bool {
-        let new = Place { keys: Vec::new(), expires: Moment::MAX, has_stepped_aside: false };
+        let new = Place {
+            keys: Vec::new(),
+            expires: Moment::MAX,
+            has_stepped_aside: false,
+            has_had_turn: false,
+            is_retry: false,
+        };
         let place = self.places.entry(locker).or_insert(new);
         place.has_stepped_aside = false;
         if place.keys != keys {
@@ -138,7 +191,16 @@ impl RowQueues {
 
     /// The first in the queue for `key` that has not stepped aside.
     fn first(&self, key: &Bytes) -> Option<LockerId> {
-        self.queues.get(key)?.iter().copied().find(|locker| !self.places[locker].has_stepped_aside)
+        self.queues.get(key)?.iter().take(PASSING_MAX).copied().find(|locker| !self.places[locker].has_stepped_aside)
+    }
+
+    /// Whether `locker` is behind `other`, directly or through fewer than `steps` others.
+    fn waits_for(&self, locker: LockerId, other: LockerId, steps: usize) -> bool {
+        let mut ahead: Vec<_> = self.places[&locker].keys.iter().filter_map(|key| self.first(key)).collect();
+        ahead.sort_unstable();
+        ahead.dedup();
+        ahead.retain(|&first| first != locker);
+        ahead.into_iter().any(|first| first == other || steps > 1 && self.waits_for(first, other, steps - 1))
     }
 
     fn wake_first(&self, key: &Bytes, waiting: &mut Waiting) {
@@ -146,12 +208,12 @@ impl RowQueues {
     }
 
     fn step_out(&mut self, locker: LockerId, key: &Bytes, waiting: &mut Waiting) {
-        let was_first = self.first(key) == Some(locker);
+        let first_before = self.first(key);
         let (queue, index) = find(&mut self.queues, locker, key);
         queue.remove(index);
         if queue.is_empty() {
             self.queues.remove(key);
-        } else if was_first {
+        } else if self.first(key) != first_before {
             self.wake_first(key, waiting);
         }
     }

@@ -40,7 +40,7 @@ use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
 use crate::site::Frontier;
-use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, Status, Term};
+use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term};
 
 pub(super) struct Scheduler {
     context: Arc<Context>,
@@ -128,6 +128,13 @@ impl Scheduler {
         let program = is_prefetched.then(|| transaction.program.clone());
         let id = self.transactions.add(transaction);
         program.into_iter().for_each(|program| self.prefetch.push(id, program));
+    }
+
+    /// If a node has given rows to a block without asking, others must queue behind it, and writers give way for a moment.
+    pub fn note_row_request(&mut self, env: &mut Environment, RowRequest { locker, keys, is_granted }: RowRequest) {
+        if is_granted && let Some(rows) = self.row_queues.adopt(env.now, locker, keys, &mut self.transactions.waiting) {
+            self.leases.protect(env.now, &env.pending.frontier, locker, rows);
+        }
     }
 
     pub fn cancel(&mut self, env: &mut Environment, origin: Origin) {
@@ -486,7 +493,13 @@ impl Scheduler {
                 Decision::End(Outcome::Refused(env.outlook().too_late(it)))
             }
             Ok(_) if !env.outlook().has_heard_from_peers(it) => Decision::Wait(Blocker::Ping),
-            Ok(_) if let Some(lease) = self.leases.blocker(env.now, it, &ran) => Decision::Wait(lease),
+            // A run that has had the site to itself would be lost if it waited.
+            Ok(_)
+                if (ran.memo.is_some() || self.execution.long.is_prepared(id))
+                    && let Some(lease) = self.leases.blocker(env.now, it, &ran) =>
+            {
+                Decision::Wait(lease)
+            }
             Ok(_) if !self.is_staged(env.now, id, it, &mut ran) => return self.wait_for_staging(id, ran),
             Ok(covered) => return self.commit(env, (id, it), ran, covered),
             Err(decision) => decision,
@@ -520,8 +533,10 @@ impl Scheduler {
     ) -> Decision {
         let position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
-        if it.joining().is_none() {
-            self.sampler.note(&ran, it.queueing.is_some(), &env.pending.frontier.choice);
+        // A block that has lost says nothing of what it writes. Its retry will.
+        if ran.result.as_ref().is_ok_and(|verdict| verdict.commit) {
+            let holds_rows = it.locker().is_some_and(|locker| self.row_queues.has_had_turn(locker));
+            self.sampler.note(&ran, holds_rows, &env.pending.frontier.choice);
         }
         let answer = match &mut ran.result {
             Ok(verdict) => std::mem::take(&mut verdict.answer),
@@ -537,11 +552,15 @@ impl Scheduler {
         if let Some((locker, _)) = it.joining() {
             // An early answer waits for the present, and a lease would be over before its client had heard of it.
             let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
-            if self.row_queues.grant(env.now, locker) && is_at_present {
+            if self.row_queues.grant(env.now, locker, it.is_retry) && is_at_present {
                 self.leases.grant(env.now, &env.pending.frontier, it, ran.reads);
             }
             it.queueing = None;
             // The whole queue waits for this entry.
+            env.pending.hurry();
+        }
+        if it.queueing.is_some() && !it.lease.is_zero() && env.clocks.late.is_none() {
+            self.leases.linger(env.now, it.lease);
             env.pending.hurry();
         }
         if let Some(late) = env.clocks.late.as_mut().filter(|_| it.lane == Lane::Early) {
@@ -554,6 +573,7 @@ impl Scheduler {
 
     fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
         let is_again = matches!(decision, Decision::Again);
+        let is_working = is_again || matches!(decision, Decision::RunInBackground | Decision::Wait(Blocker::Capacity));
         let state = match decision {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
@@ -574,7 +594,12 @@ impl Scheduler {
                 self.row_queues.step_aside(locker, &mut self.transactions.waiting);
             }
             // A COMMIT that must wait has missed its chance, and may now need the clock to move.
-            Some(Queueing::Leave(locker)) if !is_again => self.end_lease(locker, env.pending),
+            Some(Queueing::Leave(locker)) if !is_working => {
+                self.end_lease(locker, env.pending);
+                if taken.transaction.turn.is_some() {
+                    self.row_queues.note_missed_lease(locker, &mut self.transactions.waiting);
+                }
+            }
             _ => {}
         }
         self.transactions.put_back(taken.id, taken.transaction, state);

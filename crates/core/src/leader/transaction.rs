@@ -40,6 +40,8 @@ pub(super) struct Transaction {
     pub queueing: Option<Queueing>,
     /// See [`crate::Request::is_retry`].
     pub is_retry: bool,
+    /// See [`crate::Request::lease`].
+    pub lease: Duration,
     /// Whether it must run once before it queues, to learn which rows it would write.
     pub must_find_rows: bool,
     /// It waits for no further lease from this moment on.
@@ -94,6 +96,7 @@ impl Transaction {
             has_timeout: request.timeout.is_some(),
             may_wait_for_room_until: now,
             is_retry: request.is_retry,
+            lease: request.lease.unwrap_or_default(),
             must_find_rows: request.is_retry,
             gives_way_until: Moment::MAX,
             queueing: request.queueing,

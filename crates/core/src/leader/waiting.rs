@@ -38,8 +38,10 @@ pub(super) enum Blocker {
     Row(Bytes),
     /// Its locker's being first in the queues for the rows that it has selected `FOR UPDATE`.
     RowQueue(LockerId),
-    /// The end of this locker's lease.
+    /// The end of this locker's lease, so that it can have one itself.
     Lease(LockerId),
+    /// The same, so that it can write a row which the lease protects.
+    LeasedRow(LockerId),
     /// A thread, memory, or the site to itself, for a long run.
     Capacity,
     /// The last of this transaction's pieces entering the log.
@@ -56,6 +58,8 @@ impl Blocker {
 pub(super) struct Waiting {
     blocked: BTreeSet<(Blocker, TransactionId)>,
     woken: BTreeSet<TransactionId>,
+    /// These run before the others that have been woken.
+    ahead: BTreeSet<TransactionId>,
 }
 
 impl Waiting {
@@ -67,10 +71,16 @@ impl Waiting {
     pub fn remove(&mut self, id: TransactionId, blocker: Blocker) {
         self.blocked.remove(&(blocker, id));
         self.woken.remove(&id);
+        self.ahead.remove(&id);
     }
 
     pub fn wake(&mut self, blocker: Blocker) {
         self.wake_range((blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX), usize::MAX);
+    }
+
+    pub fn wake_ahead(&mut self, blocker: Blocker) {
+        let range = (blocker.clone(), TransactionId(0))..=(blocker, TransactionId::MAX);
+        self.ahead.extend(self.blocked.extract_if(range, |_| true).map(|(_, id)| id));
     }
 
     pub fn wake_first(&mut self, blocker: Blocker) {
@@ -118,11 +128,11 @@ impl Waiting {
     }
 
     pub fn has_woken(&self) -> bool {
-        !self.woken.is_empty()
+        !self.woken.is_empty() || !self.ahead.is_empty()
     }
 
     pub fn next_woken(&mut self) -> Option<TransactionId> {
-        self.woken.pop_first()
+        self.ahead.pop_first().or_else(|| self.woken.pop_first())
     }
 
     fn wake_range(&mut self, range: impl RangeBounds<(Blocker, TransactionId)>, most: usize) {

@@ -8,7 +8,7 @@ use tidemark_consensus::{Incarnation, Output as ConsensusOutput};
 use tidemark_wire::message::{Body, GatewayMessage};
 
 use super::Node;
-use crate::{DiskError, Output};
+use crate::{DiskError, Output, Queueing, Request, RowRequest, Ticket};
 
 impl Node {
     pub(super) fn handle_message(&mut self, now: Moment, from: NodeId, body: Body) -> Result<(), DiskError> {
@@ -63,6 +63,15 @@ impl Node {
         incarnation: Incarnation,
         message: GatewayMessage,
     ) {
+        if let GatewayMessage::Run { rows: Some(rows), .. } = &message
+            && member != self.id.member
+        {
+            let (view, until) = (&self.replica.view, now + self.context.tuning.place_max);
+            match rows.is_granted {
+                true => view.wanted_rows.note_granted_elsewhere(&rows.keys, until, view.position()),
+                false => view.wanted_rows.note_wanted_elsewhere(&rows.keys[..], until),
+            }
+        }
         if let GatewayMessage::Returned { sequences } = message {
             self.gateway.take_back(now, &sequences);
         } else if self.leader.is_some() {
@@ -73,6 +82,22 @@ impl Node {
             }
         } else if self.consensus.is_leader() && self.early_messages.len() < self.context.tuning.requests_max {
             self.early_messages.push((member, incarnation, message));
+        }
+    }
+
+    pub(super) fn submit(&mut self, now: Moment, ticket: Ticket, request: Request) {
+        if let Some(Queueing::Join(locker, keys)) = &request.queueing {
+            self.announce_rows(now, RowRequest { locker: *locker, keys: keys.clone(), is_granted: false });
+        }
+        self.gateway.submit(now, self.time.at(now), ticket, request);
+    }
+
+    /// Tells every member, this one included, that a block here wants some rows.
+    pub(super) fn announce_rows(&mut self, now: Moment, rows: RowRequest) {
+        let (context, term) = (self.context.clone(), self.consensus.term());
+        for node in context.placement().nodes(self.id.site) {
+            let message = GatewayMessage::Run { term, oldest_open: 0, requests: Vec::new(), rows: Some(rows.clone()) };
+            self.send_gateway_message(now, node.member, message);
         }
     }
 

@@ -29,7 +29,7 @@ use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
     Apply, BackgroundResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Patience,
-    Refusal, Setup, Status, Store, Term, TideStatus, WriteKind,
+    Refusal, RowRequest, Setup, Status, Store, Term, TideStatus, WriteKind,
 };
 
 /// One node. After an error from any method it must be dropped.
@@ -120,7 +120,8 @@ impl Node {
             Input::Submit { ticket, .. } if self.gateway.open_count() >= self.context.tuning.requests_max => {
                 self.outbox.push(refuse(ticket, Refusal::Overloaded));
             }
-            Input::Submit { ticket, request } => self.gateway.submit(now, self.time.at(now), ticket, request),
+            Input::Submit { ticket, request } => self.submit(now, ticket, request),
+            Input::GrantedRows(locker, keys) => self.announce_rows(now, RowRequest { locker, keys, is_granted: true }),
             Input::Cancel(ticket) => {
                 if let Some(message) = self.gateway.cancel(ticket) {
                     self.send_to_leader(now, message);

@@ -7,8 +7,11 @@ mod attempt;
 mod readers;
 mod snapshot;
 mod view;
+mod wanted_rows;
 
 pub use self::attempt::{Answer, Attempt, ReadRequest};
 pub(crate) use self::readers::{Pin, Readers};
 pub use self::snapshot::{Snapshot, Step};
 pub use self::view::{SchemaVersion, View};
+pub use self::wanted_rows::RowClaim;
+pub(crate) use self::wanted_rows::WantedRows;

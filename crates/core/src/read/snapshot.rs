@@ -19,7 +19,7 @@ pub struct Snapshot {
     usage: Usage,
     newest_seen: Position,
     seen: Vec<(Bytes, Position)>,
-
+    may_miss_commit: bool,
     hold_until: Moment,
     /// The only position at which it may read, if the client has named one.
     exactly: Option<Position>,
@@ -58,7 +58,7 @@ impl Snapshot {
             usage: Usage::Undecided,
             newest_seen: Position::MIN,
             seen: Vec::new(),
-
+            may_miss_commit: false,
             hold_until: Moment::MAX,
             exactly: None,
         }
@@ -149,6 +149,7 @@ impl Snapshot {
                 let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
                 self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered };
                 self.usage = run.usage;
+                self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
                 (self.writes, self.newest_seen, self.seen) =
                     (run.writes, run.newest_seen, run.seen.unwrap_or_default());
                 Step::Done(value)
@@ -158,6 +159,12 @@ impl Snapshot {
 
     pub fn position(&self) -> Option<Position> {
         self.anchor.position
+    }
+
+    /// Whether its last statement has read a group's rows, and may lack a change to them that another site had acknowledged
+    /// before the transaction began.
+    pub fn may_miss_commit(&self) -> bool {
+        self.may_miss_commit
     }
 
     pub fn has_writes(&self) -> bool {

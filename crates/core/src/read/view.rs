@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use tidemark_base::{CopyState, Fragment, Moment, Plan, Position, SiteId, Workload};
 
-use super::Readers;
+use super::{Readers, RowClaim, WantedRows};
 use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::network_time::NetworkTime;
@@ -18,6 +19,7 @@ pub struct View {
     pub(crate) context: Arc<Context>,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) readers: Arc<Readers>,
+    pub(crate) wanted_rows: Arc<WantedRows>,
     pub(crate) frontier: Frontier,
     /// Committed, though the store may not have all their rows yet.
     pub(crate) large_updates: Vec<Arc<LargeUpdate>>,
@@ -68,6 +70,34 @@ impl View {
     /// Whether a run that got `Stop::OutOfMemory` should be tried again now.
     pub fn has_free_memory(&self, workload: Workload) -> bool {
         self.context.memory[workload].is_mostly_free()
+    }
+
+    /// Adds `keys` to the rows that a block wants, and says whether all the new ones are free, so that the block need not queue
+    /// at the leader. It has read them at the position `at`.
+    pub fn claim_rows(&self, now: Moment, claim: &mut Option<RowClaim>, keys: &[Bytes], at: Position) -> bool {
+        let claim = claim.get_or_insert_with(|| RowClaim::new(self.wanted_rows.clone()));
+        let long_ago = self.position().tick - self.context.tuning.contended_for;
+        let mut are_free = true;
+        for key in keys {
+            if claim.contains(key) {
+                continue;
+            }
+            let newest = self.store.get(key, Position::MAX).map(|it| it.map_or(Position::MIN, |it| it.position));
+            let newest = newest.unwrap_or(Position::MAX);
+            if newest.tick > long_ago && newest.rank != self.context.rank() {
+                self.wanted_rows
+                    .note_wanted_elsewhere(std::slice::from_ref(key), now + self.context.tuning.contended_for);
+            }
+            are_free &= claim.add(now, key, newest, newest.tick > long_ago);
+            are_free &= newest <= at && !self.hears_late_of(Fragment::of(key));
+        }
+        are_free
+    }
+
+    /// Whether another site can acknowledge a write to `fragment` a link before this site's present gets there.
+    pub(crate) fn hears_late_of(&self, fragment: Fragment) -> bool {
+        let is_written_upstream = self.context.holding(fragment).is_some_and(|it| !it.marked_writers.is_empty());
+        is_written_upstream && !self.frontier.has_late_lane()
     }
 
     pub(crate) fn copy_state(&self, now: Moment, fragment: Fragment) -> Option<CopyState> {

@@ -92,6 +92,8 @@ pub(crate) struct Run<'a> {
     pub newest_seen: Position,
     /// The users' rows that were read, if anyone wants to know.
     pub seen: Option<Vec<(Bytes, Position)>>,
+    /// Whether a snapshot has read a group's rows that another site may have changed since, and said so to its client.
+    pub may_miss_commit: bool,
     /// What last made a snapshot move back.
     pub limit: Option<Limit>,
     /// Keeps a long run's versions from being collected.
@@ -152,6 +154,7 @@ impl<'a> Run<'a> {
             memo: None,
             newest_seen: Position::MIN,
             seen: None,
+            may_miss_commit: false,
             limit: None,
             pin: None,
             spent: 0,
@@ -173,16 +176,17 @@ impl<'a> Run<'a> {
         if let Some(failure) = self.failure {
             return Err(failure);
         }
-        let mut discarded = Vec::new();
-        if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
-            discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
-            self.writes = WriteSet::default();
-        }
+        // Writes that are discarded count too, so that a retry's lease comes with the fences that its COMMIT will need.
         let stored = |key: &[u8]| match &mut self.memo {
             Some(memo) => memo.get(key, || self.rows.get(key, self.at)),
             None => self.rows.get(key, self.at),
         };
         let summary_changes = SummaryChanges::find(&*context.executor, &self.frontier.own, &self.writes, stored)?;
+        let mut discarded = Vec::new();
+        if !result.as_ref().is_ok_and(|verdict| verdict.commit) {
+            discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
+            self.writes = WriteSet::default();
+        }
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
@@ -208,7 +212,14 @@ impl<'a> Run<'a> {
             Discipline::Snapshot if holding.mode == Mode::Own => {}
             Discipline::Serial | Discipline::Optimistic => self.reads.push(read),
             Discipline::Snapshot => {
-                if let Some(limit) = self.frontier.limit(self.rows.placement, holding, read, self.at) {
+                let (fragment, limit) =
+                    (read.keys.fragment(), self.frontier.limit(self.rows.placement, holding, read, self.at));
+                if holding.mode == Mode::Group && !fragment.is_schema() {
+                    // A site further down commits only behind a fence, and with two lanes no answer is ahead of the time.
+                    let is_behind = limit.or(self.limit).is_some() || self.frontier.has_late_lane();
+                    self.may_miss_commit |= is_behind || self.view.hears_late_of(fragment);
+                }
+                if let Some(limit) = limit {
                     return self.move_back(limit);
                 }
             }

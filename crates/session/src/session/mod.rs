@@ -240,7 +240,7 @@ impl<H: Host> Session<H> {
         self.block.reserve(CALL_OVERHEAD_BYTES)?;
         let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
-        let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction(&call));
+        let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         let transaction = self.block.transaction.insert(transaction);
         self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;
         transaction.add(call, self.exchange.arrived, &self.settings)?;
@@ -260,7 +260,7 @@ impl<H: Host> Session<H> {
         statement.text.len() > INLINE_BYTES_MAX || self.runner.peek(is_read) != Some(true)
     }
 
-    fn begin_transaction(&mut self, first: &Call) -> Box<Transaction> {
+    fn begin_transaction(&mut self) -> Box<Transaction> {
         let Runner { host, shared, location, identity, .. } = &mut self.runner;
         let now = host.now();
         Box::new(Transaction::new(Start {
@@ -273,7 +273,6 @@ impl<H: Host> Session<H> {
             },
             now,
             exactly_at: self.settings.at,
-            retry_hint: self.history.take_retry_hint(&first.statement, now),
             memory: shared.memory[self.workload].reserve(),
         }))
     }
@@ -318,9 +317,9 @@ impl<H: Host> Session<H> {
 
     fn forget_transaction(&mut self, has_committed: bool, status: BlockStatus) {
         self.settings.end_transaction(has_committed);
+        self.runner.release(self.block.transaction.as_deref());
         self.block.reset(status);
         self.portals.clear();
-        self.runner.release();
     }
 
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].
@@ -334,8 +333,7 @@ impl<H: Host> Session<H> {
         let limit = TimeLimit { began: self.host().now(), timeout: transaction.timeout(&self.settings) };
         // A transaction that has had an answer is seen through, however busy the node is.
         let (conclusion, is_write) = if transaction.has_answered() || self.host().admits(limit.began) {
-            let state = transaction.execute(ending, self.block.has_begun(), self.history.newest_seen(), limit.began);
-            self.runner.drive(state, limit).await
+            self.runner.execute(transaction, ending, self.block.has_begun(), self.history.newest_seen(), limit).await
         } else {
             (Conclusion::Failed(None, Cause::Refused(Refusal::Overloaded)), false)
         };
@@ -359,7 +357,7 @@ impl<H: Host> Session<H> {
             Conclusion::InDoubt => (None, Some(errors::outcome_unknown())),
             Conclusion::Failed(results, cause) => {
                 let error = self.runner.explain(&cause);
-                self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt), self.runner.host.now());
+                self.history.note_failure(cause, results.as_ref().map(|it| &it.receipt));
                 (results, Some(error))
             }
         };

@@ -28,6 +28,8 @@ pub struct Interactive {
     pub queued_rows: Vec<Bytes>,
     /// How many of those are for calls that have been answered. The rest may change when a call runs again.
     pub answered_rows: usize,
+    /// Whether it has waited for its turn at the leader. The site's clock may be standing still for it.
+    pub has_had_turn: bool,
     /// By answered call, for the first few. They serve to name the row in a `40001`.
     reads: Vec<Vec<Read>>,
 }
@@ -52,6 +54,7 @@ impl Interactive {
             has_written: false,
             queued_rows: Vec::new(),
             answered_rows: 0,
+            has_had_turn: false,
             reads: Vec::new(),
         }
     }
@@ -65,6 +68,16 @@ impl Interactive {
     pub fn require_replay(&mut self) {
         self.snapshot.forget_writes();
         self.must_replay = true;
+    }
+
+    /// Goes on with the snapshot of `other`, on which the same calls have run.
+    pub fn take_snapshot_of(&mut self, other: Self) {
+        (self.snapshot, self.has_written) = (other.snapshot, self.has_written || other.has_written);
+    }
+
+    /// See [`Snapshot::may_miss_commit`].
+    pub fn may_miss_commit(&self) -> bool {
+        self.snapshot.may_miss_commit()
     }
 
     pub fn position(&self) -> Option<Position> {

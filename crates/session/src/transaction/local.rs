@@ -114,7 +114,9 @@ impl Transaction {
         if is_on_wrong_thread {
             return Progress::MoveTo(pool);
         }
-        let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none();
+        // Only a snapshot notes which rows were read.
+        let needs_notes = matches!(self.remedy, Some(Remedy::CompareAndSet(_)));
+        let is_one_piece = ending != Ending::StayOpen && self.interactive.is_none() && !needs_notes;
         let ran = match is_one_piece && self.demands.exactly_at.is_none() {
             true => self.run_on_view(rights, attempt),
             false => self.run_on_snapshot(rights, pool, attempt),
@@ -154,10 +156,7 @@ impl Transaction {
         let may_write = || self.program.calls.iter().any(|call| !call.read_only || call.nesting.is_some());
         let can_write = self.interactive.is_none() && may_write();
         let interactive = self.interactive.get_or_insert_with(|| Box::new(Interactive::new(&self.demands, can_write)));
-        let older_prefix = self.retry_hint.as_ref().and_then(|hint| match &hint.remedy {
-            Remedy::OlderPrefix(calls) => Some(calls),
-            Remedy::Lease { .. } => None,
-        });
+        let older_prefix = if let Some(Remedy::OlderPrefix(calls)) = &self.remedy { Some(calls) } else { None };
         let calls = Calls { program: &self.program, answered: self.answered, older_prefix };
         interactive.run(&calls, &self.demands, attempt.run(rights), pool, attempt)
     }

@@ -10,8 +10,9 @@
 //!       ^            │ ^ │                                            │          RolledBack or Failed
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
+//!       │            │ │ ├─> Refreshing   it has read a group's rows  │
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
-//!       │            │ └─┘   (these three go back to Running)
+//!       │            │ └─┘   (these four run it again)
 //!       │            v
 //!       │          CheckingRequestId, if it has one
 //!       │            │
@@ -28,6 +29,7 @@ mod conclusion;
 mod interactive;
 mod local;
 mod nested;
+mod refresh;
 mod retry_hint;
 mod states;
 
@@ -42,10 +44,10 @@ use tidemark_value::{Result, SqlError, sqlstate};
 pub use self::conclusion::{Cause, Conclusion, Receipt, Results};
 use self::interactive::Interactive;
 pub use self::local::{KnownWrite, is_missing_name};
-use self::retry_hint::Remedy;
-pub use self::retry_hint::RetryHint;
-pub use self::states::State;
+pub use self::retry_hint::{Rehearsal, Remedy, RetryHint};
+pub use self::states::{Queueing, State};
 use crate::Location;
+use crate::forecast::BlockKind;
 use crate::job::INLINE_BYTES_MAX;
 use crate::settings::Settings;
 use tidemark_base::Reservation;
@@ -81,7 +83,8 @@ pub struct Transaction {
     interactive: Option<Box<Interactive>>,
     /// That of the prepared statement that was executed last.
     pub known_write: Option<KnownWrite>,
-    retry_hint: Option<Box<RetryHint>>,
+    /// How it avoids the fate of an earlier try. It is set before its first run.
+    pub remedy: Option<Remedy>,
     /// For what it has written to its snapshot.
     memory: Reservation,
 }
@@ -90,6 +93,7 @@ pub struct Transaction {
 ///
 /// Calls that are sent together run together, and all the calls of a transaction read at one position. So a demand that
 /// was in force at any call holds for them all, even if the setting has been reset since.
+#[derive(Clone)]
 struct Demands {
     read: ReadRequest,
     /// `tidemark.at`.
@@ -117,12 +121,11 @@ pub struct Start {
     pub program: Program,
     pub now: Moment,
     pub exactly_at: Option<Position>,
-    pub retry_hint: Option<Box<RetryHint>>,
     pub memory: Reservation,
 }
 
 impl Transaction {
-    pub fn new(Start { location, program, now, exactly_at, retry_hint, memory }: Start) -> Self {
+    pub fn new(Start { location, program, now, exactly_at, memory }: Start) -> Self {
         let read = ReadRequest {
             began: now,
             freshness: Freshness::default(),
@@ -143,7 +146,7 @@ impl Transaction {
             demands: Demands { read, exactly_at, timeout: None, latest_max_lag: None },
             interactive: None,
             known_write: None,
-            retry_hint,
+            remedy: None,
             memory,
         }
     }
@@ -199,6 +202,16 @@ impl Transaction {
         self.answered_at = Some(now);
     }
 
+    pub fn first_call(&self) -> Option<&Call> {
+        self.program.calls.first()
+    }
+
+    /// What the node's forecast knows it by, unless it is of no kind that could get a lease.
+    pub fn kind(&self) -> Option<BlockKind> {
+        let first = self.first_call().filter(|call| !call.read_only && self.unanswered_bytes <= INLINE_BYTES_MAX)?;
+        Some(BlockKind::of(self.program.identity.as_deref(), first))
+    }
+
     pub fn has_unanswered(&self) -> bool {
         self.answered < self.program.calls.len()
     }
@@ -236,7 +249,7 @@ impl Transaction {
     }
 
     /// Whether its calls on the snapshot have written or used FOR UPDATE, so that only the leader can commit it.
-    fn has_written(&self) -> bool {
+    pub fn has_written(&self) -> bool {
         self.interactive.as_ref().is_some_and(|interactive| interactive.has_written)
     }
 
@@ -283,28 +296,39 @@ impl Transaction {
     fn answer_changed(&mut self, call: usize, reads: &[Read]) -> Cause {
         let row = self.interactive.as_ref().and_then(|interactive| interactive.changed_row(call, reads));
         let only_reads = !self.has_written() && !self.possible_writes().any(|statement| statement.is_write());
-        let retry_hint = if only_reads && !self.is_leased_retry() {
+        let retry_hint = if only_reads && self.leased_retry().is_none() {
             let program = std::mem::replace(&mut self.program, Program::empty());
             RetryHint::for_read(program, self.answered).filter(|_| self.unanswered_bytes <= INLINE_BYTES_MAX)
         } else if self.client_time > LEASED_CLIENT_TIME_MAX {
             None
         } else {
             let rows = self.interactive.iter().flat_map(|it| it.wanted_rows()).take(QUEUED_ROWS_MAX).cloned().collect();
-            self.rehearsal().and_then(|rehearsal| RetryHint::for_write(rehearsal, rows, self.retry_hint.take()))
+            self.rehearsal().and_then(|calls| RetryHint::for_write(calls, rows, self.client_time, self.leased_retry()))
         };
         Cause::AnswerChanged { call, row, retry_hint }
     }
 
-    /// Whether it retries a block that wrote, and so asks for a lease before it reads.
-    fn is_leased_retry(&self) -> bool {
-        self.retry_hint.as_ref().is_some_and(|hint| matches!(hint.remedy, Remedy::Lease { .. })) && !self.is_read_only()
+    /// If it retries a block that wrote, and so asks for a lease before it reads: how it asks.
+    fn leased_retry(&self) -> Option<&Rehearsal> {
+        if let Some(Remedy::Lease(rehearsal)) = &self.remedy
+            && !self.is_read_only()
+        {
+            Some(rehearsal)
+        } else {
+            None
+        }
     }
 
     /// Its calls so far, as a program that has no effect, unless that would be too much work to ask of the leader.
     fn rehearsal(&self) -> Option<Program> {
-        let is_long = self.interactive.as_ref().is_some_and(|interactive| interactive.is_long)
-            || self.program.calls.iter().map(Call::bytes).sum::<usize>() > INLINE_BYTES_MAX;
         let calls = self.program.calls.iter().map(|call| Call { seen: None, won: None, ..call.clone() });
-        (!is_long && self.schema_changes.is_empty()).then(|| self.program.with_calls(calls.collect()))
+        self.is_short().then(|| self.program.with_calls(calls.collect()))
+    }
+
+    /// Whether it costs little to run all its calls once more.
+    fn is_short(&self) -> bool {
+        self.interactive.as_ref().is_none_or(|interactive| !interactive.is_long)
+            && self.program.calls.iter().map(Call::bytes).sum::<usize>() <= INLINE_BYTES_MAX
+            && self.schema_changes.is_empty()
     }
 }

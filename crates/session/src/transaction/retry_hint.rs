@@ -1,53 +1,69 @@
-//! What a block that failed with `40001` leaves for its retry, so that the retry does not fail in the same way.
+//! What a transaction that lost to a conflict leaves for its retry, so that the retry does not fail in the same way.
 //!
 //! **A block that writes** has most likely read a row that others keep changing, or a copy that is always a little old. Its
 //! retry first waits at the leader for a lease on all that the failed block read and wrote, and only then reads.
+//!
+//! **A compare-and-set** outside a block is two transactions: a read, and a write that changes no row if it has lost. When the
+//! client reads again, that read waits for a lease, which the connection keeps for its next transaction.
 //!
 //! **A block that only reads** has met a stalled copy. Say it reads its own site's rows, and then a copy that stalled a
 //! minute ago. Its snapshot must move back a minute, which changes the first answer. So the retry first runs the calls
 //! that met the copy, unseen, and thereby starts from the older prefix. That prefix may lack the connection's own writes.
 //!
-//! A client does not say that a block is a retry. So the hint goes only to the connection's very next transaction, if
-//! that comes promptly and begins with the same statement.
+//! A client does not say that a transaction is a retry. [`crate::retries`] recognises one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::Moment;
+use tidemark_base::Position;
 use tidemark_executor::{Program, Statement};
 
-/// Long enough for a client's first few backoffs. A later retry fails once more, and may then try again.
-const RETRY_WITHIN: Duration = Duration::from_secs(2);
+/// A lease allows this many times what the client took for the block that failed. The retry may have more statements.
+const LEASE_PER_CLIENT_TIME: u32 = 3;
 
+#[derive(Clone)]
 pub struct RetryHint {
-    first: Arc<Statement>,
-    pub(super) remedy: Remedy,
+    /// The statement that the retry will begin with.
+    pub first: Arc<Statement>,
+    pub remedy: Remedy,
 }
 
-pub(super) enum Remedy {
+#[derive(Clone)]
+pub enum Remedy {
     /// Ask for a lease first.
-    Lease {
-        /// The failed block's calls. The leader runs them, without effect, to see what they read and write.
-        rehearsal: Program,
-        /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
-        rows: Vec<Bytes>,
-    },
+    Lease(Arc<Rehearsal>),
+    /// Read, and if any of the rows has changed since this position, ask for a lease on it and read again.
+    CompareAndSet(Position),
     /// Run these calls first, which moved the snapshot back.
     OlderPrefix(Program),
 }
 
+/// What the leader needs to give a block a lease before the block has sent its statements.
+pub struct Rehearsal {
+    /// The failed block's calls. The leader runs them, without effect, to see what they read and write.
+    pub program: Program,
+    /// The rows that it wrote or selected FOR UPDATE. A rehearsal has the old parameters, so it may not get as far.
+    pub rows: Vec<Bytes>,
+    pub lease: Duration,
+}
+
 impl RetryHint {
-    /// For a failed block that wrote. If it was itself a retry and failed sooner than the try before it, the `earlier` hint
-    /// knows more.
-    pub(super) fn for_write(rehearsal: Program, rows: Vec<Bytes>, earlier: Option<Box<Self>>) -> Option<Box<Self>> {
-        let first = rehearsal.calls.first()?.statement.clone();
-        let knows_more = |earlier: &Self| match &earlier.remedy {
-            Remedy::Lease { rehearsal: longer, .. } => longer.calls.len() > rehearsal.calls.len(),
-            Remedy::OlderPrefix(_) => false,
+    /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` hint, and has most likely outlasted
+    /// its lease. If it failed sooner than the try before it, that one's calls say more.
+    pub(super) fn for_write(
+        program: Program,
+        rows: Vec<Bytes>,
+        client_time: Duration,
+        earlier: Option<&Rehearsal>,
+    ) -> Option<Box<Self>> {
+        let first = program.calls.first()?.statement.clone();
+        let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
+        let rehearsal = match earlier.filter(|earlier| earlier.program.calls.len() > program.calls.len()) {
+            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows: earlier.rows.clone(), lease },
+            None => Rehearsal { program, rows, lease },
         };
-        let earlier = earlier.filter(|earlier| knows_more(earlier));
-        earlier.or_else(|| Some(Box::new(Self { first, remedy: Remedy::Lease { rehearsal, rows } })))
+        Some(Box::new(Self { first, remedy: Remedy::Lease(Arc::new(rehearsal)) }))
     }
 
     /// `program` is a failed block that only read, of whose calls `answered` had been answered.
@@ -56,24 +72,5 @@ impl RetryHint {
         program.calls.drain(..answered);
         program.calls.iter_mut().for_each(|call| call.read_only = true);
         Some(Box::new(Self { first, remedy: Remedy::OlderPrefix(program) }))
-    }
-
-    /// Whether a transaction that begins `now`, with the statement `first`, retries the block that failed at `failed_at`.
-    pub fn applies(&self, first: &Statement, failed_at: Moment, now: Moment) -> bool {
-        first.text == self.first.text && now.since(failed_at) <= RETRY_WITHIN
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_prompt_block_with_the_same_first_statement_is_a_retry() {
-        let hint = RetryHint { first: Statement::plain("a"), remedy: Remedy::OlderPrefix(Program::empty()) };
-        let is_retry = |text, after| hint.applies(&Statement::plain(text), Moment(0), Moment(0) + after);
-        assert!(is_retry("a", RETRY_WITHIN));
-        assert!(!is_retry("a", 2 * RETRY_WITHIN));
-        assert!(!is_retry("b", Duration::ZERO));
     }
 }

@@ -1,15 +1,18 @@
 //! The states that a transaction passes through while its calls are executed, and the transitions between them. The
 //! parent module has the diagram.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
-use tidemark_executor::{Answer, End, Program, Report, RequestId};
-use tidemark_sql::{Rights, Validation};
+use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement};
+use tidemark_sql::{Rights, Tag, Validation};
 use tidemark_value::{Result, SqlError};
 
 use super::interactive::Interactive;
 use super::local::{Classify, LocalResult};
+use super::refresh::{Refresh, Refreshed};
 use super::retry_hint::Remedy;
 use super::{Cause, Conclusion, Ending, QUEUED_ROWS_MAX, Receipt, Results, Transaction};
 use crate::job::{Attempt, Job, Progress};
@@ -27,6 +30,7 @@ pub enum State {
     CatchingUp(CatchingUp),
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
     Queueing(Box<Queueing>),
+    Refreshing(Box<Refreshing>),
     Validating(Box<Validating>),
     AtLeader(AtLeader, Request),
     Concluded(Conclusion),
@@ -44,8 +48,8 @@ pub struct CheckingRequestId {
     run: FinishedRun,
 }
 
-/// It has selected rows FOR UPDATE and stays open, or it retries a block that lost. So it waits at the leader behind others
-/// that want the same rows.
+/// It has selected rows FOR UPDATE and stays open, or it retries a transaction that lost. So it waits at the leader behind
+/// others that want the same rows, unless its node knows that there are none.
 ///
 /// It then runs on a snapshot that holds all that those committed. The queue only saves retries: a transaction
 /// that gets no turn goes on with the answers that it has, and COMMIT decides whether they hold.
@@ -53,6 +57,12 @@ pub struct Queueing {
     execution: Execution,
     /// A retry queues before its first run.
     run: Option<FinishedRun>,
+}
+
+/// It has read a group's rows on a snapshot that may lack another site's commit. See [`super::refresh`].
+pub struct Refreshing {
+    execution: Execution,
+    run: FinishedRun,
 }
 
 /// It adds a unique index, and waits for every site to validate its own rows. It then runs again.
@@ -74,6 +84,9 @@ struct Execution {
     has_caught_up: bool,
     /// Whether its latest run was at the leader.
     was_sent: bool,
+    has_refreshed: bool,
+    /// Those of its role, once it has run on this node.
+    rights: Rights,
     queueings: u8,
 }
 
@@ -86,16 +99,24 @@ impl State {
     pub(super) fn start(transaction: Box<Transaction>, ending: Ending, is_block: bool) -> Self {
         let has_answered = transaction.has_answered();
         let repeats_answers = !is_block && !has_answered;
-        let mut execution =
-            Execution { transaction, ending, repeats_answers, has_caught_up: false, was_sent: false, queueings: 0 };
+        let (has_caught_up, has_refreshed, rights) = (false, false, Rights::Reader);
+        let mut execution = Execution {
+            transaction,
+            ending,
+            repeats_answers,
+            has_caught_up,
+            has_refreshed,
+            rights,
+            was_sent: false,
+            queueings: 0,
+        };
         let transaction = &mut *execution.transaction;
-        if let Some(Remedy::Lease { rows, .. }) = transaction.retry_hint.as_ref().map(|hint| &hint.remedy)
-            && ending == Ending::StayOpen
+        if ending == Ending::StayOpen
             && !has_answered
-            && !transaction.is_read_only()
+            && let Some(rows) = transaction.leased_retry().map(|rehearsal| rehearsal.rows.clone())
         {
             let interactive = transaction.interactive.insert(Box::new(Interactive::new(&transaction.demands, true)));
-            (interactive.queued_rows, interactive.answered_rows) = (rows.clone(), rows.len());
+            (interactive.answered_rows, interactive.queued_rows) = (rows.len(), rows);
             return Self::Queueing(Box::new(Queueing { execution, run: None }));
         }
         Self::Running(Running(execution))
@@ -182,23 +203,78 @@ impl Queueing {
         self.execution.transaction.interactive.as_ref().map_or_else(Vec::new, |it| it.queued_rows.clone())
     }
 
+    /// Where it has read the rows, if it may keep those answers should the rows be free. A retry needs a lease all the same.
+    pub fn read_at(&self) -> Option<Position> {
+        self.run.as_ref().filter(|_| !self.is_for_next_transaction()).map(|run| run.receipt.position)
+    }
+
+    /// Whether it is the read of a compare-and-set, whose write will use the place.
+    pub fn is_for_next_transaction(&self) -> bool {
+        self.execution.ending == Ending::Commit
+    }
+
     /// The request that shows the leader what the transaction reads, so that its turn comes when all of that is complete.
     pub fn request(&self) -> Request {
         let transaction = &self.execution.transaction;
-        match transaction.retry_hint.as_ref().map(|hint| &hint.remedy) {
-            Some(Remedy::Lease { rehearsal, .. }) => Request { is_retry: true, ..request_for(rehearsal) },
-            _ => request_for(&transaction.rehearsal().unwrap_or_else(Program::empty)),
+        match transaction.leased_retry() {
+            Some(it) => Request { is_retry: true, lease: Some(it.lease), ..request_for(&it.program) },
+            None => {
+                let program = transaction.rehearsal().unwrap_or_else(Program::empty);
+                Request { is_retry: self.is_for_next_transaction(), ..request_for(&program) }
+            }
         }
+    }
+
+    /// Its node has found the rows free.
+    pub fn resume_without_queue(self) -> State {
+        self.execution.refresh_or_conclude(self.run.expect("only rows that have been read are found free"))
     }
 
     /// `turn` is the position at which the transaction came to the front of the queue, if it did.
     pub fn resume(mut self, turn: Option<Position>) -> State {
+        let transaction = &mut *self.execution.transaction;
         match (turn, self.run) {
-            (Some(position), _) => self.execution.transaction.restart_from(position),
+            (Some(position), _) => {
+                transaction.restart_from(position);
+                transaction.interactive.iter_mut().for_each(|interactive| interactive.has_had_turn = true);
+            }
             (None, Some(run)) => return self.execution.conclude(run),
-            (None, None) => self.execution.transaction.retry_hint = None,
+            (None, None) => transaction.remedy = None,
         }
         State::Running(Running(self.execution))
+    }
+}
+
+impl Refreshing {
+    /// The last of the statements that it has just run.
+    pub fn statement(&self) -> &Statement {
+        &self.execution.transaction.program.calls.last().expect("it has run a call").statement
+    }
+
+    /// How far its snapshot is behind.
+    pub fn lag(&self) -> Duration {
+        self.run.receipt.lag
+    }
+
+    pub fn job(&self) -> Refresh {
+        let Transaction { program, answered, demands, .. } = &*self.execution.transaction;
+        let mut demands = demands.clone();
+        demands.read.freshness.max_lag = Some(Duration::ZERO);
+        Refresh { program: program.clone(), answered: *answered, demands, rights: self.execution.rights }
+    }
+
+    /// `refreshed` is what the job found, if it was run and was done in time.
+    pub fn resume(self, refreshed: Option<Refreshed>) -> State {
+        let Self { mut execution, run } = self;
+        execution.has_refreshed = true;
+        match refreshed.filter(|it| !matches!(it.report.end, End::Changed { .. })) {
+            Some(Refreshed { interactive, report, receipt }) => {
+                let own = execution.transaction.interactive.as_mut().expect("it has run on a snapshot");
+                own.take_snapshot_of(interactive);
+                execution.proceed(FinishedRun { report, receipt })
+            }
+            None => execution.conclude(run),
+        }
     }
 }
 
@@ -263,6 +339,7 @@ impl Execution {
     /// After a run on this node, the leader is asked about the request id twice at most: before the client's first
     /// answer under it, and to use the id up if the transaction commits without having written. The calls are never sent.
     fn check_request_id(mut self, run: FinishedRun, rights: Rights) -> State {
+        self.rights = rights;
         let commits = self.ending == Ending::Commit && matches!(run.report.end, End::Done);
         // A reader has no effects to repeat, and may not fill the disk with ids.
         let is_due = rights >= Rights::Writer && (commits || !self.transaction.has_checked_request_id);
@@ -283,29 +360,56 @@ impl Execution {
         Some(RequestId::new(request_id.clone()?, &program.calls, self.repeats_answers))
     }
 
-    /// Queues for the rows that a run on this node has selected FOR UPDATE, unless it has done so already.
+    /// Queues for the rows that a run on this node wants, unless it has done so already.
     fn proceed(mut self, run: FinishedRun) -> State {
-        let Transaction { interactive, location, .. } = &mut *self.transaction;
-        let may_queue = self.ending == Ending::StayOpen && matches!(run.report.end, End::Done);
-        let Some(interactive) = interactive.as_mut().filter(|_| may_queue && self.queueings < QUEUEINGS_MAX) else {
-            return self.conclude(run);
+        let Transaction { interactive, location, remedy, .. } = &mut *self.transaction;
+        let may_queue = matches!(run.report.end, End::Done) && self.queueings < QUEUEINGS_MAX;
+        let Some(interactive) = interactive.as_mut().filter(|_| may_queue) else {
+            return self.refresh_or_conclude(run);
+        };
+        let notes = || run.report.answers.iter().map(|answer| &answer.notes);
+        let wanted: Vec<&Bytes> = match (self.ending, &*remedy) {
+            (Ending::StayOpen, _) => notes().flat_map(|notes| &notes.for_update).collect(),
+            (Ending::Commit, &Some(Remedy::CompareAndSet(lost_at))) if self.queueings == 0 => {
+                let reads = notes().flat_map(|notes| &notes.reads);
+                reads.filter(|read| read.written > Some(lost_at)).map(|read| &read.key).collect()
+            }
+            _ => Vec::new(),
         };
         // A copy of another site's rows has no queue here.
         let is_writable = |key: &&Bytes| {
             location.plan.placement.holding(location.site, Fragment::of(key)).is_some_and(|held| held.is_writable())
         };
         let mut rows = interactive.queued_rows[..interactive.answered_rows].to_vec();
-        for key in run.report.answers.iter().flat_map(|answer| &answer.notes.for_update).filter(is_writable) {
+        for key in wanted.into_iter().filter(is_writable) {
             if rows.len() < QUEUED_ROWS_MAX && !rows.contains(key) {
                 rows.push(key.clone());
             }
         }
         if rows.iter().all(|key| interactive.queued_rows.contains(key)) {
-            return self.conclude(run);
+            return self.refresh_or_conclude(run);
         }
         interactive.queued_rows = rows;
         self.queueings += 1;
         State::Queueing(Box::new(Queueing { execution: self, run: Some(run) }))
+    }
+
+    /// After a run on this node.
+    fn refresh_or_conclude(self, run: FinishedRun) -> State {
+        let transaction = &*self.transaction;
+        // Such an answer stays the same whatever the rows held.
+        let is_blind = |answer: &Answer| {
+            answer.columns.is_none() && answer.won.is_none() && !matches!(answer.tag, Tag::Update(0) | Tag::Delete(0))
+        };
+        let is_due = self.ending == Ending::StayOpen
+            && !self.has_refreshed
+            && transaction.interactive.as_ref().is_some_and(|it| it.may_miss_commit() && !it.has_had_turn)
+            && self.rights >= Rights::Writer
+            && !transaction.is_read_only()
+            && matches!(run.report.end, End::Done)
+            && !run.report.answers.iter().all(is_blind)
+            && transaction.is_short();
+        if is_due { State::Refreshing(Box::new(Refreshing { execution: self, run })) } else { self.conclude(run) }
     }
 
     /// Acts on the report of a run, from this node or from the leader.

@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidemark_base::Moment;
 use tidemark_base::Workload;
-use tidemark_core::{Budget, Outcome, Refusal, Request, View};
+use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
 use tidemark_session::protocol::{Frame, Hangup};
 use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Shared, Submission};
 use tidemark_sql::Validation;
@@ -41,6 +42,7 @@ pub struct Port {
 
 /// What a session asks of its node.
 pub enum Effect {
+    AnnounceRows(LockerId, Vec<Bytes>),
     Submit {
         request: Request,
         awaits_outcome: bool,
@@ -178,6 +180,10 @@ impl Host for SimulatedHost {
 
     fn submit_and_forget(&mut self, request: Request) {
         self.ask(Effect::Submit { request, awaits_outcome: false });
+    }
+
+    fn announce_rows(&mut self, locker: LockerId, rows: Vec<Bytes>) {
+        self.ask(Effect::AnnounceRows(locker, rows));
     }
 
     fn start_lease(&mut self, _: &Validation) {}

@@ -6,6 +6,7 @@
 
 mod check;
 mod client;
+mod contest;
 mod host;
 mod request;
 mod statement;
@@ -116,6 +117,7 @@ impl Simulation {
                 None,
             )?;
         }
+        self.hold_contest()?;
         self.nodes().into_iter().try_for_each(|node| self.read_all_rows(node))
     }
 
@@ -214,6 +216,7 @@ impl Simulation {
             answers: Vec::new(),
             was_warned: false,
             was_cancelled: false,
+            was_turned_away: false,
             told: Told::Nothing,
         });
         true
@@ -242,6 +245,8 @@ impl Simulation {
 
     fn end_attempt(&mut self, index: usize) {
         let (repeats_commit, hangs_up) = (self.dice.chance(0.1), self.dice.chance(0.05));
+        // After the heal, the contest decides what is retried, and needs the same connection for that.
+        let (is_healed, hangs_up) = (self.is_healed, hangs_up && !self.is_healed);
         let SqlClients { clients, requests, acknowledged, habits, .. } = self.sql();
         let client = &mut clients[index];
         let Some(Sending { request: number, .. }) = client.sending.take() else { return };
@@ -277,7 +282,8 @@ impl Simulation {
             client.next = Some((number, None));
         }
         // A block that lost is retried as a new request, so that the checks can still tell the two apart.
-        let is_retried = client.next.is_none() && request.writes && attempt.told.is_error("40001") && !hangs_up;
+        let is_retried =
+            client.next.is_none() && request.writes && attempt.told.is_error("40001") && !hangs_up && !is_healed;
         if is_retried {
             client.next = Some((requests.len(), None));
             requests.push(request.retry(requests.len()));
@@ -336,7 +342,10 @@ impl Simulation {
         let Some(sql) = &mut self.sql else { return Arc::new(Interpreter) };
         let (executor, limits) = (Arc::new(SqlExecutor::new().without_stopwatch()), Limits::default());
         let memory = client_pools(limits.memory_bytes_max);
-        sql.nodes.insert(node, Arc::new(Shared { executor: executor.clone(), limits, memory }));
+        sql.nodes.insert(
+            node,
+            Arc::new(Shared { executor: executor.clone(), limits, memory, forecast: Default::default() }),
+        );
         executor
     }
 
@@ -391,7 +400,10 @@ impl Simulation {
         match task {
             SessionTask::Poll => {}
             SessionTask::Cancel => (port.has_cancel_request, attempt.was_cancelled) = (true, true),
-            SessionTask::Outcome(outcome) => port.outcome = Some(outcome),
+            SessionTask::Outcome(outcome) => {
+                attempt.was_turned_away |= !matches!(outcome, Outcome::Finished(_));
+                port.outcome = Some(outcome);
+            }
         }
         drop(port);
         if let Poll::Ready(hangup) = connection.session.poll() {
@@ -423,6 +435,10 @@ impl Simulation {
                     connection.into_iter().for_each(|connection| connection.ticket = Some(ticket));
                     self.assign(node, Duration::ZERO, Task::Input(Input::Submit { ticket, request }));
                 }
+                Effect::AnnounceRows(locker, rows) => {
+                    self.coverage.reach(Path::SqlRowsFoundFree);
+                    self.assign(node, Duration::ZERO, Task::Input(Input::GrantedRows(locker, rows)));
+                }
                 Effect::Cancel => {
                     let ticket =
                         self.sql().clients[address.0].connection.as_ref().and_then(|connection| connection.ticket);
@@ -433,7 +449,13 @@ impl Simulation {
         if is_ready && is_over {
             self.end_attempt(address.0);
         } else if is_ready {
-            let longest = if is_in_block { self.dice.pick(&[5, 50, 50, 700]) } else { 0 };
+            let longest = if is_in_block && self.is_healed {
+                2
+            } else if is_in_block {
+                self.dice.pick(&[5, 50, 50, 700])
+            } else {
+                0
+            };
             let pause = self.dice.millis(0..=longest);
             self.schedule(pause, Event::SqlExchange(address));
         }

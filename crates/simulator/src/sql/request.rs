@@ -49,6 +49,8 @@ pub struct Attempt {
     pub answers: Vec<String>,
     pub was_warned: bool,
     pub was_cancelled: bool,
+    /// Whether any request that its session made of the leader came to nothing.
+    pub was_turned_away: bool,
     pub told: Told,
 }
 

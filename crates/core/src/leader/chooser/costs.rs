@@ -19,8 +19,9 @@ const CHAIN_PERIODS: f64 = 12.0;
 /// The same if it writes early rows from the late lane, or holds early rows `FOR UPDATE`. All their readers wait with it.
 const SPANNING_PERIODS: f64 = 10.0;
 
-/// With one lane, how much longer the period gets if blocks often hold the tides for their leases.
-const LEASED_PERIODS: f64 = 1.5;
+/// With one lane, how much longer the period gets if [`BUSY_SHARE`] of all writers hold the tides for their leases, and at most.
+/// Each site's hold adds to the round, and a longer round makes more blocks lose, so periods of a second have been seen.
+const LEASED_PERIODS: (f64, f64) = (1.5, 4.0);
 
 /// The sum of the sites' reports, with older ones counting for less.
 #[derive(Default)]
@@ -167,7 +168,7 @@ impl Workload {
     fn stretch_by_leases(&self) -> f64 {
         let leased = self.shapes.iter().filter(|(shape, _)| shape.holds_rows && !shape.remote_reads.is_empty());
         let share = leased.map(|(_, count)| count).sum::<f64>() / self.writers();
-        1.0 + (LEASED_PERIODS - 1.0) * (share / BUSY_SHARE).min(1.0)
+        (1.0 + (LEASED_PERIODS.0 - 1.0) * share / BUSY_SHARE).min(LEASED_PERIODS.1)
     }
 
     fn write_share(&self, table: TableId) -> f64 {

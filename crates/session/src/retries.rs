@@ -1,0 +1,157 @@
+//! Recognises a connection's retries, and tells the node's [`Forecast`] how its blocks have fared.
+//!
+//! A client does not say that a transaction is a retry. So a [`RetryHint`] goes only to the connection's very next transaction,
+//! if that comes promptly and begins with the same statement.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{Moment, Position};
+use tidemark_executor::{Answer, Statement};
+use tidemark_sql::Tag;
+
+use crate::forecast::{BlockKind, Forecast, StatementShape};
+use crate::transaction::{Cause, Conclusion, Ending, Remedy, RetryHint, Transaction};
+
+/// Long enough for a client's first few backoffs. A later retry fails once more, and may then try again.
+const RETRY_WITHIN: Duration = Duration::from_secs(2);
+/// A connection whose compare-and-set has lost gets a lease for this many more, before it tries one without.
+const COMPARE_AND_SETS_SPARED: u8 = 16;
+/// The time for a commit, and for a client that has more to do to ask for its next lease.
+const NEXT_COMPARE_AND_SET_WITHIN: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Retries {
+    /// For the next transaction, with the time at which the last one ended.
+    hint: Option<(Box<RetryHint>, Moment)>,
+    /// The last transaction, if it only read: the first half of a compare-and-set, perhaps.
+    last_read: Option<Read>,
+    open: Option<Open>,
+    compare_and_sets_spared: u8,
+}
+
+struct Read {
+    first: Arc<Statement>,
+    position: Position,
+    /// Its [`Remedy::CompareAndSet`], if it had one.
+    lost_at: Option<Position>,
+}
+
+/// What is known of the transaction under way.
+struct Open {
+    began: Moment,
+    first: Arc<Statement>,
+    lost_at: Option<Position>,
+    /// For the first try of a block: its kind, and whether it has been spared.
+    first_try: Option<(BlockKind, bool)>,
+    /// Its first statement that read a group's rows.
+    group_read: Option<StatementShape>,
+}
+
+impl Retries {
+    /// Gives a transaction that is about to run for the first time whatever help it is due.
+    pub fn begin(&mut self, transaction: &mut Transaction, ending: Ending, forecast: &Forecast, now: Moment) {
+        self.open = transaction.first_call().map(|call| Open {
+            began: now,
+            first: call.statement.clone(),
+            lost_at: None,
+            first_try: None,
+            group_read: None,
+        });
+        let Some(open) = &mut self.open else { return };
+        let hint = self.hint.take().filter(|(hint, ended)| is_retry(hint, *ended, &open.first, now));
+        let mut remedy = hint.map(|(hint, _)| hint.remedy);
+        if let Some(Remedy::CompareAndSet(lost_at)) = remedy {
+            open.lost_at = Some(lost_at);
+        }
+        if remedy.is_none()
+            && ending == Ending::StayOpen
+            && let Some(kind) = transaction.kind()
+        {
+            remedy = forecast.spare(kind, now).map(Remedy::Lease);
+            open.first_try = Some((kind, remedy.is_some()));
+        }
+        transaction.remedy = remedy;
+    }
+
+    /// Whether the open block, whose `statement` has read a group's rows, should wait for them to be fresh.
+    pub fn should_refresh(&mut self, statement: &Statement, forecast: &Forecast) -> bool {
+        let Some(open) = &mut self.open else { return false };
+        forecast.may_write(*open.group_read.get_or_insert_with(|| StatementShape::of(statement)))
+    }
+
+    /// If the open transaction is the write of a compare-and-set that has had a lease: how soon the next may follow.
+    pub fn expected_back_within(&self) -> Option<Duration> {
+        self.last_read.as_ref()?.lost_at.map(|_| NEXT_COMPARE_AND_SET_WITHIN)
+    }
+
+    /// Learns from a `conclusion`. `is_write` says whether the transaction was sent to the leader.
+    pub fn conclude(&mut self, conclusion: &mut Conclusion, is_write: bool, forecast: &Forecast, now: Moment) {
+        let Some(open) = self.open.take_if(|_| !matches!(conclusion, Conclusion::Open(..))) else { return };
+        let last_read = self.last_read.take();
+        open.group_read.inspect(|&shape| forecast.note_block(shape, is_write));
+        let hint = match conclusion {
+            Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. }) => {
+                match (open.first_try, retry_hint.as_ref().map(|hint| &hint.remedy)) {
+                    (Some((kind, true)), _) => forecast.note_wrong(kind),
+                    (Some((kind, false)), Some(Remedy::Lease(it))) => forecast.note_loss(kind, it.clone(), now),
+                    _ => {}
+                }
+                retry_hint.take()
+            }
+            Conclusion::Committed(results) if !is_write => {
+                let Open { began, first, lost_at, first_try, .. } = open;
+                if let Some((kind, true)) = first_try {
+                    forecast.note_needless(kind, now.since(began), now);
+                }
+                self.last_read = Some(Read { first, position: results.receipt.position, lost_at });
+                None
+            }
+            Conclusion::Committed(results) => {
+                if let Some((kind, false)) = open.first_try {
+                    forecast.note_win(kind);
+                }
+                last_read.and_then(|read| self.after_write(read, &results.answers))
+            }
+            _ => None,
+        };
+        self.hint = hint.map(|hint| (hint, now));
+    }
+
+    /// The client has ended a block without running anything more, as with ROLLBACK.
+    pub fn abandon(&mut self, has_written: bool, forecast: &Forecast) {
+        let shape = self.open.take().and_then(|open| open.group_read);
+        shape.inspect(|&shape| forecast.note_block(shape, has_written));
+    }
+
+    /// The hint that a write with these `answers` leaves, if it and the `read` before it were a compare-and-set.
+    fn after_write(&mut self, read: Read, answers: &[Answer]) -> Option<Box<RetryHint>> {
+        let lost_at = if let [Answer { tag: Tag::Update(0) | Tag::Delete(0), .. }] = answers {
+            self.compare_and_sets_spared = COMPARE_AND_SETS_SPARED;
+            read.position
+        } else {
+            self.compare_and_sets_spared = self.compare_and_sets_spared.checked_sub(1)?;
+            read.lost_at?
+        };
+        Some(Box::new(RetryHint { first: read.first, remedy: Remedy::CompareAndSet(lost_at) }))
+    }
+}
+
+/// Whether a transaction that begins `now`, with the statement `first`, retries the one that left `hint` when it `ended`.
+fn is_retry(hint: &RetryHint, ended: Moment, first: &Statement, now: Moment) -> bool {
+    first.text == hint.first.text && now.since(ended) <= RETRY_WITHIN
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_prompt_block_with_the_same_first_statement_is_a_retry() {
+        let hint = RetryHint { first: Statement::plain("a"), remedy: Remedy::CompareAndSet(Position::MIN) };
+        let is_retry = |text, after| is_retry(&hint, Moment(0), &Statement::plain(text), Moment(0) + after);
+        assert!(is_retry("a", RETRY_WITHIN));
+        assert!(!is_retry("a", 2 * RETRY_WITHIN));
+        assert!(!is_retry("b", Duration::ZERO));
+    }
+}
