@@ -47,10 +47,8 @@ pub struct Tuning {
     pub slow_lease_max: Duration,
     /// A row that others have written within this time is not free: a block that selects it `FOR UPDATE` asks the leader.
     pub contended_for: Duration,
-    /// An early clock that leases have held at one tick for this long must move before another is granted.
+    /// A clock that leases have held at one tick for this long must move before another is granted.
     pub lease_hold_max: Duration,
-    /// The same for a late clock. It may be longer, because late clocks stop side by side and not one after the other.
-    pub late_lease_hold_max: Duration,
     /// An upstream site is left behind if its mark stops for this long...
     pub stall: Duration,
     /// ...or trails the plan by this much.
@@ -149,7 +147,6 @@ impl Default for Tuning {
             slow_lease_max: Duration::from_millis(300),
             contended_for: Duration::from_millis(500),
             lease_hold_max: Duration::from_millis(50),
-            late_lease_hold_max: Duration::from_millis(150),
             stall: Duration::from_millis(500),
             trail_max: Duration::from_secs(2),
             window: Duration::from_secs(5),

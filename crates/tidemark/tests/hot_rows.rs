@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,15 @@ A = { B = 20 }
 BOTH = ["A", "B"]
 [settings]
 order = ["A", "B"]
+"#;
+
+/// Far enough apart that a test can tell whether a statement has waited for the other site.
+const FAR_APART: &str = r#"
+sites = { A = 1, B = 3 }
+links = { A = { B = 200 } }
+groups = { BOTH = ["A", "B"] }
+copies = { pools = { B = ["A"] } }
+settings = { order = ["A", "B"] }
 "#;
 
 fn one_site() -> Cluster {
@@ -102,6 +112,113 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
         is_over.store(true, Ordering::Relaxed);
         outcome.unwrap();
     });
+}
+
+/// A pool gives each try another connection, and the node recognises the block all the same.
+#[test]
+fn a_block_that_keeps_losing_is_spared_its_first_try() {
+    let cluster = one_site();
+    let is_over = AtomicBool::new(false);
+    let commits = || {
+        let mut wire = Wire::connect(&cluster.dsn("A"));
+        wire.value("BEGIN; SELECT free FROM pools WHERE owner = 'A' AND id = 1");
+        std::thread::sleep(RETRY_LEASE_MAX / 2);
+        wire.query(&set(1, 0)).replies();
+        wire.query("COMMIT").replies() == "COMMIT; idle"
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut wire = Wire::connect(&cluster.dsn("A"));
+            while !is_over.load(Ordering::Relaxed) {
+                wire.query("UPDATE pools SET free = free + 1 WHERE owner = 'A' AND id = 1").replies();
+            }
+        });
+        let round = || (0..12).map(|_| commits()).collect::<Vec<_>>();
+        let has_mostly_won = |tries: &Vec<bool>| tries.iter().filter(|&&has_won| has_won).count() >= 8;
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(round, has_mostly_won)));
+        is_over.store(true, Ordering::Relaxed);
+        outcome.unwrap();
+    });
+}
+
+/// A is first in the order, so whatever B has read is out of date by the time that B may write.
+#[test]
+fn the_retry_of_a_compare_and_set_wins_at_the_lower_site() {
+    let cluster = Cluster::start(TWO_IN_A_GROUP, SCHEMA);
+    cluster.await_rows("B", "INSERT INTO pools VALUES ('BOTH', 1, 0) ON CONFLICT DO NOTHING", "");
+    let is_over = AtomicBool::new(false);
+    let mut wire = Wire::connect(&cluster.dsn("B"));
+    let mut wins = || {
+        let version = wire.value("SELECT _version FROM pools WHERE owner = 'BOTH' AND id = 1");
+        let set = format!("UPDATE pools SET free = 0 WHERE owner = 'BOTH' AND id = 1 AND _version = {version}");
+        wire.query(&set).replies() == "UPDATE 1; idle"
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut wire = Wire::connect(&cluster.dsn("A"));
+            while !is_over.load(Ordering::Relaxed) {
+                wire.query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
+            }
+        });
+        let round = || (0..20).map(|_| wins()).collect::<Vec<_>>();
+        let has_won_retries =
+            |tries: &Vec<bool>| tries.contains(&false) && !tries.windows(2).any(|two| two == [false; 2]);
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(round, has_won_retries)));
+        is_over.store(true, Ordering::Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn a_block_sees_the_change_to_a_groups_row_that_was_acknowledged_before_it_began() {
+    let cluster = Cluster::start(FAR_APART, SCHEMA);
+    cluster.await_rows("A", "INSERT INTO pools VALUES ('BOTH', 1, 0) ON CONFLICT DO NOTHING", "");
+    let mut wires = ["A", "B"].map(|site| Wire::connect(&cluster.dsn(site)));
+    let mut commits = |writer: usize| {
+        wires[writer].query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
+        let block = &mut wires[1 - writer];
+        block.query("BEGIN; SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
+        block.query("UPDATE pools SET free = free + 1 WHERE owner = 'BOTH' AND id = 1").replies();
+        let has_committed = block.query("COMMIT").replies() == "COMMIT; idle";
+        // Otherwise the connection's next block would count as a retry, and get a lease.
+        block.value("SELECT 1");
+        has_committed
+    };
+    // A block waits only so long, which a busy machine may exceed.
+    eventually(|| [0, 1, 0, 1].map(&mut commits), |outcomes| !outcomes.contains(&false));
+}
+
+#[test]
+fn a_free_row_is_locked_without_waiting_and_a_block_at_another_node_queues_behind() {
+    let cluster = Cluster::start(FAR_APART, SCHEMA);
+    let mut id = 0;
+    let round = || {
+        id += 1;
+        let row = format!("owner = 'B' AND id = {id}");
+        cluster.await_rows("B", &format!("INSERT INTO pools VALUES ('B', {id}, 0) ON CONFLICT DO NOTHING"), "");
+        std::thread::sleep(PLACE_MAX);
+        let [mut first, mut second] = ["B-1", "B-2"].map(|node| Wire::connect(&cluster.dsn(node)));
+        // A place from the leader would come with a fence from A, which takes a round trip.
+        let lock = format!("SELECT free FROM pools WHERE {row} FOR UPDATE");
+        let locked = first.query(&format!("BEGIN; SET LOCAL statement_timeout = 100; {lock}")).replies();
+        first.query(&format!("SET LOCAL statement_timeout = 0; UPDATE pools SET free = 7 WHERE {row}")).replies();
+        std::thread::sleep(PLACE_MAX / 20);
+        second.query(&format!("BEGIN; {lock}")).send();
+        first.query("COMMIT").replies();
+        (locked, second.replies())
+    };
+    eventually(round, |(first, second)| {
+        first.ends_with("[0]; SELECT 1; open") && second.ends_with("[7]; SELECT 1; open")
+    });
+}
+
+#[test]
+fn tpcc_keeps_its_consistency_conditions_as_functions_and_as_blocks() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/tpcc/run.py");
+    let options = "--scale 0.01 --warehouses 2 --nodes 1 --clients 3 --seconds 2 --tidemark".split(' ');
+    let run = Command::new("python3").arg(script).args(options).arg(env!("CARGO_BIN_EXE_tidemark")).output().unwrap();
+    let output = String::from_utf8_lossy(&run.stdout) + String::from_utf8_lossy(&run.stderr);
+    assert!(run.status.success() && output.contains("the consistency conditions hold"), "{output}");
 }
 
 #[test]

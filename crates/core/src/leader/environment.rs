@@ -55,3 +55,10 @@ impl Environment<'_> {
         self.outlook().hopeless(it).map_or(Ok(()), |refusal| Err(Decision::End(Outcome::Refused(refusal))))
     }
 }
+
+impl Decision {
+    /// Whether the transaction must wait for something that a clock which stands still could keep from happening.
+    pub fn may_need_clock(&self) -> bool {
+        matches!(self, Self::Wait(blocker) if !matches!(blocker, Blocker::Capacity | Blocker::Staging(_) | Blocker::Ping))
+    }
+}

@@ -177,11 +177,8 @@ impl Leases {
 
     /// Whether the clock of `lane`, which is at `clock`, has been held for so long that it must move before the next lease.
     pub fn has_held_for_long(&self, now: Moment, lane: Lane, clock: Tick) -> bool {
-        let (held, hold_max) = match lane {
-            Lane::Early => (self.early_held, self.context.tuning.lease_hold_max),
-            Lane::Late => (self.late_held, self.context.tuning.late_lease_hold_max),
-        };
-        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > hold_max)
+        let held = if lane == Lane::Late { self.late_held } else { self.early_held };
+        held.is_some_and(|(tick, since)| tick == clock && now.since(since) > self.context.tuning.lease_hold_max)
     }
 
     /// Whether moving the early clock to `step` would cost a block its chance. Standing fences are postponed when the

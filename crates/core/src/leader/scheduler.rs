@@ -573,7 +573,7 @@ impl Scheduler {
 
     fn carry_out(&mut self, env: &mut Environment, mut taken: Taken, decision: Decision) {
         let is_again = matches!(decision, Decision::Again);
-        let is_working = is_again || matches!(decision, Decision::RunInBackground | Decision::Wait(Blocker::Capacity));
+        let has_missed_chance = decision.may_need_clock();
         let state = match decision {
             Decision::Again => State::Waiting(Blocker::Clock(Tick(0))),
             Decision::Wait(blocker) => State::Waiting(blocker),
@@ -594,7 +594,7 @@ impl Scheduler {
                 self.row_queues.step_aside(locker, &mut self.transactions.waiting);
             }
             // A COMMIT that must wait has missed its chance, and may now need the clock to move.
-            Some(Queueing::Leave(locker)) if !is_working => {
+            Some(Queueing::Leave(locker)) if has_missed_chance => {
                 self.end_lease(locker, env.pending);
                 if taken.transaction.turn.is_some() {
                     self.row_queues.note_missed_lease(locker, &mut self.transactions.waiting);

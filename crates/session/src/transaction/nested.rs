@@ -48,7 +48,6 @@ impl Transaction {
                 program: self.program.with_calls(Vec::new()),
                 now: self.began,
                 exactly_at: self.demands.exactly_at,
-                retry_hint: None,
                 memory: memory(),
             }))
         });

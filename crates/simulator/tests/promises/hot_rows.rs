@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_base::{NodeId, Placement, PlacementSpec, encoding};
 use tidemark_core::{Freshness, LockerId, Outcome, Queueing};
-use tidemark_simulator::{Fault, Observation, Op, Place, Simulation, Violation};
+use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Terms, Violation};
 
 use crate::cluster::{LOW, MIDDLE, Script, TOP, Words, members, millis, mix, start_with};
 
@@ -99,4 +100,71 @@ fn a_failover_does_not_lengthen_the_wait_in_a_queue() -> Script {
     simulation.run_for(millis(3600))?;
     assert!(requests?.into_iter().all(|request| simulation.outcome(request).is_some()));
     simulation.finish().map(drop)
+}
+
+fn own_row(simulation: &Simulation, key: u8) -> (Place, Bytes) {
+    let place @ Place::Fixed(fragment) = simulation.place("notes", "TOP") else { unreachable!("it always exists") };
+    (place, fragment.key(&[key]))
+}
+
+/// Its request runs as soon as the COMMIT has, and shares that log entry. So it costs no second sync, and is not answered early.
+#[test]
+fn the_next_in_line_gets_its_place_with_the_last_ones_commit() -> Script {
+    let (mut simulation, _) = start()?;
+    let (node, (place, _)) = (simulation.roles(TOP)[0], own_row(&simulation, 0));
+    let first = join(&mut simulation, node, LockerId(1), place)?;
+    simulation.await_outcome(first)?;
+    let second = join(&mut simulation, node, LockerId(2), place)?;
+    simulation.run_for(millis(10))?;
+    let commit = simulation.submit_queueing(node, vec![Op::put(place, 0)], Some(Queueing::Leave(LockerId(1))))?;
+    simulation.await_outcome(second)?;
+    assert_eq!(simulation.ended_at(second), simulation.ended_at(commit));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn lockers_that_wait_for_each_other_do_not_wait_for_a_place_to_expire() -> Script {
+    let (mut simulation, _) = start()?;
+    let (node, keys) = (members(TOP)[0], [0, 1].map(|key| own_row(&simulation, key).1));
+    for locker in 0..2 {
+        let own = Queueing::Join(LockerId(locker), vec![keys[locker as usize].clone()]);
+        let request = simulation.submit_queueing(node, Vec::new(), Some(own))?;
+        simulation.await_outcome(request)?;
+    }
+    let first = simulation.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(0), keys.to_vec())))?;
+    simulation.run_for(millis(10))?;
+    simulation.submit_queueing(node, Vec::new(), Some(Queueing::Join(LockerId(1), keys.to_vec())))?;
+    simulation.run_for(millis(100))?;
+    assert!(matches!(simulation.outcome(first), Some(Outcome::Finished(_))));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_writer_goes_between_two_leases_however_long_the_queue_is() -> Script {
+    let (mut simulation, _) = start()?;
+    let (node, (place, key)) = (members(TOP)[0], own_row(&simulation, 0));
+    let mut retries = Vec::new();
+    for locker in (0..4).map(LockerId) {
+        let terms =
+            Terms { queueing: Some(Queueing::Join(locker, vec![key.clone()])), is_retry: true, ..Terms::default() };
+        retries.push(simulation.submit_with(node, Vec::new(), terms)?);
+    }
+    simulation.await_outcome(retries[0])?;
+    let writer = simulation.submit(node, vec![Op::put(place, 0)])?;
+    simulation.run_for(millis(30))?;
+    assert_eq!(simulation.outcome(writer), None);
+    simulation.submit_queueing(node, vec![Op::put(place, 0)], Some(Queueing::Leave(LockerId(0))))?;
+    simulation.await_outcome(retries[1])?;
+    assert!(matches!(simulation.outcome(writer), Some(Outcome::Finished(_))));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn the_bound_on_tries_catches_a_cluster_that_gives_no_leases() {
+    let run = |seed| {
+        let mut mix = Mix::draw(seed).with_sql();
+        (mix.tuning.retry_lease_max, mix.tuning.slow_lease_max, mix.length) = (millis(0), millis(0), millis(1));
+        Simulation::new(mix, seed)?.finish()
+    };
+    assert!((0..50).filter_map(|seed| run(seed).err()).any(|it| it.to_string().contains("a block keeps losing")));
 }

@@ -88,6 +88,22 @@ fn blocks_that_retry_under_a_lease_all_win_with_one_lane_or_two() -> Script {
     Ok(())
 }
 
+/// Otherwise its COMMIT would wait a link for that fence, after its lease, and could lose every time.
+#[test]
+fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
+    let mut cluster = start()?;
+    let (node, sale) = (members(LOW)[0], add(&cluster, LOW, SCARCE, -1));
+    let queueing = Some(Queueing::Join(LockerId(1), Vec::new()));
+    let terms = Terms { queueing, is_retry: true, ..Terms::default() };
+    let rehearsal = cluster.submit_with(node, vec![sale.clone(), Op::Fail], terms)?;
+    finished(&mut cluster, rehearsal)?;
+    let at = cluster.now();
+    let commit = cluster.submit_queueing(node, vec![sale], Some(Queueing::Leave(LockerId(1))))?;
+    finished(&mut cluster, commit)?;
+    assert!(took(&cluster, commit, at) < LOCAL, "{:?}", took(&cluster, commit, at));
+    cluster.finish().map(drop)
+}
+
 #[test]
 fn a_sell_out_is_never_missed_and_never_seen_too_soon() -> Script {
     for seller in PORTS {
