@@ -93,15 +93,18 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
         }
     };
     let mut wire = Wire::connect(&cluster.dsn("B"));
-    let mut commits = || {
-        wire.query("BEGIN; SELECT free FROM pools WHERE owner = 'B' AND id = 1").replies();
+    // Each block has a first statement of its own, or the node would soon spare them their first tries.
+    let mut blocks = 0..;
+    let mut commits = |block: u32| {
+        wire.query(&format!("BEGIN; SELECT free, {block} FROM pools WHERE owner = 'B' AND id = 1")).replies();
         wire.query("SELECT free FROM pools WHERE owner = 'BOTH' AND id = 1").replies();
         // Without a lease, a block that is this slow nearly always loses.
         std::thread::sleep(RETRY_LEASE_MAX / 4);
         wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
         wire.query("COMMIT").replies() == "COMMIT; idle"
     };
-    let mut round = || (0..8).filter_map(|_| (!commits()).then(&mut commits)).collect::<Vec<_>>();
+    let mut round =
+        || blocks.by_ref().take(8).filter_map(|block| (!commits(block)).then(|| commits(block))).collect::<Vec<_>>();
     std::thread::scope(|scope| {
         for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
             scope.spawn(move || keep_changing(site, owner));

@@ -170,6 +170,15 @@ impl Leases {
         Some(Blocker::LeasedRow(locker))
     }
 
+    /// The same for a transaction that is about to have the site to itself. It could not wait once its writes were known.
+    pub fn blocker_of_any_write(&mut self, now: Moment, it: &mut Transaction) -> Option<Blocker> {
+        let is_in_way = |lease: &Lease| lease.is_retry && now < it.gives_way_until && lease.until < it.deadline;
+        let is_retry = it.locker().is_some_and(|own| self.leases.get(&own).is_some_and(|lease| lease.is_retry));
+        let (&locker, _) = self.leases.iter().find(|(_, lease)| !is_retry && is_in_way(lease))?;
+        it.gives_way_until = it.gives_way_until.min(now + 2 * self.context.tuning.retry_lease_max);
+        Some(Blocker::LeasedRow(locker))
+    }
+
     /// A block whose turn has come is waiting for rows that others have.
     pub fn note_awaited(&mut self) {
         self.leases.values_mut().for_each(|lease| lease.is_awaited = true);

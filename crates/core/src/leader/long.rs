@@ -140,6 +140,14 @@ impl LongRuns {
         if self.has_site() { self.alone_oldest } else { Position::MAX }
     }
 
+    /// Whether the next run of this transaction may have the site to itself.
+    pub fn wants_site(&mut self, id: TransactionId, pending: &mut Pending) -> bool {
+        self.contains(id) && {
+            self.follow_writes(pending);
+            matches!(self.transactions[&id].stage, Stage::Conflicted | Stage::Prepared(None, _))
+        }
+    }
+
     pub fn adopt(&mut self, id: TransactionId) {
         self.transactions.insert(id, Long::default());
     }

@@ -408,6 +408,11 @@ impl Scheduler {
         if let Some(decision) = known {
             return Ok(decision);
         }
+        if self.execution.long.wants_site(id, env.pending)
+            && let Some(lease) = self.leases.blocker_of_any_write(env.now, it)
+        {
+            return Ok(Decision::Wait(lease));
+        }
         Ok(match self.execution.run(env.now, env.view, env.pending, (id, it), limit)? {
             Next::Judge(ran) => self.judge(env, id, it, *ran),
             Next::Again => return self.attempt(env, id, it),
