@@ -21,6 +21,8 @@ use crate::worker::messages::{Order, Part, Reply, Schedule, Setup, receive, send
 
 /// Keeps a worker's one thread idle most of the time, so that it starts transactions when they are due.
 const WORKER_RATE_MAX: f64 = 8_000.0;
+/// How many statements the average transaction of the mix has, if bookings are sent a statement at a time.
+const STEPWISE_STATEMENTS: f64 = 4.5;
 /// Open files that a worker needs beside its terminals.
 const SPARE_FILES: u64 = 128;
 
@@ -150,6 +152,8 @@ fn worker_count(options: &Options, terminals: usize, sites: usize, rate: f64) ->
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     // Rounding may give a worker one more terminal of each site.
     let for_files = (terminals as u64).div_ceil(files.saturating_sub(SPARE_FILES + sites as u64).max(1)) as usize;
+    // A worker that falls behind keeps blocks open, and with them the rows that others are waiting for.
+    let rate = if options.style.is_stepwise() { rate * STEPWISE_STATEMENTS } else { rate };
     let for_rate = options.workers.map_or((rate / WORKER_RATE_MAX).ceil() as usize, usize::from);
     for_rate.clamp(1, terminals).max(for_files)
 }
