@@ -103,8 +103,8 @@ fn the_retry_of_a_block_wins_however_hot_its_rows_are() {
         wire.query("UPDATE pools SET free = 0 WHERE owner = 'B' AND id = 1").replies();
         wire.query("COMMIT").replies() == "COMMIT; idle"
     };
-    let mut round =
-        || blocks.by_ref().take(8).filter_map(|block| (!commits(block)).then(|| commits(block))).collect::<Vec<_>>();
+    let mut retry_if_lost = |block| if commits(block) { None } else { Some(commits(block)) };
+    let mut round = || blocks.by_ref().take(8).filter_map(&mut retry_if_lost).collect::<Vec<_>>();
     std::thread::scope(|scope| {
         for (site, owner) in [("A", "BOTH"), ("B", "BOTH"), ("B", "B"), ("B", "B")] {
             scope.spawn(move || keep_changing(site, owner));

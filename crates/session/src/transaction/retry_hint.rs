@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::Position;
-use tidemark_executor::{Program, Statement};
+use tidemark_base::{Position, encoding};
+use tidemark_executor::{Call, Program, Statement};
 
 /// A lease allows this many times what the client took for the block that failed. The retry may have more statements.
 const LEASE_PER_CLIENT_TIME: u32 = 3;
@@ -52,7 +52,7 @@ pub struct Rehearsal {
 
 impl RetryHint {
     /// For a failed block that wrote. If it was itself a retry, it has had the `earlier` hint, and has most likely outlasted
-    /// its lease. If it failed sooner than the try before it, that one's calls say more.
+    /// its lease. If it failed sooner than the try before it, that one's calls say more. `rows` includes the earlier ones.
     pub(super) fn for_write(
         program: Program,
         rows: Vec<Bytes>,
@@ -61,8 +61,8 @@ impl RetryHint {
     ) -> Option<Box<Self>> {
         let first = program.calls.first()?.statement.clone();
         let lease = if earlier.is_some() { Duration::MAX } else { LEASE_PER_CLIENT_TIME * client_time };
-        let rehearsal = match earlier.filter(|earlier| earlier.program.calls.len() > program.calls.len()) {
-            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows: earlier.rows.clone(), lease },
+        let rehearsal = match earlier.filter(|earlier| continues(&earlier.program, &program)) {
+            Some(earlier) => Rehearsal { program: earlier.program.clone(), rows, lease },
             None => Rehearsal { program, rows, lease },
         };
         Some(Box::new(Self { first, remedy: Remedy::Lease(Arc::new(rehearsal)) }))
@@ -75,4 +75,12 @@ impl RetryHint {
         program.calls.iter_mut().for_each(|call| call.read_only = true);
         Some(Box::new(Self { first, remedy: Remedy::OlderPrefix(program) }))
     }
+}
+
+/// Whether `longer` has the calls of `shorter`, and more. A block that was spared has had another block's rehearsal.
+fn continues(longer: &Program, shorter: &Program) -> bool {
+    let is_same = |(one, other): (&Call, &Call)| {
+        one.statement.text == other.statement.text && encoding::encode(&one.input) == encoding::encode(&other.input)
+    };
+    longer.calls.len() > shorter.calls.len() && longer.calls.iter().zip(&shorter.calls).all(is_same)
 }
