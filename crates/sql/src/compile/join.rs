@@ -88,8 +88,14 @@ impl Compiler<'_> {
 
     fn single(&mut self, written: &tree::From, place: Place) -> Result<(Sources, Names)> {
         *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
-        let first_reference = self.references.len();
+        let (first_slot, first_reference) = (self.allocate(0), self.references.len());
+        let calls = (self.volatile_calls, self.uses.calls);
         let (source, relation) = self.from(written)?;
+        let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
+            && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
+        let may_run_again = self.scopes.len() > 1 || self.in_named_query;
+        let memo = (is_always_the_same && may_run_again && is_worth_keeping(&source)).then(|| self.allocate(1));
+        self.memos.iter_mut().for_each(|memos| memos.extend(memo));
         let names_it = |locking: &&Locking| locking.tables.is_empty() || locking.tables.contains(&relation.name);
         let locking = place.locking.filter(names_it);
         if locking.is_some() && place.is_nullable && !matches!(source, Source::Function { .. }) {
@@ -98,6 +104,7 @@ impl Compiler<'_> {
         }
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
+            memo,
             for_update: locking.is_some_and(|locking| locking.waits),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
@@ -217,6 +224,14 @@ impl Compiler<'_> {
         names.listed.splice(0..0, relation.slots());
         names.relations.push(relation);
         joined
+    }
+}
+
+/// A table can be sought in, and a function's arguments could ask for more rows than any query would read.
+fn is_worth_keeping(source: &Source) -> bool {
+    match source {
+        Source::Function { arguments, .. } => arguments.is_empty(),
+        source => matches!(source, Source::Select(_) | Source::Stored(_) | Source::Values(_)),
     }
 }
 

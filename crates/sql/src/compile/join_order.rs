@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::seek::{Precision, plan_input, precision};
-use super::terms::{conjunction, push_down, split_terms};
+use super::terms::{conjunction, lookup_key, push_down, split_terms, with_lookup};
 use crate::plan::{Comparison, Expr, FullJoin, Hashing, Input, Slot, Source};
 
 /// Sources that are joined by inner and left joins, before their order is chosen.
@@ -29,6 +29,8 @@ pub struct Joined {
     pub on: Option<Expr>,
     /// The columns that the source itself reads, if it is lateral.
     pub reads: Vec<Slot>,
+    /// Set if the source may become a [`crate::plan::Lookup`].
+    pub memo: Option<Slot>,
 }
 
 pub enum Part {
@@ -96,11 +98,11 @@ impl Sources {
     }
 
     /// The source and its row, unless there is a join.
-    pub fn take_single(&mut self) -> Option<(Source, Range<Slot>)> {
+    pub fn take_single(&mut self, filter: Option<&Expr>) -> Option<(Source, Range<Slot>)> {
         match &mut self.list[..] {
             [] => Some((Source::Nothing, 0..0)),
-            [Joined { part: Part::Source(source), row, .. }] => {
-                Some((std::mem::replace(source, Source::Nothing), row.clone()))
+            [Joined { part: Part::Source(source), row, memo, .. }] => {
+                Some((with_lookup(std::mem::replace(source, Source::Nothing), *memo, filter, row), row.clone()))
             }
             _ => None,
         }
@@ -116,7 +118,7 @@ impl Joined {
             Part::Full(sides, _) => sides.iter().map(|(sources, _)| sources).collect(),
         };
         reads.extend(groups.into_iter().flat_map(|sources| &sources.list).flat_map(|joined| &joined.reads));
-        Self { part, row, for_update: false, optional: false, on: None, reads }
+        Self { part, row, for_update: false, optional: false, on: None, reads, memo: None }
     }
 }
 
@@ -176,7 +178,7 @@ impl Waiting {
 
     /// `due` are the terms of the pool that can be tested once this input's row is there.
     fn place(self, due: Vec<Term>, before: SourceSet, rows: &Rows, references: &[Slot]) -> Input {
-        let Joined { part, row, optional, for_update, .. } = self.joined;
+        let Joined { part, row, memo, optional, for_update, .. } = self.joined;
         let (terms, after) = if optional { (self.on, due) } else { (due, vec![]) };
         let own = || terms.iter().filter(|term| term.needs & !self.bit == 0).map(|term| &term.expr);
         let seeks = |joined: &Part| {
@@ -187,6 +189,7 @@ impl Waiting {
         let rereads = match &part {
             _ if before == 0 || self.lateral != 0 => true,
             Part::Group(sources) => sources.list.iter().any(|joined| !joined.optional && seeks(&joined.part)),
+            _ if memo.is_some() => terms.iter().any(|term| lookup_key(&term.expr, &row).is_some()),
             single => seeks(single),
         };
         let (mut filter, hashing) = match rereads {
@@ -197,7 +200,7 @@ impl Waiting {
             }
         };
         let (mut source, columns) = match part {
-            Part::Source(source) => (source, row.clone().collect()),
+            Part::Source(source) => (with_lookup(source, memo, filter.as_ref(), &row), row.clone().collect()),
             Part::Group(sources) => {
                 let inputs = plan_join(sources, filter.take(), references);
                 let columns = columns_of(&inputs);

@@ -138,7 +138,7 @@ impl Compiler<'_> {
         first_reference: usize,
         nodes: usize,
     ) -> Result<(Source, Range<Slot>, Option<Expr>)> {
-        let Some((mut source, row)) = sources.take_single() else {
+        let Some((mut source, row)) = sources.take_single(filter.as_ref()) else {
             return Ok((Source::Join(self.join_order(sources, filter, first_reference, nodes)?), 0..0, None));
         };
         let filter = push_down(filter, &mut source, &row);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crate::plan::{Expr, Select, Slot, Source};
+use crate::plan::{Comparison, Expr, Lookup, Select, Slot, Source};
 use crate::syntax::tree::SetOperator;
 
 pub fn split_terms(condition: Expr, terms: &mut Vec<Expr>) {
@@ -60,6 +60,29 @@ pub fn push_down(filter: Option<Expr>, source: &mut Source, row: &Range<Slot>) -
         queries.iter_mut().for_each(|query| add_terms(query, &moved, row));
     }
     conjunction(terms)
+}
+
+/// Makes `source` a [`Lookup`] if the `filter` has keys for it, and it has a `memo` because it is always the same.
+pub fn with_lookup(source: Source, memo: Option<Slot>, filter: Option<&Expr>, row: &Range<Slot>) -> Source {
+    let Some((memo, filter)) = memo.zip(filter) else { return source };
+    let keys: Vec<_> = terms_of(filter).into_iter().filter_map(|term| lookup_key(term, row)).collect();
+    if keys.is_empty() {
+        return source;
+    }
+    Source::Lookup(Box::new(Lookup { source, memo, keys: keys.into_iter().map(|key| key.map(Expr::clone)).collect() }))
+}
+
+/// The sides of `term`, if it equates a column of `row` with something that varies, but not with the row.
+pub fn lookup_key<'term>(term: &'term Expr, row: &Range<Slot>) -> Option<[&'term Expr; 2]> {
+    let Expr::Compare(Comparison::Equal, operands) = term else { return None };
+    let is_key = |[column, other]: &[&Expr; 2]| {
+        let column = if let Expr::Cast(_, column) = column { column } else { *column };
+        column.as_slot().is_some_and(|slot| row.contains(&slot))
+            && other.as_constant().is_none()
+            && other.reads_no_table()
+            && other.is_steady(&|slot| row.contains(&slot))
+    };
+    [[&operands[0], &operands[1]], [&operands[1], &operands[0]]].into_iter().find(is_key)
 }
 
 /// Moves to `WHERE` the terms of `HAVING` that need no group, as PostgreSQL does. Returns both conditions.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
-    LateOutputs, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
+    LateOutputs, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};

@@ -107,6 +107,7 @@ pub enum Source {
     FullJoin(Box<FullJoin>),
     Combination(Box<Combination>),
     Stored(Arc<Stored>),
+    Lookup(Box<Lookup>),
     Recursive(Box<Recursion>),
     /// Inside a [`Recursion`]'s step, the rows of the round before, which are in this slot.
     Working(Slot),
@@ -118,6 +119,16 @@ pub struct FullJoin {
     /// The slots that each side fills.
     pub columns: [Vec<Slot>; 2],
     pub hashing: Hashing,
+}
+
+/// A source that cannot be sought in, and that a correlated subquery reads again for each outer row. Once it has been read
+/// twice, its rows are kept in the order of the keys for the rest of the statement.
+pub struct Lookup {
+    pub source: Source,
+    /// NULL at first, true after one reading, and then the rows. False if those could not be kept.
+    pub memo: Slot,
+    /// Pairs that must be equal: on the source's row, and on others. They are also still in the filter.
+    pub keys: Vec<[Expr; 2]>,
 }
 
 /// A named query or write that runs once, however often it is read.

@@ -6,7 +6,7 @@
 //!
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
-//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `generator`
+//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`, `generator`
 //!   and `views` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
@@ -25,6 +25,7 @@ mod index;
 mod index_upkeep;
 mod join;
 mod joined_write;
+mod lookup;
 mod memory;
 mod routine;
 mod row;

@@ -189,6 +189,11 @@ impl<'run> Machine<'run> {
             Source::Recursive(recursion) => {
                 self.while_wanted(&mut offer, |machine, sink| machine.recursion(recursion, sink))?
             }
+            Source::Lookup(lookup) => {
+                if !self.look_up_rows(lookup, slots, &mut offer)? {
+                    self.computed(&lookup.source, slots, filter, wanted, follow)?;
+                }
+            }
             Source::Stored(stored) => self.stored_rows(stored, &mut offer)?,
             Source::Working(slot) => self.rows_in_slot(*slot, &mut offer)?,
             Source::Values(rows) => {

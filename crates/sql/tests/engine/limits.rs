@@ -78,7 +78,8 @@ fn naming_a_column_does_not_double_with_each_level() {
 #[test]
 fn named_queries_cannot_multiply_into_a_plan_that_is_too_large_or_too_deep() {
     let deep = format!("SELECT (SELECT * FROM EARLIER){}", " + 1".repeat(200));
-    for query in ["SELECT FROM EARLIER a, EARLIER b", &deep] {
+    let stored = format!("{deep} + random()");
+    for query in ["SELECT FROM EARLIER a, EARLIER b", &deep, &stored] {
         let chain: String =
             (1..50).map(|n| format!(", q{n} AS ({})", query.replace("EARLIER", &format!("q{}", n - 1)))).collect();
         assert_eq!(Database::new("").answer(&format!("WITH q0 AS (SELECT 1){chain} SELECT * FROM q49")), "54001");
@@ -101,12 +102,33 @@ fn endless_work_is_stopped() {
         "SELECT count(*) FROM generate_series(1, 1000000000000)",
         "SELECT 1 FROM generate_series(1, 1000000000000) i WHERE i < 0",
         "SELECT wide(60)",
+        "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n FROM t) SELECT count(*) FROM t",
+        "SELECT count(*) FROM (SELECT generate_series(1, 1000000000000)) s",
+        "SELECT sum(i) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM generate_series(1, 5000) i",
+        "SELECT count(*) FROM generate_series(1, 5000) i FULL JOIN generate_series(1, 5000) j ON i * 0 = j * 0 AND i < -j",
+        "SELECT (i + 0, NULL::int) IN (SELECT -j, j FROM generate_series(1, 2000) j) FROM generate_series(1, 2000) i",
     ] {
         let wide = "CREATE FUNCTION wide(n int) RETURNS int LANGUAGE sql
                     AS 'SELECT CASE WHEN n > 0 THEN wide(n - 1) + wide(n - 1) END'";
         let mut database = Database::new(wide);
         database.memory.time_left = 100_000;
         assert_eq!(database.answer(query), "57014", "{query}");
+    }
+}
+
+/// psql and JDBC read the catalog in this way. Reading the inner rows for each outer one would take millions of units.
+#[test]
+fn a_correlated_subquery_over_computed_rows_is_not_quadratic() {
+    let with = "WITH n AS (SELECT i, i % 7 AS r FROM generate_series(1, 3000) i)";
+    for (subquery, sum) in [
+        ("SELECT r FROM n WHERE i = o.i + 1", "8997"),
+        ("SELECT count(*) FROM n a JOIN n b ON b.i = a.r WHERE a.i = o.i", "2572"),
+        // The key fails for a row that no outer row reaches.
+        ("SELECT count(*) FROM (VALUES ('1'), ('x')) v (x) WHERE x <> 'x' AND x::int = o.i", "1"),
+    ] {
+        let mut database = Database::new("");
+        database.memory.time_left = 500_000;
+        assert_eq!(database.answer(&format!("{with} SELECT sum(({subquery})) FROM n o")), sum, "{subquery}");
     }
 }
 
@@ -170,6 +192,12 @@ fn memory_is_bounded() {
         format!("SELECT count(*) {rows} GROUP BY i, big"),
         format!("SELECT array_agg(big) {rows}"),
         format!("SELECT ARRAY(SELECT big {rows})"),
+        format!("SELECT count(*) FROM (SELECT big, rank() OVER () {rows}) ranked"),
+        format!("WITH kept AS MATERIALIZED (SELECT big {rows}) SELECT count(*) FROM kept"),
+        format!("SELECT count(*) FROM (SELECT 1 AS j) s FULL JOIN (SELECT * {rows}) t ON i = j"),
+        format!("SELECT (1, 'x') IN (SELECT i, big {rows})"),
+        "WITH RECURSIVE t (x) AS (SELECT repeat('x', 1000000) UNION SELECT x || 'x' FROM t) SELECT count(*) FROM t"
+            .to_owned(),
         "DO $$ DECLARE t text := 'x'; BEGIN LOOP t := t || t; END LOOP; END $$".to_owned(),
         "DO $$ BEGIN LOOP RAISE NOTICE '%', repeat('x', 1000000); END LOOP; END $$".to_owned(),
     ] {

@@ -87,6 +87,9 @@ impl Explainer<'_, '_, '_> {
     fn source(&mut self, source: &Source, direction: Direction, filter: Option<&Expr>, role: &str) -> Result {
         let title = match source {
             Source::Nothing => return self.exprs(filter),
+            Source::Lookup(lookup) => {
+                return self.source(&lookup.source, direction, filter, &format!("{role}Kept by key: "));
+            }
             Source::Table(scan) => scan_title(scan, direction),
             Source::Select(_) => "Subquery".to_owned(),
             Source::Values(_) => "Values".to_owned(),
@@ -100,7 +103,7 @@ impl Explainer<'_, '_, '_> {
         };
         self.node(&format!("{role}{title}"), |this| {
             match source {
-                Source::Nothing | Source::Working(_) => {}
+                Source::Nothing | Source::Working(_) | Source::Lookup(_) => {}
                 Source::Table(scan) => this.scan(scan, filter)?,
                 Source::Select(select) => this.select(select)?,
                 Source::Values(rows) => this.exprs(rows.iter().flatten())?,
