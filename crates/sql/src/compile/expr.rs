@@ -9,7 +9,7 @@ use super::summary::Compared;
 use super::{Compiler, NODE_BYTES, Typed, types_of};
 use crate::Column;
 use crate::catalog::resolve_type;
-use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
+use crate::error::{Result, SqlError, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Expr, Subquery, SubqueryKind};
 use crate::run::pay;
 use crate::syntax::tree::{self, Expr as Written, TypeName};
@@ -161,11 +161,7 @@ impl Compiler<'_> {
             Written::Field(row, field) => self.field(row, field)?,
             Written::ColumnOf { select, index, count } => self.column_of(select, *index, *count)?,
             Written::Array(elements) => self.array(elements)?,
-            Written::Element { array, index } => {
-                let (array, element) = self.subscripted(array)?;
-                let operands = Box::new([array.expr, self.subscript(index)?]);
-                Typed { expr: self.fold(Expr::Element(operands))?, of: element, modifier: array.modifier }
-            }
+            Written::Element { .. } => self.element(written)?,
             Written::Slice { array, low, high } => self.slice(array, low.as_deref(), high.as_deref())?,
             Written::Exists(select) => self.subquery_value(select, SubqueryKind::Exists)?,
             Written::Scalar(select) => self.subquery_value(select, SubqueryKind::Scalar)?,
@@ -196,6 +192,9 @@ impl Compiler<'_> {
         let (of, modifier) = resolve_type(to)?;
         let convert = |compiler: &mut Self, operand, to| {
             let typed = compiler.expr(operand)?;
+            if typed.of.element().is_some() && to != of {
+                return Err(one_dimension().into());
+            }
             Cast::explicit(typed.of, to)?;
             compiler.convert(typed, to, CastContext::Explicit)
         };
@@ -250,8 +249,38 @@ impl Compiler<'_> {
         Ok(Typed::new(self.fold(Expr::Array(elements))?, of.array()?))
     }
 
-    fn subscripted(&mut self, array: &Written) -> Result<(Typed, Type)> {
-        let array = self.expr(array)?;
+    /// One subscript of an array, or any number of a `jsonb`, which are a path.
+    fn element(&mut self, mut written: &Written) -> Result<Typed> {
+        let mut indexes = Vec::new();
+        while let Written::Element { array, index } = written {
+            indexes.insert(0, &**index);
+            written = array;
+        }
+        let whole = self.expr(written)?;
+        if whole.of == Type::Jsonb {
+            let mut path = Vec::new();
+            for step in self.exprs(indexes)? {
+                if ![Type::Int4, Type::Text]
+                    .iter()
+                    .any(|&to| Cast::resolve(step.of, to, CastContext::Implicit).is_some())
+                {
+                    let message = format!("subscript type {} is not supported", step.of);
+                    return Err(fail(sqlstate::DATATYPE_MISMATCH, message).into());
+                }
+                path.push(self.convert(step, Type::Text, CastContext::Explicit)?);
+            }
+            let path = Typed::new(self.fold(Expr::Array(path))?, Type::Text.array()?);
+            return self.operator("#>", vec![whole, path]);
+        }
+        let (array, of) = Self::subscripted(whole)?;
+        if indexes.len() > 1 || matches!(written, Written::Slice { .. }) {
+            return Err(one_dimension().into());
+        }
+        let operands = Box::new([array.expr, self.subscript(indexes[0])?]);
+        Ok(Typed { expr: self.fold(Expr::Element(operands))?, of, modifier: array.modifier })
+    }
+
+    fn subscripted(array: Typed) -> Result<(Typed, Type)> {
         let message = || format!("cannot subscript type {} because it does not support subscripting", array.of);
         let element = array.of.element().ok_or_else(|| fail(sqlstate::DATATYPE_MISMATCH, message()))?;
         Ok((array, element))
@@ -262,7 +291,10 @@ impl Compiler<'_> {
     }
 
     fn slice(&mut self, array: &Written, low: Option<&Written>, high: Option<&Written>) -> Result<Typed> {
-        let (array, _) = self.subscripted(array)?;
+        if matches!(array, Written::Element { .. } | Written::Slice { .. }) {
+            return Err(one_dimension().into());
+        }
+        let (array, _) = Self::subscripted(self.expr(array)?)?;
         let mut bound = |bound: Option<_>, missing: i32| {
             bound.map_or(Ok(Expr::Constant(missing.into())), |bound| self.subscript(bound))
         };
@@ -278,4 +310,8 @@ impl Compiler<'_> {
             _ => Typed::boolean(expr),
         })
     }
+}
+
+fn one_dimension() -> SqlError {
+    unsupported("an array of arrays, or a second subscript", "Arrays have one dimension.")
 }

@@ -15,7 +15,7 @@ use super::summary::plan_summaries;
 use super::terms::{having_to_where, push_down};
 use crate::Column;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
-use crate::plan::{Expansion, Expr, Grouping, LateOutputs, Select, Slot, SortKey, Source};
+use crate::plan::{Expansion, Expr, Grouping, LateOutputs, Select, SetCall, Slot, SortKey, Source};
 use crate::syntax::tree::{self, Expr as Written, Order};
 
 /// What a query computes for each row: its select list, and then the keys that it only sorts by.
@@ -60,9 +60,9 @@ impl Compiler<'_> {
         let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
+        self.scope().windows.define(&written.windows)?;
         let spread = if spreads_rows { self.spread_rows(&written.items)? } else { None };
         let listed = self.expand(spread.as_ref().unwrap_or(&written.items))?;
-        self.scope().windows.define(&written.windows)?;
         self.scope().sets.are_allowed = true;
         let keys = self.group_keys(&written.group_by, &listed)?;
         let key_sets = self.scope().sets.take();
@@ -78,6 +78,10 @@ impl Compiler<'_> {
         let sets = sets.take();
         let later = outputs.exprs.iter().chain(sets.iter().flatten().flat_map(|call| &call.arguments));
         let windows = windows.finish(later, first_slot);
+        if !distinct_on.is_empty() && !sort.is_empty() && !sets.is_empty() {
+            let keys = sort.iter().map(|key| key.index).chain(distinct_on.iter().copied());
+            require_set_in_keys(keys.map(|index| &outputs.exprs[index]), &sets)?;
+        }
         if written.locking.is_some() && (windows.is_some() || !sets.is_empty()) {
             return Err(unsupported("FOR UPDATE with window functions or sets", "Lock the rows in a subquery.").into());
         }
@@ -226,6 +230,15 @@ fn check_distinct_on(distinct_on: &[usize], sort: &[SortKey]) -> Checked<()> {
         return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message));
     }
     Ok(())
+}
+
+/// Otherwise PostgreSQL would expand the sets only after `DISTINCT ON` has chosen its rows.
+fn require_set_in_keys<'key>(mut keys: impl Iterator<Item = &'key Expr>, sets: &[Vec<SetCall>]) -> Checked<()> {
+    let is_of_set = |slot| sets.iter().flatten().any(|call| call.row.contains(&slot));
+    if keys.any(|key| !key.is_volatile() && !key.is_steady(&is_of_set)) {
+        return Ok(());
+    }
+    Err(unsupported("DISTINCT ON beside a function that returns a set", "Call the function in an outer query."))
 }
 
 pub fn sort_key(index: usize, of: Type, order: &Order) -> Checked<SortKey> {

@@ -86,10 +86,14 @@ impl Compiler<'_> {
 
     /// The names of the columns of a call. It is compiled only to find them, so no set is added to the query.
     pub fn columns_of_call(&mut self, call: &Call) -> Result<Vec<String>> {
-        let (sets, clause) = (std::mem::take(&mut self.scope().sets), self.scope().clause.replace("GROUP BY"));
-        self.scope().sets.are_allowed = true;
+        let scope = self.scope();
+        let before = (std::mem::take(&mut scope.sets), scope.clause.take(), scope.ungrouped.take());
+        let aggregates = scope.aggregates.len();
+        scope.sets.are_allowed = true;
         let row = self.set_call(call)?;
-        (self.scope().sets, self.scope().clause) = (sets, clause);
+        let scope = self.scope();
+        (scope.sets, scope.clause, scope.ungrouped) = before;
+        scope.aggregates.truncate(aggregates);
         Ok(row.columns.into_iter().map(|column| column.name).collect())
     }
 

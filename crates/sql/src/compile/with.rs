@@ -12,7 +12,7 @@ use tidemark_value::{Cast, common_type};
 use super::Compiler;
 use super::aggregate::require_order;
 use crate::Column;
-use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::error::{Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Branch, Data, Recursion, Select, Slot, Source, Stored, WithWrites};
 use crate::syntax::tree::{self, Combination, Name, NamedQuery, SetOperator};
 
@@ -34,6 +34,8 @@ enum State {
         working: Slot,
         columns: Vec<Column>,
         uses: usize,
+        /// How many named queries are visible there. One that sees fewer was defined outside.
+        visible: usize,
     },
     Stored(StoredQuery),
 }
@@ -99,10 +101,11 @@ impl Compiler<'_> {
     pub fn named_query(&mut self, index: usize) -> Result<(Source, Vec<Column>)> {
         // Each name may be used twice by the next, so even an empty query must count.
         self.count_nodes(16)?;
+        let now_visible = self.named_queries.len();
         let Visible { query, state, .. } = &mut self.named_queries[index];
         let name = query.name.clone();
         match state {
-            State::Stepping { working, columns, uses } if *uses == 0 => {
+            State::Stepping { working, columns, uses, visible } if *uses == 0 && now_visible >= *visible => {
                 *uses += 1;
                 self.references.push(*working);
                 return Ok((Source::Working(*working), columns.clone()));
@@ -128,6 +131,11 @@ impl Compiler<'_> {
         fits.map(|()| (Source::Stored(plan), columns))
     }
 
+    fn working_uses(&self) -> usize {
+        let uses = |visible: &Visible| if let State::Stepping { uses, .. } = visible.state { uses } else { 0 };
+        self.named_queries.iter().map(uses).sum()
+    }
+
     fn stored(&self, index: usize) -> Option<StoredQuery> {
         if let State::Stored(stored) = &self.named_queries[index].state { Some(stored.clone()) } else { None }
     }
@@ -143,6 +151,8 @@ impl Compiler<'_> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (volatile_calls, deepest) = (self.volatile_calls, replace(&mut self.deepest, self.depth));
 
+        let working_uses = self.working_uses();
+
         let (hidden_queries, hidden_scopes) = (self.named_queries.split_off(sees), self.scopes.split_off(scopes));
         let was_in_named_query = replace(&mut self.in_named_query, true);
         let compiled = self.deeper(0, |compiler| compiler.body(index, &query));
@@ -156,10 +166,11 @@ impl Compiler<'_> {
         self.deepest = self.deepest.max(deepest);
         let (statement, mut columns) = compiled?;
         columns.iter_mut().try_for_each(|columns| rename(columns, &query))?;
+        // A step may refer to its recursive query only once, however often a named query inside it is used.
+        let runs_once =
+            query.materialized || self.volatile_calls > volatile_calls || self.working_uses() > working_uses;
         match (statement, columns) {
-            (Data::Select(select), Some(columns)) if self.volatile_calls == volatile_calls && !query.materialized => {
-                Ok(Some((select, columns)))
-            }
+            (Data::Select(select), Some(columns)) if !runs_once => Ok(Some((select, columns))),
             (statement, columns) => {
                 let mut outer = self.references[first_reference..].to_vec();
                 outer.retain(|&slot| slot < first_slot);
@@ -194,16 +205,17 @@ impl Compiler<'_> {
         let working = self.allocate(1);
         let (seed, mut columns) = self.select(&union.left, &[])?;
         rename(&mut columns, query)?;
-        self.named_queries[index].state = State::Stepping { working, columns: columns.clone(), uses: 0 };
+        let visible = self.named_queries.len();
+        self.named_queries[index].state = State::Stepping { working, columns: columns.clone(), uses: 0, visible };
         let types: Vec<_> = columns.iter().map(|column| column.of).collect();
         let step = self.select(&union.right, &types);
         let state = replace(&mut self.named_queries[index].state, State::Compiling);
         let (step, given) = step?;
-        if matches!(state, State::Stepping { uses: 0, .. }) || given.len() != columns.len() {
-            return match state {
-                State::Stepping { uses: 0, .. } => Ok(None),
-                _ => Err(crate::error::syntax_error("each UNION query must have the same number of columns").into()),
-            };
+        if matches!(state, State::Stepping { uses: 0, .. }) {
+            return Ok(None);
+        }
+        if given.len() != columns.len() {
+            return Err(syntax_error("each UNION query must have the same number of columns").into());
         }
         if step.grouping.as_ref().is_some_and(|grouping| !grouping.aggregates.is_empty()) {
             let message = "aggregate functions are not allowed in a recursive query's recursive term";

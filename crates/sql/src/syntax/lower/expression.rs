@@ -164,12 +164,11 @@ impl Lowering<'_> {
 
     fn access(self, pg::AIndirection { arg, indirection }: &pg::AIndirection) -> Checked<Expr> {
         let lowering = self.deeper(indirection.len().saturating_sub(1))?;
-        let (mut value, mut is_subscripted) = (lowering.operand(arg)?, false);
+        let mut value = lowering.operand(arg)?;
         for link in indirection {
-            let link = inner(link)?;
-            value = Box::new(match link {
+            value = Box::new(match inner(link)? {
                 NodeEnum::String(field) => Expr::Field(value, field.sval.clone()),
-                NodeEnum::AIndices(subscript) if !is_subscripted => {
+                NodeEnum::AIndices(subscript) => {
                     let pg::AIndices { is_slice, lidx, uidx } = &**subscript;
                     let bound = |bound| lowering.optional(bound).map(|bound| bound.map(Box::new));
                     match is_slice {
@@ -177,9 +176,8 @@ impl Lowering<'_> {
                         false => Expr::Element { array: value, index: lowering.operand(uidx)? },
                     }
                 }
-                _ => return Err(unsupported("a second subscript, or .* here", "Arrays have one dimension.")),
+                _ => return Err(unsupported(".* in an expression", "Name the fields.")),
             });
-            is_subscripted = matches!(link, NodeEnum::AIndices(_));
         }
         Ok(*value)
     }

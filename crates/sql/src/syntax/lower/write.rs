@@ -99,11 +99,11 @@ impl Lowering<'_> {
     fn part_of_row(self, pg::MultiAssignRef { source, colno, ncolumns }: &pg::MultiAssignRef) -> Checked<Expr> {
         match inner(required(source)?)? {
             NodeEnum::RowExpr(row) if row.args.len() == *ncolumns as usize => self.expr(&row.args[*colno as usize - 1]),
-            NodeEnum::RowExpr(_) => Err(syntax_error("number of columns does not match number of values")),
             _ => match *self.operand(source)? {
                 Expr::Scalar(select) => {
                     Ok(Expr::ColumnOf { select: select.into(), index: *colno as usize - 1, count: *ncolumns as usize })
                 }
+                Expr::Row(_) => Err(syntax_error("number of columns does not match number of values")),
                 _ => Err(unsupported("this source for several columns", "Write ROW(...) or a subquery.")),
             },
         }
