@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
 use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Validation, ValidationStep};
-use tidemark_value::{SqlError, Timestamp, Type, Value};
+use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
 use crate::{Identity, RequestId};
@@ -32,6 +32,9 @@ pub struct Program {
     /// False if the client wants the answers but not the effects.
     #[n(5)]
     pub commit: bool,
+    /// What `pg_backend_pid()` returns.
+    #[cbor(n(10), default)]
+    pub process_id: u32,
 }
 
 /// One execution of a statement.
@@ -58,6 +61,9 @@ pub struct Call {
     /// If that answer was a compare-and-set's success: the key, and the version that it must still have.
     #[n(7)]
     pub won: Option<Box<RowVersion>>,
+    /// The session's settings when it was made, if any differ from their defaults.
+    #[cbor(n(12), with = "adapter", default)]
+    pub settings: Option<Arc<ChangedSettings>>,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -179,6 +185,7 @@ impl Program {
             calls: Vec::new(),
             request_id: None,
             commit: false,
+            process_id: 0,
         }
     }
 
@@ -229,6 +236,7 @@ impl Call {
             allows_other_columns: false,
             seen: None,
             won: None,
+            settings: None,
             nesting: None,
         }
     }

@@ -2,7 +2,7 @@
 
 use tidemark_base::{Access, Stop};
 use tidemark_sql::{Engine, Error, Rights, Tag};
-use tidemark_value::{Context, SqlError, Timestamp};
+use tidemark_value::{Context, SessionFacts, SqlError, Timestamp};
 
 use super::guard::{Guard, Notes};
 use super::{Answer, Call, End, Input, Program, Report, error_digest, rights};
@@ -33,6 +33,11 @@ impl Run<'_> {
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
+            context.session = SessionFacts {
+                user: program.identity.as_ref().map(|identity| identity.name.as_str().into()),
+                process_id: program.process_id,
+                settings: call.settings.clone(),
+            };
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.keep_notes || call.seen.is_some() {
                 guard.keep_notes();

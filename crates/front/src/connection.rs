@@ -69,6 +69,10 @@ impl Host for Connection {
         Timestamp::from_unix_micros(since_epoch.as_micros() as i64)
     }
 
+    fn process_id(&self) -> u32 {
+        (self.registration.key >> 32) as u32
+    }
+
     fn random(&mut self) -> u64 {
         rand::random()
     }

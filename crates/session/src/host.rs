@@ -30,6 +30,9 @@ pub trait Host {
 
     fn random(&mut self) -> u64;
 
+    /// The number that the client was told for this connection, as that of its server process.
+    fn process_id(&self) -> u32;
+
     /// The next message from the client, if all of it has arrived.
     fn next_message(&mut self) -> Result<Option<Frame>, Hangup>;
 

@@ -1,15 +1,16 @@
-//! A connection's settings: their names, the values that each accepts, and how each is shown.
-//!
-//! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
+//! The values of a connection's settings: how each is read and shown. [`tidemark_sql::setting`] lists them.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::Position;
 use tidemark_core::Freshness;
-use tidemark_sql::Column;
-use tidemark_value::{Result, SqlError, Type, sqlstate};
+pub use tidemark_sql::setting::{KNOWN, unrecognized};
+use tidemark_sql::setting::{Kind, Known, known};
+use tidemark_sql::{Column, SettingCall};
+use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
 const VALUE_BYTES_MAX: usize = 1024;
 const CUSTOM_SETTINGS_MAX: usize = 100;
@@ -28,6 +29,8 @@ pub struct Settings {
     pub notice_level: NoticeLevel,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
+    /// What goes with each statement, for `current_setting` and `pg_settings`. Most connections have nothing to send.
+    pub changed: Option<Arc<ChangedSettings>>,
 }
 
 /// The least severity of the notices that a client wants, as an index into [`SEVERITIES`].
@@ -36,80 +39,6 @@ pub struct NoticeLevel(Option<usize>);
 
 /// From the least to the most important. `INFO` is sent whatever the level.
 const SEVERITIES: [&str; 5] = ["log", "notice", "warning", "error", "info"];
-
-/// A setting that every connection has.
-pub struct Known {
-    /// As PostgreSQL spells it.
-    pub name: &'static str,
-    /// Whether the client is told of its value, at login and at each change.
-    pub reported: bool,
-    kind: Kind,
-}
-
-enum Kind {
-    /// It has a field of its own.
-    Field,
-    /// The session knows its value.
-    Session,
-    /// Cannot be set.
-    Constant(&'static str),
-    /// Always has the first value, but may be set to any of these, or a list of them.
-    OneOf(&'static [&'static str]),
-    /// Any text, and this by default.
-    Free(&'static str),
-}
-
-const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
-const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
-const UTC: Kind = Kind::OneOf(&["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "Zulu", "UCT", "Universal", "0", "+00:00"]);
-
-pub const KNOWN: &[Known] = &[
-    reported("application_name", Kind::Free("")),
-    quiet("bytea_output", Kind::OneOf(&["hex"])),
-    quiet("check_function_bodies", Kind::Free("on")),
-    // SQL_ASCII asks for no conversion, and is what psql sends in the C locale.
-    reported("client_encoding", Kind::OneOf(&["UTF8", "UTF-8", "unicode", "SQL_ASCII"])),
-    quiet("client_min_messages", Kind::Free("notice")),
-    reported("DateStyle", Kind::OneOf(&["ISO, MDY", "ISO", "MDY", "US"])),
-    quiet("default_transaction_isolation", ISOLATION),
-    reported("default_transaction_read_only", Kind::Field),
-    quiet("extra_float_digits", Kind::Free("1")),
-    quiet("idle_in_transaction_session_timeout", Kind::Field),
-    reported("in_hot_standby", Kind::Constant("off")),
-    reported("integer_datetimes", Kind::Constant("on")),
-    reported("IntervalStyle", Kind::OneOf(&["postgres"])),
-    reported("is_superuser", Kind::Constant("off")),
-    quiet("lc_collate", Kind::Constant("C")),
-    quiet("lock_timeout", Kind::Free("0")),
-    quiet("max_identifier_length", Kind::Constant("63")),
-    quiet("password_encryption", Kind::OneOf(&["scram-sha-256"])),
-    quiet("row_security", Kind::Free("on")),
-    quiet("search_path", Kind::OneOf(&["\"$user\", public", "$user", "public", "pg_catalog"])),
-    reported("server_encoding", Kind::Constant("UTF8")),
-    reported("server_version", Kind::Constant(concat!("15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))),
-    quiet("server_version_num", Kind::Constant("150000")),
-    reported("session_authorization", Kind::Session),
-    reported("standard_conforming_strings", ON),
-    quiet("statement_timeout", Kind::Field),
-    quiet("synchronous_commit", Kind::OneOf(&["on", "off", "local", "remote_write"])),
-    quiet("tidemark.after", Kind::Field),
-    quiet("tidemark.at", Kind::Field),
-    quiet("tidemark.lag_ms", Kind::Session),
-    quiet("tidemark.max_lag", Kind::Field),
-    quiet("tidemark.position", Kind::Session),
-    quiet("tidemark.request_id", Kind::Field),
-    quiet("tidemark.site", Kind::Session),
-    quiet("tidemark.waited_for", Kind::Session),
-    reported("TimeZone", UTC),
-    quiet("transaction_isolation", ISOLATION),
-    quiet("transaction_read_only", Kind::Session),
-];
-
-impl Known {
-    pub fn can_change(&self) -> bool {
-        matches!(self.kind, Kind::Field | Kind::Free(_))
-    }
-}
 
 impl NoticeLevel {
     fn of(severity: &str) -> Self {
@@ -166,7 +95,17 @@ impl Settings {
             }
             _ => self.set_other(name, value)?,
         }
+        if !name.starts_with("tidemark.") {
+            self.note_change(name);
+        }
         Ok(())
+    }
+
+    fn note_change(&mut self, name: &str) {
+        let value = self.show(name).filter(|value| known(name).and_then(Known::default) != Some(value));
+        let others = self.changed.iter().flat_map(|changed| changed.iter()).filter(|(other, _)| other != name).cloned();
+        let changed: Vec<_> = others.chain(value.map(|value| (name.to_owned(), value))).collect();
+        self.changed = (!changed.is_empty()).then(|| Arc::new(changed));
     }
 
     /// Gives a setting the value that it has in `initial`.
@@ -189,11 +128,7 @@ impl Settings {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())
             }
             "default_transaction_read_only" => show_bool(self.default_read_only),
-            _ => match (self.others.get(name), known(name).map(|known| &known.kind)) {
-                (Some(value), _) => value.clone(),
-                (None, Some(&(Kind::Constant(value) | Kind::Free(value) | Kind::OneOf(&[value, ..])))) => value.into(),
-                (None, _) => return None,
-            },
+            _ => self.others.get(name).map(String::as_str).or_else(|| known(name)?.default())?.to_owned(),
         })
     }
 
@@ -226,10 +161,6 @@ impl Settings {
     }
 }
 
-pub fn known(name: &str) -> Option<&'static Known> {
-    KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
-}
-
 /// The columns of SHOW. No name means `ALL`.
 pub fn columns(name: Option<&str>) -> Vec<Column> {
     let column = |name: &str| Column::new(name, Type::Text);
@@ -239,9 +170,8 @@ pub fn columns(name: Option<&str>) -> Vec<Column> {
     }
 }
 
-pub fn unrecognized(name: &str) -> SqlError {
-    SqlError::new(sqlstate::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-        .with_hint("SHOW ALL lists the settings.")
+pub fn call_columns(calls: &[SettingCall]) -> Vec<Column> {
+    calls.iter().map(|call| Column::new(&call.label, Type::Text)).collect()
 }
 
 pub fn parse_bool(name: &str, value: &str) -> Result<bool> {
@@ -254,14 +184,6 @@ pub fn parse_bool(name: &str, value: &str) -> Result<bool> {
 
 pub fn show_bool(value: bool) -> String {
     if value { "on" } else { "off" }.into()
-}
-
-const fn reported(name: &'static str, kind: Kind) -> Known {
-    Known { name, reported: true, kind }
-}
-
-const fn quiet(name: &'static str, kind: Kind) -> Known {
-    Known { name, reported: false, kind }
 }
 
 /// Each unit in milliseconds, largest first.

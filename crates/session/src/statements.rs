@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tidemark_executor::Statement;
 use tidemark_sql::{Column, Command, Description};
-use tidemark_value::{Result, SqlError, Type, sqlstate};
+use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::memory::Reserve;
 use crate::transaction::KnownWrite;
@@ -122,7 +122,7 @@ impl Prepared {
             Kind::Query(_, description) => description.columns.as_deref().map(Cow::from),
             Kind::Command(command) => match &**command {
                 Command::Show(name) => Some(settings::columns(name.as_deref()).into()),
-                Command::Setting(call) => Some(vec![Column::new(&call.label, Type::Text)].into()),
+                Command::Setting(calls) => Some(settings::call_columns(calls).into()),
                 _ => None,
             },
             Kind::Empty => None,

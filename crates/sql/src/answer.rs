@@ -87,6 +87,18 @@ pub enum Tag {
     DropIndex,
     #[n(13)]
     Explain,
+    #[n(40)]
+    Vacuum,
+    #[n(41)]
+    Analyze,
+    #[n(42)]
+    AlterSequence,
+    #[n(43)]
+    AlterView,
+    #[n(44)]
+    AlterFunction,
+    #[n(45)]
+    AlterSchema,
     #[n(14)]
     CreateRole,
     #[n(15)]
@@ -116,13 +128,6 @@ pub enum Severity {
     Notice,
     #[n(2)]
     Warning,
-}
-
-impl Description {
-    /// Of a statement that takes nothing, and only reads.
-    pub(crate) fn of_query(columns: Vec<Column>) -> Self {
-        Self { columns: Some(columns), ..Self::default() }
-    }
 }
 
 impl Column {
@@ -161,6 +166,12 @@ impl fmt::Display for Tag {
             Self::AlterTable => formatter.write_str("ALTER TABLE"),
             Self::CreateIndex => formatter.write_str("CREATE INDEX"),
             Self::DropIndex => formatter.write_str("DROP INDEX"),
+            Self::Vacuum => formatter.write_str("VACUUM"),
+            Self::Analyze => formatter.write_str("ANALYZE"),
+            Self::AlterSequence => formatter.write_str("ALTER SEQUENCE"),
+            Self::AlterView => formatter.write_str("ALTER VIEW"),
+            Self::AlterFunction => formatter.write_str("ALTER FUNCTION"),
+            Self::AlterSchema => formatter.write_str("ALTER SCHEMA"),
             Self::Explain => formatter.write_str("EXPLAIN"),
             Self::Do => formatter.write_str("DO"),
             Self::CreateRole => formatter.write_str("CREATE ROLE"),

@@ -39,8 +39,8 @@ pub enum Command {
     Reset(Option<String>),
     /// No name means `ALL`.
     Show(Option<String>),
-    /// `SELECT set_config(...)` or `SELECT current_setting(...)`, as a whole statement.
-    Setting(SettingCall),
+    /// A SELECT of nothing but calls of `set_config` and `current_setting`.
+    Setting(Vec<SettingCall>),
     Discard(Discard),
     /// `CLOSE ALL`, which pools send to clean a connection.
     CloseAll,

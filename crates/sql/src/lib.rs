@@ -11,33 +11,36 @@
 //! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table,
 //!   and `validation` proves beforehand that a unique one will hold.
 //!
-//! Beside these, `role` keeps who may log in, and `introspect` answers psql's questions about the catalog.
+//! Beside these, `role` keeps who may log in, `system` shows the catalog as `pg_catalog` and `information_schema`,
+//! and `dump` writes it out for a backup.
 
 mod answer;
 mod catalog;
 mod command;
 mod compile;
 mod ddl;
+mod dump;
 mod engine;
 mod error;
 mod indexing;
-mod introspect;
 mod naming;
 mod plan;
 mod role;
 mod run;
+pub mod setting;
 mod stack;
 mod syntax;
+mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::summarize;
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use compile::spend_on_statement;
+pub use dump::TableParts;
 pub use engine::Engine;
 pub use error::Error;
 pub use indexing::unbuilt_indexes;
-pub use introspect::TableParts;
 pub use naming::{describe_key, table_name, table_names};
 pub use role::{Rights, Role, Verifier};
 pub use syntax::{NAME_BYTES_MAX, split, split_paying};

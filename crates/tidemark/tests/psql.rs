@@ -58,18 +58,6 @@ fn describing_commands_print_what_they_print_for_postgres() {
     ] {
         assert!(psql(&ours, command).contains(expected), "{command} prints\n{}", psql(&ours, command));
     }
-
-    // A query that only looks like psql's must not get psql's answer.
-    for query in [
-        "SELECT c.relname FROM pg_catalog.pg_class c WHERE c.relname <> 'slots'",
-        "SELECT c.relname FROM pg_catalog.pg_class c WHERE c.relname = 'slots' OR true",
-        "SELECT c.relname FROM pg_catalog.pg_class c ORDER BY 1 DESC",
-        "SELECT c.relname FROM pg_catalog.pg_class c LIMIT 1",
-        "SELECT count(*) FROM pg_catalog.pg_class c",
-        "SELECT r.rolpassword FROM pg_catalog.pg_roles r",
-    ] {
-        assert!(cluster.try_sql("SGSIN", query).unwrap_err().starts_with("0A000"), "{query}");
-    }
 }
 
 /// psql completes only on a terminal, which `script` lends it. It reads its keys one by one, so they can all be sent at once.

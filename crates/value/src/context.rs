@@ -1,6 +1,21 @@
 //! The only source of time and randomness for functions, so that a transaction gives the same result each time it runs.
 
-use crate::Timestamp;
+use std::sync::Arc;
+
+use crate::{Text, Timestamp};
+
+/// Names in lower case, and their values.
+pub type ChangedSettings = Vec<(String, String)>;
+
+/// What a statement can learn of the session that sent it.
+#[derive(Clone, Debug, Default)]
+pub struct SessionFacts {
+    /// None is the founder.
+    pub user: Option<Text>,
+    pub process_id: u32,
+    /// Those that differ from their defaults.
+    pub settings: Option<Arc<ChangedSettings>>,
+}
 
 /// Make a new one, from the same two numbers, for each run of a transaction. Making one costs nothing.
 #[derive(Clone, Debug)]
@@ -9,6 +24,7 @@ pub struct Context {
     pub now: Timestamp,
     /// When the statement arrived, which is what `statement_timestamp()` returns. At first it is `now`.
     pub statement_began: Timestamp,
+    pub session: SessionFacts,
     /// How long the statement has computed, by the engine's own count of its work.
     computed_nanoseconds: u64,
     seed: u64,
@@ -17,7 +33,7 @@ pub struct Context {
 
 impl Context {
     pub fn new(now: Timestamp, seed: u64) -> Self {
-        Self { now, statement_began: now, computed_nanoseconds: 0, seed, draws: 0 }
+        Self { now, statement_began: now, session: SessionFacts::default(), computed_nanoseconds: 0, seed, draws: 0 }
     }
 
     /// Moves `clock_timestamp()` on. The amount must be the same in every run that reads the same rows.

@@ -38,7 +38,7 @@ pub mod work;
 pub use aggregate::{Accumulator, Aggregate, is_aggregate, resolve_aggregate};
 pub use builtin::quote_identifier;
 pub use cast::{Cast, CastContext, common_type};
-pub use context::Context;
+pub use context::{ChangedSettings, Context, SessionFacts};
 pub use error::{ERROR_TEXT_BYTES_MAX, ErrorFields, Result, SqlError};
 pub use inet::Inet;
 pub use modifier::Modifier;

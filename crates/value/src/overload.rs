@@ -12,6 +12,8 @@ pub(crate) enum Slot {
     NonArray,
     /// Any array, but the same for all such slots of a call.
     SameArray,
+    /// Only as a result: the element of that array.
+    SameElement,
     /// The type that all `CommonElement`s and the elements of all `CommonArray`s can be cast to.
     CommonElement,
     CommonArray,
@@ -43,10 +45,13 @@ impl<T> Signature<T> {
             Slot::Any | Slot::NonArray => Ok(if given == Type::Unknown { Type::Text } else { given }),
             Slot::CommonElement => self.common_element(types),
             Slot::CommonArray => self.common_element(types)?.array(),
-            Slot::SameArray => self.same_array(types).ok_or_else(|| {
-                let message = "could not determine polymorphic type because input has type unknown";
-                SqlError::new(sqlstate::DATATYPE_MISMATCH, message)
-            }),
+            Slot::SameArray | Slot::SameElement => self
+                .same_array(types)
+                .and_then(|array| if slot == Slot::SameArray { Some(array) } else { array.element() })
+                .ok_or_else(|| {
+                    let message = "could not determine polymorphic type because input has type unknown";
+                    SqlError::new(sqlstate::DATATYPE_MISMATCH, message)
+                }),
         };
         let arguments = self.pairs(types).map(|(slot, given)| concrete(slot, given)).collect::<Result<_>>()?;
         Ok((arguments, concrete(self.result, Type::Unknown)?))
@@ -62,7 +67,7 @@ impl<T> Signature<T> {
                 let concrete = |slot: &Slot| match *slot {
                     Slot::Is(declared) => declared,
                     Slot::Any => any,
-                    Slot::NonArray | Slot::CommonElement => scalar,
+                    Slot::NonArray | Slot::CommonElement | Slot::SameElement => scalar,
                     Slot::SameArray | Slot::CommonArray => array,
                 };
                 let types: Vec<_> = self.parameters.iter().map(concrete).collect();
@@ -86,7 +91,7 @@ impl<T> Signature<T> {
                 _ if given == Type::Unknown => true,
                 Slot::Is(declared) => is_implicit(given, declared),
                 Slot::Any => true,
-                Slot::NonArray => !is_array(given),
+                Slot::NonArray | Slot::SameElement => !is_array(given),
                 Slot::SameArray => is_array(given) && self.same_array(types) == Some(given),
                 Slot::CommonElement => common_fits(),
                 Slot::CommonArray => is_array(given) && common_fits(),

@@ -8,7 +8,6 @@ use crate::{Modifier, Result, SqlError, Value, sqlstate};
 
 const UNKNOWN_OID: u32 = 705;
 const VOID_OID: u32 = 2278;
-const RECORD_OID: u32 = 2249;
 const INT2_VECTOR_OID: u32 = 22;
 const OID_VECTOR_OID: u32 = 30;
 
@@ -95,9 +94,6 @@ pub enum Type {
     Int2Vector,
     #[n(33)]
     OidVector,
-    /// The record `(x, n)` of `information_schema._pg_expandarray`: an element and its place. Held as an array of the two.
-    #[n(34)]
-    Numbered(#[n(0)] Element),
 }
 
 /// The types that an array can hold.
@@ -230,7 +226,6 @@ impl Type {
             (Self::Void, None) => VOID_OID,
             (Self::Int2Vector, None) => INT2_VECTOR_OID,
             (Self::OidVector, None) => OID_VECTOR_OID,
-            (Self::Numbered(_), None) => RECORD_OID,
             (_, None) => UNKNOWN_OID,
         }
     }
@@ -257,7 +252,6 @@ impl Type {
             (Self::Void, None) => "void",
             (Self::Int2Vector, None) => "int2vector",
             (Self::OidVector, None) => "oidvector",
-            (Self::Numbered(_), None) => "record",
             (_, None) => "unknown",
         }
     }
@@ -333,7 +327,7 @@ impl Type {
             Self::Int2 | Self::Int4 | Self::Int8 | Self::Numeric | Self::Float8 | Self::Real | Self::Oid => 'N',
             Self::Regclass | Self::Regtype | Self::Regproc => 'N',
             Self::Regprocedure | Self::Regnamespace | Self::Regrole => 'N',
-            Self::Void | Self::Numbered(_) => 'P',
+            Self::Void => 'P',
             Self::Text | Self::Varchar | Self::Bpchar | Self::Name => 'S',
             Self::Interval => 'T',
             Self::Uuid | Self::Bytea | Self::Json | Self::Jsonb => 'U',

@@ -394,6 +394,18 @@ conversions! {
     Vec<Value> => Array,
 }
 
+impl From<&Text> for Value {
+    fn from(text: &Text) -> Self {
+        Self::Text(text.clone())
+    }
+}
+
+impl From<char> for Value {
+    fn from(character: char) -> Self {
+        Self::text(character.encode_utf8(&mut [0; 4]))
+    }
+}
+
 impl<T: Into<Value>> From<Option<T>> for Value {
     fn from(value: Option<T>) -> Self {
         value.map_or(Self::Null, Into::into)

@@ -39,7 +39,7 @@ impl<H: Host> Session<H> {
                 return Ok(self.add_call(call, Style::CopyOut(Box::new(options.clone())))?);
             }
             Command::Show(name) => self.show(name.as_deref(), protocol).map(|()| "SHOW")?,
-            Command::Setting(call) => self.call_setting(call, parameters, protocol).map(|()| "SELECT 1")?,
+            Command::Setting(calls) => self.call_settings(calls, parameters, protocol).map(|()| "SELECT 1")?,
             Command::Begin { modes, start } => {
                 self.begin(*modes)?;
                 if *start { "START TRANSACTION" } else { "BEGIN" }
@@ -203,7 +203,15 @@ impl<H: Host> Session<H> {
     }
 
     /// `set_config()` and `current_setting()`: SET and SHOW with parameters. Like those, they are not transactions.
-    fn call_setting(&mut self, call: &SettingCall, parameters: &[Value], protocol: Protocol) -> Result<()> {
+    fn call_settings(&mut self, calls: &[SettingCall], parameters: &[Value], protocol: Protocol) -> Result<()> {
+        let row = calls.iter().map(|call| self.call_setting(call, parameters)).collect::<Result<_>>()?;
+        let only_name = if let [only] = calls { text(&only.name, parameters)? } else { None };
+        let only_name = only_name.map(|name| name.to_ascii_lowercase());
+        self.write_setting(only_name.as_deref(), &[row], &settings::call_columns(calls), protocol);
+        Ok(())
+    }
+
+    fn call_setting(&mut self, call: &SettingCall, parameters: &[Value]) -> Result<Value> {
         let name = text(&call.name, parameters)?.map(|name| name.to_ascii_lowercase());
         if let Some((value, local)) = &call.change {
             let no_name = || SqlError::new(sqlstate::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
@@ -213,9 +221,7 @@ impl<H: Host> Session<H> {
         if let Some(name) = name.as_deref().filter(|_| value.is_none() && !call.missing_ok) {
             return Err(settings::unrecognized(name));
         }
-        let (row, column) = (vec![value.map_or(Value::Null, Value::text)], Column::new(&call.label, Type::Text));
-        self.write_setting(name.as_deref(), &[row], &[column], protocol);
-        Ok(())
+        Ok(value.into())
     }
 
     fn write_setting(&mut self, name: Option<&str>, rows: &[Vec<Value>], columns: &[Column], protocol: Protocol) {
@@ -258,8 +264,8 @@ impl<H: Host> Session<H> {
 
 /// The types of a command's parameters, given those that the client has declared.
 pub fn parameter_oids(command: &Command, mut oids: Vec<u32>) -> Vec<u32> {
-    let Command::Setting(call) = command else { return oids };
-    for argument in call.change.iter().map(|(value, _)| value).chain([&call.name]) {
+    let Command::Setting(calls) = command else { return oids };
+    for argument in calls.iter().flat_map(|call| call.change.iter().map(|(value, _)| value).chain([&call.name])) {
         if let &Argument::Parameter(index) = argument {
             oids.resize(oids.len().max(index + 1), 0);
         }

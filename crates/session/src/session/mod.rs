@@ -237,9 +237,12 @@ impl<H: Host> Session<H> {
                 self.add_call(Call::new(statement, Input::Parameters(parameters)), Style::Keep(cursor))?;
             }
         }
-        self.block.reserve(CALL_OVERHEAD_BYTES)?;
+        let settings = self.settings.changed.iter().flat_map(|changed| changed.iter());
+        self.block
+            .reserve(CALL_OVERHEAD_BYTES + settings.map(|(name, value)| name.len() + value.len()).sum::<usize>())?;
         let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
+        let call = Call { settings: self.settings.changed.clone(), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         let transaction = self.block.transaction.insert(transaction);
         self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;
@@ -269,6 +272,7 @@ impl<H: Host> Session<H> {
                 now: host.wall_clock(),
                 seed: host.random(),
                 identity: identity.clone(),
+                process_id: host.process_id(),
                 ..Program::empty()
             },
             now,

@@ -103,6 +103,10 @@ impl Host for SimulatedHost {
         Timestamp::from_unix_micros(self.now().0.cast_signed())
     }
 
+    fn process_id(&self) -> u32 {
+        1
+    }
+
     fn random(&mut self) -> u64 {
         self.0.borrow_mut().dice.seed()
     }

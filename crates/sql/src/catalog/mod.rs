@@ -92,11 +92,12 @@ impl<'run> Catalog<'run> {
         let system = matches!(name.qualifier.as_deref(), Some("pg_catalog" | "information_schema"));
         match found {
             Some(table) => Ok(table),
-            None if system || name.name.starts_with("pg_") => Err(unsupported(
-                format!("the system table {name}"),
-                "information_schema.tables, information_schema.columns and psql's \\d describe the schema.",
-            )
-            .into()),
+            None if crate::system::find_table(name).is_some() => {
+                Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for table {}", name.name)).into())
+            }
+            None if system || name.name.starts_with("pg_") => {
+                Err(unsupported(format!("the system table {name}"), "pg_class lists those that there are.").into())
+            }
             None => Err(fail(sqlstate::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")).into()),
         }
     }

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use tidemark_value::{
-    CastContext, Type, Value, choose_user_function, is_aggregate, is_function, is_set_function, parameter_names,
-    resolve_function, resolve_operator,
+    CastContext, Type, Value, choose_user_function, is_aggregate, is_set_function, parameter_names, resolve_function,
+    resolve_operator,
 };
 
 use super::{Compiler, Typed, types_of};
@@ -13,6 +13,7 @@ use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
 use crate::syntax::tree::{Call, Expr as Written, Name};
+use crate::system;
 
 /// What `SELECT version()` answers. Drivers read the number.
 const VERSION: &str = concat!("PostgreSQL 15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")");
@@ -117,25 +118,14 @@ impl Compiler<'_> {
             ("generate_series" | "unnest", _) => return Err(only_in_from(written).into()),
             _ if is_set_function(name) => return Err(only_in_from(written).into()),
             ("current_timestamp", []) => self.builtin("now", resolve_function("now", &[])?, vec![])?,
-            ("pg_typeof", [of]) => {
-                self.with_value(arguments.remove(0), |_, _| Ok(Typed::constant(of.to_string(), Type::Text)))?
-            }
+            ("pg_typeof", [of]) => self.with_value(arguments.remove(0), |_, _| {
+                Ok(Typed::constant(Value::reference(of.oid(), of.to_string()), Type::Regtype))
+            })?,
             ("version", []) => Typed::constant(VERSION, Type::Text),
-            ("current_schema", []) => Typed::constant("public", Type::Text),
-            ("current_database" | "current_catalog", []) => Typed::constant("tidemark", Type::Text),
             ("pg_advisory_unlock_all", []) => Typed::constant(Value::VOID, Type::Void),
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
-            ("current_setting", [_]) if let Some(value) = fixed_setting(&arguments[0].expr) => {
-                Typed::constant(value, Type::Text)
-            }
-            ("current_setting" | "set_config", _) => {
-                let hint = "Make the call a statement of its own, with literals or parameters as its arguments.";
-                return Err(unsupported(format_args!("this use of {name}"), hint).into());
-            }
-            _ if !is_function(name) && needs_a_session(name) => {
-                return Err(
-                    unsupported(name, "A transaction may run again on another node, without its session.").into()
-                );
+            _ if let Some(function) = system::resolve_function(name, &types)? => {
+                Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)
             }
             _ => self.builtin(name, resolve_function(name, &types)?, arguments)?,
         })
@@ -189,7 +179,9 @@ impl Compiler<'_> {
         if !call.named.is_empty() || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Ok(false);
         }
-        if matches!(call.name.name.as_str(), "generate_series" | "unnest") || is_set_function(&call.name.name) {
+        if matches!(call.name.name.as_str(), "generate_series" | "unnest" | "pg_get_keywords")
+            || is_set_function(&call.name.name)
+        {
             return Ok(!call.name.name.contains("_each"));
         }
         let functions = self.catalog.functions(&call.name.name)?;
@@ -200,6 +192,7 @@ impl Compiler<'_> {
 
 pub fn is_builtin_schema(name: &Name) -> bool {
     matches!(name.qualifier.as_deref(), None | Some("pg_catalog"))
+        || name.qualifier.as_deref() == Some("information_schema") && name.name.starts_with("_pg_")
 }
 
 /// Which of the user's `functions` a call means, if any.
@@ -212,24 +205,6 @@ fn best_overload(name: &Name, functions: &[catalog::Function], types: &[Type]) -
         return Ok(None);
     }
     choose_user_function(&name.name, is_builtin_schema(name), &candidates, types)
-}
-
-/// The settings that are the same in every session.
-fn fixed_setting(name: &Expr) -> Option<&'static str> {
-    Some(match name.as_constant()?.as_str()?.to_ascii_lowercase().as_str() {
-        "server_version" => "15.0",
-        "server_version_num" => "150000",
-        "server_encoding" => "UTF8",
-        "transaction_isolation" | "default_transaction_isolation" => "serializable",
-        "standard_conforming_strings" | "integer_datetimes" => "on",
-        "max_identifier_length" => "63",
-        _ => return None,
-    })
-}
-
-fn needs_a_session(name: &str) -> bool {
-    ["pg_", "txid_"].iter().any(|prefix| name.starts_with(prefix))
-        || ["current_user", "current_role", "session_user", "user", "current_schemas", "nextval"].contains(&name)
 }
 
 fn only_in_from(name: &Name) -> crate::error::SqlError {

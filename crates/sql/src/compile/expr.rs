@@ -115,7 +115,7 @@ impl Compiler<'_> {
             }
             Written::String(text) => Typed::constant(wire::read_utf8(text.as_bytes())?, Type::Unknown),
             Written::Parameter(index) => match self.parameters.get(*index) {
-                Some(&(slot, of)) => Typed::new(Expr::Slot(slot), of),
+                Some(&(slot, of)) => Typed::new(super::looked_up(Expr::Slot(slot), of), of),
                 None => {
                     let message = format!("there is no parameter ${}", index + 1);
                     return Err(fail(sqlstate::UNDEFINED_PARAMETER, message).into());

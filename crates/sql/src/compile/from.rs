@@ -7,12 +7,12 @@ use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, reso
 use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
-use crate::Column;
 use crate::catalog::{Dependency, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
 use crate::plan::{Expr, Generator, Scan, Source};
 use crate::syntax::tree::{self, Name};
+use crate::{Column, syntax, system};
 
 const COPIES: [(&str, Type); 5] = [
     ("table_name", Type::Text),
@@ -35,22 +35,8 @@ const INDEXES: [(&str, Type); 5] = [
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 
-const TABLES: [(&str, Type); 4] = [
-    ("table_catalog", Type::Text),
-    ("table_schema", Type::Text),
-    ("table_name", Type::Text),
-    ("table_type", Type::Text),
-];
-const COLUMNS: [(&str, Type); 8] = [
-    ("table_catalog", Type::Text),
-    ("table_schema", Type::Text),
-    ("table_name", Type::Text),
-    ("column_name", Type::Text),
-    ("ordinal_position", Type::Int4),
-    ("column_default", Type::Text),
-    ("is_nullable", Type::Text),
-    ("data_type", Type::Text),
-];
+const SCHEMA_DUMP: [(&str, Type); 3] = [("kind", Type::Text), ("name", Type::Text), ("text", Type::Text)];
+const KEYWORDS: [(&str, Type); 2] = [("word", Type::Text), ("catcode", Type::Char)];
 
 /// A generator, its arguments and its columns.
 type Generated = (Generator, Vec<Expr>, Vec<Column>);
@@ -68,6 +54,11 @@ impl Compiler<'_> {
             tree::Source::Table(name) if let Some(index) = self.find_named_query(name) => {
                 let (source, columns) = self.named_query(index)?;
                 (source, self.relation(&name.name, columns))
+            }
+            tree::Source::Table(name) if let Some(table) = system::find_table(name) => {
+                let source =
+                    Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
+                (source, self.relation(&name.name, table.columns()))
             }
             tree::Source::Table(name) => {
                 let table = self.table_to_scan(name)?;
@@ -165,6 +156,10 @@ impl Compiler<'_> {
                 let arrays = arguments.into_iter().map(|array| array.expr).collect();
                 Ok((Generator::Unnest, arrays, columns.ok_or_else(missing)?))
             }
+            "pg_get_keywords" if is_builtin_schema(name) && types.is_empty() => {
+                let lists = syntax::keywords().iter().cloned().map(Expr::Constant);
+                Ok((Generator::Unnest, lists.collect(), columns(&KEYWORDS)))
+            }
             builtin if is_builtin_schema(name) && is_set_function(builtin) => {
                 let function = resolve_function(builtin, &types)?;
                 let column = |&(name, of): &(&str, Option<Type>)| {
@@ -221,8 +216,7 @@ fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
     Some(match (name.qualifier.as_deref()?, name.name.as_str()) {
         ("tidemark", "copies") => (Generator::Copies, &COPIES),
         ("tidemark", "indexes") => (Generator::Indexes, &INDEXES),
-        ("information_schema", "tables") => (Generator::Tables, &TABLES),
-        ("information_schema", "columns") => (Generator::Columns, &COLUMNS),
+        ("tidemark", "schema_dump") => (Generator::SchemaDump, &SCHEMA_DUMP),
         _ => return None,
     })
 }

@@ -57,7 +57,7 @@ use crate::stack;
 use crate::syntax::LongInsert;
 use crate::syntax::scan::{self, Piece};
 use crate::syntax::tree::{self, InsertRows, Statement};
-use crate::{Column, Description, syntax};
+use crate::{Column, Description, syntax, system};
 
 /// Some forms repeat an operand, so a plan can be far larger than its text.
 const NODES_MAX: usize = 2_000_000;
@@ -139,11 +139,6 @@ struct Typed {
 
 pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access) -> Result<Compiled> {
     spend_on_statement(text, access)?;
-    if declared.is_empty()
-        && let Some(compiled) = crate::introspect::compile(text)
-    {
-        return Ok(compiled);
-    }
     let statement = syntax::parse_statement(text)?;
     let mut compiler = Compiler::new(access);
     if let Statement::Data(_) | Statement::Explain(_) = statement {
@@ -169,6 +164,10 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
         Statement::Role(statement) => {
             compiler.unit.writes = true;
             (Action::Role(statement), None)
+        }
+        Statement::Nothing { tag, tables } => {
+            tables.iter().try_for_each(|name| compiler.catalog.existing_table(name).map(drop))?;
+            (Action::Nothing(tag), None)
         }
         Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
     };
@@ -291,7 +290,8 @@ impl<'run> Compiler<'run> {
     /// None if there is no such cast in this context.
     fn cast(&mut self, typed: Typed, to: Type, context: CastContext) -> Result<Option<Expr>> {
         let Some(cast) = Cast::resolve(typed.of, to, context) else { return Ok(None) };
-        Ok(Some(match (typed.of, typed.expr) {
+        let needs_lookup = typed.of != to;
+        let expr = match (typed.of, typed.expr) {
             (Type::Unknown, Expr::Constant(literal)) => {
                 let access = &mut *self.catalog.access;
                 Expr::Constant(work::metered(|| cast.apply(literal.clone()), |nanoseconds| pay(access, nanoseconds))?)
@@ -307,7 +307,8 @@ impl<'run> Compiler<'run> {
             }
             (_, expr) if cast.is_identity() => expr,
             (_, expr) => self.fold(Expr::Cast(cast, Box::new(expr)))?,
-        }))
+        };
+        Ok(Some(if needs_lookup { looked_up(expr, to) } else { expr }))
     }
 
     /// A cast that resolution has already found to exist, or that exists between any two types.
@@ -389,6 +390,14 @@ fn spend_time_on_parsing(text: &str, access: &mut dyn Access) -> Result<usize> {
     let bytes = syntax::bytes_to_compile(text);
     access.spend(u32::try_from(bytes / PARSED_BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
     Ok(bytes)
+}
+
+/// Finishes the input of a value of type `of`. A name or a number becomes a `regclass` only by a look at the catalog.
+fn looked_up(expr: Expr, of: Type) -> Expr {
+    match system::reference_lookup(of) {
+        Some(lookup) => Expr::System(lookup, vec![expr]),
+        None => expr,
+    }
 }
 
 fn types_of(all: &[Typed]) -> Vec<Type> {

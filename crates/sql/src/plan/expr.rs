@@ -8,6 +8,7 @@ use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
 
 use super::{Select, Slot};
+use crate::system::SystemFunction;
 
 #[derive(Clone)]
 pub enum Expr {
@@ -38,6 +39,8 @@ pub enum Expr {
         volatile: bool,
         arguments: Vec<Expr>,
     },
+    /// A function that reads the schema or the session.
+    System(&'static SystemFunction, Vec<Expr>),
     Cast(Cast, Box<Expr>),
     Fit(Modifier, CastContext, Box<Expr>),
     /// The second expression, with the value of the first in the slot.
@@ -119,7 +122,10 @@ impl Expr {
             Self::Slice(three) => &three[..],
             Self::Builtin(builtin) => &builtin.arguments,
             Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
-            Self::Extreme(_, many) | Self::RowMember(many) | Self::Call { arguments: many, .. } => many,
+            Self::Extreme(_, many)
+            | Self::RowMember(many)
+            | Self::System(_, many)
+            | Self::Call { arguments: many, .. } => many,
         }
     }
 
@@ -163,7 +169,8 @@ impl Expr {
     }
 
     pub fn reads_no_table(&self) -> bool {
-        !matches!(self, Self::Call { .. } | Self::Subquery(_)) && self.children().iter().all(Self::reads_no_table)
+        !matches!(self, Self::Call { .. } | Self::Subquery(_) | Self::System(..))
+            && self.children().iter().all(Self::reads_no_table)
     }
 
     pub fn as_slot(&self) -> Option<Slot> {

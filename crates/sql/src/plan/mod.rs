@@ -21,11 +21,10 @@ pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
 
-use crate::Description;
 use crate::catalog::Dependency;
-use crate::introspect::Introspection;
 use crate::role::RoleStatement;
 use crate::syntax::schema_tree::Schema;
+use crate::{Description, Tag};
 
 pub type Slot = usize;
 
@@ -51,7 +50,8 @@ pub enum Action {
     Schema(Schema),
     Do(Vec<Step>),
     Role(RoleStatement),
-    Introspect(Introspection),
+    /// A statement that has nothing to do here, such as VACUUM.
+    Nothing(Tag),
 }
 
 #[expect(clippy::large_enum_variant, reason = "the two large ones are those that a booking runs")]

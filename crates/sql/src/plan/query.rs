@@ -12,6 +12,7 @@ use tidemark_value::{Aggregate, Cast, Function};
 use super::{Comparison, Data, Expr, Slot, Windows};
 use crate::catalog::{Index, Table};
 use crate::syntax::tree::SetOperator;
+use crate::system::SystemTable;
 
 pub struct Select {
     pub source: Source,
@@ -198,9 +199,9 @@ pub enum Generator {
     Copies,
     Changes,
     Indexes,
-    /// Of `information_schema`.
-    Tables,
-    Columns,
+    SchemaDump,
+    /// A table of `pg_catalog` or `information_schema`.
+    System(&'static SystemTable),
     BuildIndex,
     /// A user's function, by its index among the callees. `is_listed` if it was written in the select list.
     Routine {

@@ -5,7 +5,6 @@ use tidemark_value::{Function, Interval, Numeric, SqlError, Value};
 
 use super::Machine;
 use super::expr::Values;
-use super::views::{describe_columns, describe_table};
 use crate::catalog::Catalog;
 use crate::error::{Result, fail, sqlstate, unsupported};
 use crate::plan::{Expr, Generator};
@@ -27,8 +26,8 @@ impl<'run> Machine<'run> {
             (Generator::Builtin(function), arguments) => self.builtin_rows(function, arguments, offer),
             (Generator::Copies, _) => self.copies(offer),
             (Generator::Indexes, _) => self.indexes(offer),
-            (Generator::Tables, _) => self.describe_schema(describe_table, offer),
-            (Generator::Columns, _) => self.describe_schema(describe_columns, offer),
+            (Generator::SchemaDump, _) => self.schema_dump(offer),
+            (Generator::System(table), _) => self.system_rows(table, offer),
             // The rest are strict.
             _ if values.iter().any(Value::is_null) => Ok(()),
             (Generator::Series(add), [first, last, step]) => self.series(add, first.clone(), last, step, offer),

@@ -6,8 +6,8 @@
 //!
 //! One [`Machine`] has a part in each module. Rows are pushed from a source into slots, and on to a callback:
 //!
-//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`, `generator`
-//!   and `views` make the other rows.
+//! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`,
+//!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
 //! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
@@ -33,6 +33,7 @@ mod scan;
 mod seek;
 mod select;
 mod snapshot;
+mod system;
 mod views;
 mod window;
 mod with;
@@ -51,6 +52,7 @@ use snapshot::Snapshots;
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
+use crate::system::Inspector;
 use crate::{Answer, Description, Notice, RowVersion, Tag, Validation, ddl, role};
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
@@ -90,6 +92,8 @@ struct Machine<'run> {
     /// For encoding keys and rows. Whoever uses it must not evaluate anything meanwhile.
     scratch: Vec<u8>,
     snapshots: Snapshots<'run>,
+    /// Set once a system table or function has been used, with the memory of the tables' rows.
+    inspector: Option<Box<(Inspector, Held<'run>)>>,
     notices: Vec<Notice>,
     notices_held: Held<'run>,
     unvalidated: Vec<Validation>,
@@ -183,6 +187,7 @@ impl<'run> Machine<'run> {
             large_values: LargeValues::default(),
             scratch: Vec::with_capacity(128),
             snapshots: Snapshots::default(),
+            inspector: None,
             notices: Vec::new(),
             notices_held: Held::new(memory),
             unvalidated: Vec::new(),
@@ -219,11 +224,7 @@ impl<'run> Machine<'run> {
                 ddl::run(statement, &mut ddl::Statement { context, notices, unvalidated }, self.access)
             }
             Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
-            Action::Introspect(introspection) => {
-                let mut rows = introspection.answer(self.founder, self.access)?;
-                rows.iter_mut().try_for_each(|row| result.push(row))?;
-                Ok(Tag::Select(rows.len() as u64))
-            }
+            Action::Nothing(tag) => Ok(*tag),
             Action::Do(steps) => match self.steps(steps, &mut Buffer::new(self.memory)) {
                 // The context is also how a session tells a code that was raised from one of its own.
                 Err(Error::Sql(error)) => Err(error.with_context("PL/pgSQL function inline_code_block").into()),

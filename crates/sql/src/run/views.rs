@@ -1,11 +1,11 @@
-//! What the store tells of itself: `tidemark.copies`, `tidemark.changes` and `information_schema`.
+//! What the store tells of itself: `tidemark.copies`, `tidemark.changes` and `tidemark.schema_dump`.
 
 use tidemark_base::{Change, Changes, Fragment, Operation};
-use tidemark_value::{Modifier, Type, Value, json};
+use tidemark_value::{Value, json};
 
 use super::Machine;
 use super::generator::Offer;
-use crate::catalog::{Catalog, Table, TableColumn};
+use crate::catalog::{Catalog, Table};
 use crate::error::{Result, fail, sqlstate};
 
 const CHANGES_PAGE: u64 = 512;
@@ -30,15 +30,10 @@ impl<'run> Machine<'run> {
         Ok(())
     }
 
-    /// `describe` gives a table's rows, less the three columns that name it.
-    pub fn describe_schema(&mut self, describe: fn(&Table) -> Vec<Vec<Value>>, offer: Offer<'_, 'run>) -> Result {
-        for table in Catalog::new(self.access).tables()? {
-            for rest in describe(&table) {
-                let mut row: Vec<_> =
-                    ["tidemark", "public", &table.name].map(Value::text).into_iter().chain(rest).collect();
-                if !offer(self, &mut row)? {
-                    return Ok(());
-                }
+    pub fn schema_dump(&mut self, offer: Offer<'_, 'run>) -> Result {
+        for mut record in crate::dump::records(self.access)? {
+            if !offer(self, &mut record)? {
+                break;
             }
         }
         Ok(())
@@ -99,27 +94,4 @@ impl<'run> Machine<'run> {
         }
         Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
     }
-}
-
-pub fn describe_table(_: &Table) -> Vec<Vec<Value>> {
-    vec![vec!["BASE TABLE".into()]]
-}
-
-pub fn describe_columns(table: &Table) -> Vec<Vec<Value>> {
-    let describe = |(column, number): (&TableColumn, i32)| {
-        let type_name = match (column.of, column.modifier) {
-            (Type::Array(_), _) => "ARRAY".to_owned(),
-            (_, Modifier::Length(_)) => "character varying".to_owned(),
-            (of, _) => of.to_string(),
-        };
-        let is_nullable = if column.not_null { "NO" } else { "YES" };
-        vec![
-            Value::text(&column.name),
-            number.into(),
-            column.default.clone().into(),
-            is_nullable.into(),
-            type_name.into(),
-        ]
-    };
-    table.columns.iter().zip(1..).map(describe).collect()
 }

@@ -12,6 +12,7 @@
 
 mod cost;
 mod cursor;
+mod keywords;
 mod long_insert;
 mod lower;
 mod parser;
@@ -25,9 +26,9 @@ mod split;
 pub mod tree;
 
 pub use cost::bytes_to_compile;
-pub use cursor::Cursor;
+pub use keywords::keywords;
 pub use long_insert::LongInsert;
-pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_expression, parse_statement};
+pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_expression, parse_statement, parse_type_name};
 pub use procedure::parse_block;
 pub use split::{split, split_paying};
 

@@ -1,7 +1,7 @@
 //! Recognizes `SELECT set_config(...)` and `SELECT current_setting(...)`.
 //!
-//! Settings belong to the session, and the engine may run a statement elsewhere and more than once. So only a call that
-//! is a whole statement is served, and by the session. Any other use goes to the engine, which refuses it.
+//! Settings belong to the session, and the engine may run a statement elsewhere and more than once. So a statement of
+//! nothing but such calls is served by the session. Any other use goes to the engine, which reads settings but cannot change them.
 
 use super::parse_statement;
 use super::scan::{self, Piece};
@@ -18,13 +18,16 @@ pub fn may_be_one(text: &str) -> bool {
     words.next().is_some_and(|first| first.eq_ignore_ascii_case("select")) && words.any(is_function)
 }
 
-pub fn recognize(text: &str) -> Option<SettingCall> {
+pub fn recognize(text: &str) -> Option<Vec<SettingCall>> {
     let Ok(Statement::Data(Data::Select(mut select))) = parse_statement(text) else { return None };
     let items = std::mem::take(&mut select.items);
-    let [Item::One { expr: Expr::Call(call), alias }] = &items[..] else { return None };
+    if *select == Select::default() { items.iter().map(call).collect() } else { None }
+}
+
+fn call(item: &Item) -> Option<SettingCall> {
+    let Item::One { expr: Expr::Call(call), alias } = item else { return None };
     let is_plain = call.named.is_empty() && !call.distinct && call.filter.is_none() && call.order_by.is_empty();
-    if *select != Select::default() || !is_plain || !matches!(call.name.qualifier.as_deref(), None | Some("pg_catalog"))
-    {
+    if !is_plain || !matches!(call.name.qualifier.as_deref(), None | Some("pg_catalog")) {
         return None;
     }
     let (name, change, missing_ok) = match (call.name.name.as_str(), &call.arguments[..]) {

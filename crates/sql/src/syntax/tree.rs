@@ -12,6 +12,11 @@ pub enum Statement {
     /// A `DO` block's source.
     Do(String),
     Role(crate::role::RoleStatement),
+    /// One that has nothing to do here, such as VACUUM, but fails unless these tables exist.
+    Nothing {
+        tag: crate::Tag,
+        tables: Vec<Name>,
+    },
 }
 
 /// A statement on rows.

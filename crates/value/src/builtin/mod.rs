@@ -5,6 +5,7 @@
 
 mod arrays;
 mod bytes;
+mod catalog;
 mod clock;
 mod dates;
 mod floats;
@@ -34,6 +35,7 @@ pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
     arrays::register(&mut catalog);
     bytes::register(&mut catalog);
+    catalog::register(&mut catalog);
     clock::register(&mut catalog);
     dates::register(&mut catalog);
     floats::register(&mut catalog);

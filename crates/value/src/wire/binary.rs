@@ -46,7 +46,7 @@ pub fn read_binary(of: Type, bytes: &[u8]) -> Result<Value> {
             }
             _ => return Err(malformed()),
         },
-        Type::Int2Vector | Type::OidVector | Type::Numbered(_) => {
+        Type::Int2Vector | Type::OidVector => {
             return Err(SqlError::unsupported(format_args!("binary input of type {of}"), "Send it as text."));
         }
         Type::Bpchar | Type::Name | Type::Json | Type::Void => read_text(of, read_utf8(bytes)?)?,

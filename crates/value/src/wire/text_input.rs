@@ -29,7 +29,6 @@ pub fn read_text(of: Type, text: &str) -> Result<Value> {
             let numbers = crate::array::collect(text.split_ascii_whitespace().map(|word| read_text(element, word)))?;
             Ok(Value::Vector(numbers.elements()?.into()))
         }
-        Type::Numbered(_) => Err(SqlError::unsupported("input of a record", "Pass its fields one by one.")),
         Type::Time => time::read_time(text).map(Value::Time),
         Type::Inet => text.parse().map(Value::Inet),
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(of, text),

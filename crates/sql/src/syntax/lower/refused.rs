@@ -11,7 +11,7 @@ use crate::syntax::scan::{self, Piece};
 /// First words, and a hint for each row of them.
 #[rustfmt::skip]
 const STATEMENTS: &[(&[&str], &str)] = &[
-    (&["analyse", "analyze", "checkpoint", "cluster", "reindex", "vacuum"],
+    (&["checkpoint", "cluster", "reindex"],
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["truncate"], "Use DELETE at each site, or drop the table and make it again."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),

@@ -11,6 +11,9 @@ use crate::syntax::tree::{Data, Statement};
 
 impl Lowering<'_> {
     pub fn statement(self, written: &NodeEnum) -> Checked<Statement> {
+        if let Some(statement) = super::upkeep::statement(written)? {
+            return Ok(statement);
+        }
         Ok(match written {
             NodeEnum::CreateStmt(create) => Statement::Schema(Schema::CreateTable(self.create_table(create)?)),
             NodeEnum::AlterTableStmt(alter) => Statement::Schema(self.alter_table(alter)?),

@@ -1,4 +1,4 @@
-//! The whole schema, as the statements that make it again. It is what `tidemark backup` reads.
+//! The whole schema, as the statements that make it again. `tidemark backup` reads it as `tidemark.schema_dump`.
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
@@ -8,21 +8,15 @@
 use std::collections::BTreeSet;
 
 use tidemark_base::Access;
-use tidemark_value::Type;
+use tidemark_value::{Type, Value};
 
-use super::records::{Record, argument, quoted};
-use super::{Field, Introspection, topics};
 use crate::catalog::{Catalog, Check, Function, Index, Language, Table, TableColumn, resolve_type};
-use crate::compile::Compiled;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
-use crate::plan::{Action, Unit};
 use crate::role::Role;
 use crate::syntax::parse_statement;
 use crate::syntax::schema_tree::{IndexKind, Schema};
 use crate::syntax::tree::Statement;
-use crate::{Column, Description};
-
-pub const QUERY: &str = "SELECT kind, name, text FROM tidemark.schema_dump";
+use crate::system::{argument, quoted};
 
 /// A dump's `CREATE TABLE` in two parts, for a restore to load the rows in between. Rows that were accepted once need
 /// not pass a check again: it may use `now()`, or a function that has been replaced or that reads another table.
@@ -67,20 +61,13 @@ impl TableParts {
     }
 }
 
-pub fn compile() -> Compiled {
-    let description = Description::of_query(["kind", "name", "text"].map(|name| Column::new(name, Type::Text)).into());
-    let outputs = (0..3).map(Field::Varying).collect();
-    let action = Action::Introspect(Introspection { topic: &topics::DUMP, outputs, conditions: Vec::new() });
-    Compiled { action, description, unit: Unit::default() }
-}
-
-pub fn records(_: &str, access: &mut dyn Access) -> Result<Vec<Record>> {
+pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     if !access.may_see_verifiers() {
         let error = fail(sqlstate::INSUFFICIENT_PRIVILEGE, "permission denied to dump the schema");
         return Err(error.with_hint("That takes a role in tidemark_admin.").into());
     }
     let mut records = Vec::new();
-    let mut add = |kind: &str, name: &str, text| records.push(vec![Some(kind.into()), Some(name.into()), Some(text)]);
+    let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
     let tables = Catalog::new(access).tables()?;
     for table in &tables {
         let name = quoted(&table.name);

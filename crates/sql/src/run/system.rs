@@ -1,0 +1,50 @@
+//! The way to the [`crate::system`] tables and functions.
+
+use tidemark_base::Access;
+use tidemark_value::Value;
+
+use super::expr::Values;
+use super::generator::Offer;
+use super::{Held, Machine};
+use crate::error::Result;
+use crate::plan::Expr;
+use crate::system::{Caller, Inspector, SystemFunction, SystemTable};
+
+impl<'run> Machine<'run> {
+    pub fn system_rows(&mut self, table: &'static SystemTable, offer: Offer<'_, 'run>) -> Result {
+        let memory = self.memory;
+        let (inspector, held, access) = self.inspector();
+        let rows = inspector.rows(table, access, |bytes, access| {
+            held.add(bytes)?;
+            Ok(access.hold(memory.get())?)
+        })?;
+        let mut copy = Vec::new();
+        for row in rows.iter() {
+            self.spend(row.len() / 2)?;
+            copy.clone_from(row);
+            if !offer(self, &mut copy)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    pub fn system_call(&mut self, function: &SystemFunction, arguments: &[Expr]) -> Result<Value> {
+        let mut values = Values::new();
+        self.values(arguments, &mut values)?;
+        let (inspector, _, access) = self.inspector();
+        let value = inspector.call(function, &values, access)?;
+        self.made(value)
+    }
+
+    fn inspector(&mut self) -> (&mut Inspector, &mut Held<'run>, &mut dyn Access) {
+        let Self { inspector, access, context, founder, memory, .. } = self;
+        let (inspector, held) = &mut **inspector.get_or_insert_with(|| {
+            let site = access.placement().site_name(access.site()).into();
+            let caller = Caller { session: context.session.clone(), founder: (*founder).into(), site };
+            Box::new((Inspector::new(caller), Held::new(memory)))
+        });
+        (inspector, held, *access)
+    }
+}

@@ -1,0 +1,148 @@
+//! The settings that every connection has, and the values that each accepts. A session keeps their values, and the engine
+//! shows them in `pg_settings`.
+//!
+//! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
+
+use crate::error::{SqlError, fail, sqlstate};
+
+/// A setting that every connection has.
+pub struct Known {
+    /// As PostgreSQL spells it.
+    pub name: &'static str,
+    /// Whether the client is told of its value, at login and at each change.
+    pub reported: bool,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    /// The session acts on it, and this is its default.
+    Field(&'static str),
+    /// The session knows its value.
+    Session,
+    /// Cannot be set.
+    Constant(&'static str),
+    /// Always has the first value, but may be set to any of these, or a list of them.
+    OneOf(&'static [&'static str]),
+    /// Any text, and this by default. Most of these tune parts of PostgreSQL that Tidemark does not have.
+    Free(&'static str),
+}
+
+const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
+const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
+const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
+const LOCALE: Kind = Kind::OneOf(&["C", "POSIX", "C.UTF-8"]);
+const UTC: Kind = Kind::OneOf(&["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "Zulu", "UCT", "Universal", "0", "+00:00"]);
+
+pub const KNOWN: &[Known] = &[
+    reported("application_name", Kind::Free("")),
+    quiet("array_nulls", ON),
+    quiet("block_size", Kind::Constant("8192")),
+    quiet("bytea_output", Kind::OneOf(&["hex"])),
+    quiet("check_function_bodies", Kind::Free("on")),
+    // SQL_ASCII asks for no conversion, and is what psql sends in the C locale.
+    reported("client_encoding", Kind::OneOf(&["UTF8", "UTF-8", "unicode", "SQL_ASCII"])),
+    quiet("client_min_messages", Kind::Free("notice")),
+    reported("DateStyle", Kind::OneOf(&["ISO, MDY", "ISO", "MDY", "US"])),
+    quiet("default_table_access_method", Kind::OneOf(&["heap"])),
+    quiet("default_tablespace", Kind::OneOf(&["", "pg_default"])),
+    quiet("default_transaction_deferrable", Kind::Free("off")),
+    quiet("default_transaction_isolation", ISOLATION),
+    reported("default_transaction_read_only", Kind::Field("off")),
+    quiet("default_with_oids", OFF),
+    quiet("enable_bitmapscan", Kind::Free("on")),
+    quiet("enable_hashjoin", Kind::Free("on")),
+    quiet("enable_indexscan", Kind::Free("on")),
+    quiet("enable_mergejoin", Kind::Free("on")),
+    quiet("enable_nestloop", Kind::Free("on")),
+    quiet("enable_seqscan", Kind::Free("on")),
+    quiet("escape_string_warning", Kind::Free("off")),
+    quiet("extra_float_digits", Kind::Free("1")),
+    quiet("idle_in_transaction_session_timeout", Kind::Field("0")),
+    quiet("idle_session_timeout", Kind::OneOf(&["0"])),
+    reported("in_hot_standby", Kind::Constant("off")),
+    reported("integer_datetimes", Kind::Constant("on")),
+    reported("IntervalStyle", Kind::OneOf(&["postgres"])),
+    reported("is_superuser", Kind::Constant("off")),
+    quiet("jit", Kind::Free("off")),
+    quiet("lc_collate", Kind::Constant("C")),
+    quiet("lc_ctype", Kind::Constant("C")),
+    quiet("lc_messages", LOCALE),
+    quiet("lc_monetary", LOCALE),
+    quiet("lc_numeric", LOCALE),
+    quiet("lc_time", LOCALE),
+    quiet("lock_timeout", Kind::Free("0")),
+    quiet("log_min_duration_statement", Kind::Free("-1")),
+    quiet("log_statement", Kind::Free("none")),
+    quiet("maintenance_work_mem", Kind::Free("64MB")),
+    quiet("max_function_args", Kind::Constant("100")),
+    quiet("max_identifier_length", Kind::Constant("63")),
+    quiet("max_index_keys", Kind::Constant("32")),
+    quiet("max_parallel_workers_per_gather", Kind::Free("0")),
+    quiet("max_prepared_transactions", Kind::Constant("0")),
+    quiet("password_encryption", Kind::OneOf(&["scram-sha-256"])),
+    quiet("plan_cache_mode", Kind::Free("auto")),
+    quiet("quote_all_identifiers", OFF),
+    quiet("random_page_cost", Kind::Free("4")),
+    quiet("role", Kind::Constant("none")),
+    quiet("row_security", Kind::Free("on")),
+    quiet("search_path", Kind::OneOf(&["\"$user\", public", "$user", "public", "pg_catalog"])),
+    reported("server_encoding", Kind::Constant("UTF8")),
+    reported("server_version", Kind::Constant(concat!("15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))),
+    quiet("server_version_num", Kind::Constant("150000")),
+    reported("session_authorization", Kind::Session),
+    quiet("session_replication_role", Kind::OneOf(&["origin"])),
+    reported("standard_conforming_strings", ON),
+    quiet("statement_timeout", Kind::Field("0")),
+    quiet("synchronize_seqscans", Kind::Free("off")),
+    quiet("synchronous_commit", Kind::OneOf(&["on", "off", "local", "remote_write"])),
+    quiet("tcp_keepalives_count", Kind::Free("0")),
+    quiet("tcp_keepalives_idle", Kind::Free("0")),
+    quiet("tcp_keepalives_interval", Kind::Free("0")),
+    quiet("tidemark.after", Kind::Field("")),
+    quiet("tidemark.at", Kind::Field("")),
+    quiet("tidemark.lag_ms", Kind::Session),
+    quiet("tidemark.max_lag", Kind::Field("")),
+    quiet("tidemark.position", Kind::Session),
+    quiet("tidemark.request_id", Kind::Field("")),
+    quiet("tidemark.site", Kind::Session),
+    quiet("tidemark.waited_for", Kind::Session),
+    reported("TimeZone", UTC),
+    quiet("transaction_deferrable", Kind::Free("off")),
+    quiet("transaction_isolation", ISOLATION),
+    quiet("transaction_read_only", Kind::Session),
+    quiet("transaction_timeout", Kind::OneOf(&["0"])),
+    quiet("transform_null_equals", OFF),
+    quiet("work_mem", Kind::Free("4MB")),
+    quiet("xmloption", Kind::Free("content")),
+];
+
+impl Known {
+    pub fn can_change(&self) -> bool {
+        matches!(self.kind, Kind::Field(_) | Kind::Free(_))
+    }
+
+    pub fn default(&self) -> Option<&'static str> {
+        match self.kind {
+            Kind::Field(value) | Kind::Constant(value) | Kind::Free(value) => Some(value),
+            Kind::OneOf(values) => values.first().copied(),
+            Kind::Session => None,
+        }
+    }
+}
+
+pub fn known(name: &str) -> Option<&'static Known> {
+    KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
+}
+
+pub fn unrecognized(name: &str) -> SqlError {
+    fail(sqlstate::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+        .with_hint("SHOW ALL lists the settings.")
+}
+
+const fn reported(name: &'static str, kind: Kind) -> Known {
+    Known { name, reported: true, kind }
+}
+
+const fn quiet(name: &'static str, kind: Kind) -> Known {
+    Known { name, reported: false, kind }
+}

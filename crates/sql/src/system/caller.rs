@@ -1,0 +1,45 @@
+//! Who runs a statement, and with which settings. The session sends these along, so every run of the statement sees the same.
+
+use tidemark_value::{SessionFacts, Text};
+
+use super::names::identifiers;
+use crate::error::{Checked, unsupported};
+use crate::setting::{self, Kind};
+
+#[derive(Clone)]
+pub struct Caller {
+    pub session: SessionFacts,
+    /// The administrator who is not in the catalog, and who is shown as the owner of every object.
+    pub founder: Text,
+    pub site: Text,
+}
+
+impl Caller {
+    pub fn user(&self) -> &str {
+        self.session.user.as_ref().unwrap_or(&self.founder)
+    }
+
+    /// None if there is no such setting.
+    pub fn setting(&self, name: &str) -> Checked<Option<&str>> {
+        let mut changed = self.session.settings.iter().flat_map(|changed| changed.iter());
+        if let Some((_, value)) = changed.find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+            return Ok(Some(value));
+        }
+        let Some(known) = setting::known(name) else { return Ok(None) };
+        match (known.name, &known.kind) {
+            ("session_authorization", _) => Ok(Some(self.user())),
+            ("tidemark.site", _) => Ok(Some(&self.site)),
+            (name, kind) if name.starts_with("tidemark.") || matches!(kind, Kind::Session) => {
+                Err(unsupported(format_args!("reading {name} inside a query"), "Use SHOW."))
+            }
+            _ => Ok(known.default()),
+        }
+    }
+
+    /// The schemas that `search_path` names, whether or not they exist.
+    pub fn search_path(&self) -> Vec<String> {
+        let path =
+            self.setting("search_path").ok().flatten().and_then(|path| identifiers(path, ',')).unwrap_or_default();
+        path.into_iter().map(|schema| if schema == "$user" { self.user().to_owned() } else { schema }).collect()
+    }
+}

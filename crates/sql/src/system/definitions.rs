@@ -1,0 +1,181 @@
+//! Objects as the SQL that defines them, in the forms that `pg_get_indexdef` and its kin have. Tools take these apart with patterns.
+//!
+//! PostgreSQL keeps an expression as a tree, and prints it with every cast and parenthesis. We keep its text, and show that.
+//! Only a default that is a literal or a keyword is brought into PostgreSQL's form, since tools read those for their values.
+
+use std::collections::HashMap;
+
+use tidemark_value::{Modifier, Type, Value, quote_identifier, wire};
+
+use super::names::{full_name, identifiers, relation_name, type_name};
+use super::objects::{Constraint, Index, Objects, Relation, Routine};
+use crate::catalog::{Argument, Function, Language};
+use crate::syntax::scan::{self, Piece};
+
+const KEYWORDS: [&str; 7] =
+    ["CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_USER", "LOCALTIMESTAMP", "LOCALTIME", "true", "false"];
+/// A longer literal is shown as it was written, since reading it is not paid for.
+const LITERAL_BYTES_MAX: usize = 1024;
+
+pub fn quoted(name: &str) -> String {
+    quote_identifier(name).expect("a name is short")
+}
+
+/// The default `source` of a column of type `of`.
+pub fn default_text(source: &str, of: Type) -> String {
+    if let Some(keyword) = KEYWORDS.iter().find(|keyword| keyword.eq_ignore_ascii_case(source)) {
+        return (*keyword).to_owned();
+    }
+    let is_one_string = scan::pieces(source).count() == 1 && source.starts_with('\'');
+    let literal = match source.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\'')) {
+        _ if source.len() > LITERAL_BYTES_MAX => None,
+        Some(inside) if is_one_string => wire::read_text(of, &inside.replace("''", "'")).ok().map(|value| (value, of)),
+        _ if source.starts_with(|first| matches!(first, '0'..='9' | '-' | '.')) => {
+            wire::read_number_literal(source).ok()
+        }
+        _ => None,
+    };
+    match literal {
+        None => source.to_owned(),
+        Some((Value::Bool(truth), _)) => truth.to_string(),
+        Some((Value::Int(number @ 0..), Type::Int4)) => number.to_string(),
+        Some((number, Type::Numeric))
+            if let text = number.to_string()
+                && text.contains('.')
+                && !text.starts_with('-') =>
+        {
+            text
+        }
+        Some((value, of)) => format!("'{}'::{}", value.to_string().replace('\'', "''"), Modifier::None.describe(of)),
+    }
+}
+
+/// The numbers of the columns whose names occur in an expression, each once.
+pub fn columns_mentioned(source: &str, table: &Relation) -> Vec<i32> {
+    let mut unseen: HashMap<_, _> = table.columns.iter().map(|column| (column.name.as_str(), column.number)).collect();
+    let words = scan::pieces(source).filter(|(piece, _)| *piece == Piece::Atom);
+    words.filter_map(|(_, range)| unseen.remove(identifiers(&source[range], '.')?.last()?.as_str())).collect()
+}
+
+/// If it is `pretty`, the table's schema is left out where it can be.
+pub fn index(objects: &Objects, relation: &Relation, index: &Index, is_pretty: bool) -> Option<String> {
+    let (table, unique) = (objects.relation(index.table)?, if index.is_unique { "UNIQUE " } else { "" });
+    let on = if is_pretty { relation_name(objects, table) } else { full_name(objects, table.schema, &table.name) };
+    Some(format!(
+        "CREATE {unique}INDEX {} ON {on} USING btree ({})",
+        quoted(&relation.name),
+        list(table, &index.columns)
+    ))
+}
+
+pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -> Option<String> {
+    let columns = list(objects.relation(constraint.table)?, &constraint.columns);
+    let mut text = match (&constraint.check, &constraint.foreign) {
+        (Some(source), _) => format!("CHECK ({})", expression(source, is_pretty)),
+        (_, Some(foreign)) => {
+            let table = objects.relation(foreign.table)?;
+            let target = format!("{}({})", relation_name(objects, table), list(table, &foreign.columns));
+            let on =
+                |event, letter| if letter == 'a' { String::new() } else { format!(" ON {event} {}", action(letter)) };
+            let matching = if foreign.matches_fully { " MATCH FULL" } else { "" };
+            let actions = on("UPDATE", foreign.on_update) + &on("DELETE", foreign.on_delete);
+            format!("FOREIGN KEY ({columns}) REFERENCES {target}{matching}{actions}")
+        }
+        _ => format!("{} ({columns})", constraint_kind(constraint)),
+    };
+    text.extend(constraint.is_deferrable.then_some(" DEFERRABLE"));
+    text.extend(constraint.is_deferred.then_some(" INITIALLY DEFERRED"));
+    Some(text)
+}
+
+/// In parentheses unless it is `pretty`. One that came from `pg_dump` has them already.
+pub fn expression(source: &str, is_pretty: bool) -> String {
+    let mut depth = 0;
+    let mut outermost = scan::pieces(source).filter(|(piece, _)| {
+        depth -= i32::from(*piece == Piece::Symbol(b')'));
+        let is_outermost = depth == 0;
+        depth += i32::from(*piece == Piece::Symbol(b'('));
+        is_outermost
+    });
+    let is_enclosed = source.starts_with('(') && outermost.nth(2).is_none();
+    match (is_enclosed, is_pretty) {
+        (true, true) => source[1..source.len() - 1].trim().to_owned(),
+        (false, false) => format!("({source})"),
+        _ => source.to_owned(),
+    }
+}
+
+pub fn constraint_kind(constraint: &Constraint) -> &'static str {
+    match constraint.kind {
+        'p' => "PRIMARY KEY",
+        'u' => "UNIQUE",
+        'f' => "FOREIGN KEY",
+        _ => "CHECK",
+    }
+}
+
+/// What a foreign key does, from its letter.
+pub fn action(letter: char) -> &'static str {
+    match letter {
+        'r' => "RESTRICT",
+        'c' => "CASCADE",
+        'n' => "SET NULL",
+        'd' => "SET DEFAULT",
+        _ => "NO ACTION",
+    }
+}
+
+pub fn view(relation: &Relation) -> Option<String> {
+    relation.query.as_ref().map(|query| format!(" {query};"))
+}
+
+pub fn function(objects: &Objects, routine: &Routine) -> String {
+    let Routine { function, .. } = routine;
+    let traits = [(!function.volatile, " STABLE"), (function.strict, " STRICT")];
+    let traits: String = traits.into_iter().filter_map(|(has, word)| has.then_some(word)).collect();
+    let mut quote = "$function".to_owned();
+    while function.body.contains(&quote) {
+        quote += &"x".repeat(quote.len());
+    }
+    format!(
+        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{traits}{}AS {quote}${}{quote}$\n",
+        full_name(objects, routine.schema, &routine.name),
+        arguments(function, true),
+        result(objects, routine),
+        language(function),
+        if traits.is_empty() { "" } else { "\n" },
+        function.body,
+    )
+}
+
+pub fn arguments(function: &Function, with_defaults: bool) -> String {
+    let shown = |one: &Argument| {
+        let default = one.default.as_ref().filter(|_| with_defaults).map(|source| default_text(source, one.of));
+        argument(&Argument { default, ..one.clone() })
+    };
+    function.arguments.iter().map(shown).collect::<Vec<_>>().join(", ")
+}
+
+pub fn argument(argument: &Argument) -> String {
+    let mode = match (argument.input, argument.output) {
+        (true, true) => "INOUT ",
+        (false, _) => "OUT ",
+        (true, false) => "",
+    };
+    let name = argument.name.as_ref().map_or(String::new(), |name| format!("{} ", quoted(name)));
+    let default = argument.default.as_ref().map_or(String::new(), |source| format!(" DEFAULT {source}"));
+    format!("{mode}{name}{}{default}", argument.of)
+}
+
+pub fn result(objects: &Objects, routine: &Routine) -> String {
+    let set_of = if routine.function.returns_set { "SETOF " } else { "" };
+    format!("{set_of}{}", type_name(objects, routine.result, None).unwrap_or_default())
+}
+
+pub fn language(function: &Function) -> &'static str {
+    if function.language == Language::Sql { "sql" } else { "plpgsql" }
+}
+
+fn list(table: &Relation, numbers: &[i32]) -> String {
+    numbers.iter().filter_map(|&number| Some(quoted(&table.column(number)?.name))).collect::<Vec<_>>().join(", ")
+}

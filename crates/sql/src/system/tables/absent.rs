@@ -1,0 +1,146 @@
+//! The tables of `pg_catalog` for what Tidemark does not have. They are empty, and tools join them all the same.
+
+use super::{Rows, SystemTable};
+use crate::system::objects::Objects;
+
+pub static TABLES: &[SystemTable] = &[
+    SystemTable {
+        name: "pg_inherits",
+        oid: 2611,
+        columns: "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_partitioned_table",
+        oid: 3350,
+        columns: "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector partclass:oidvector \
+            partcollation:oidvector partexprs:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_enum",
+        oid: 3501,
+        columns: "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_range",
+        oid: 3541,
+        columns: "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid rngcanonical:regproc \
+            rngsubdiff:regproc",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_extension",
+        oid: 3079,
+        columns: "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text extconfig:_oid \
+            extcondition:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_available_extensions",
+        oid: 12081,
+        columns: "name:name default_version:text installed_version:text comment:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_trigger",
+        oid: 2620,
+        columns: "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool \
+            tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool tginitdeferred:bool tgnargs:int2 \
+            tgattr:int2vector tgargs:bytea tgqual:text tgoldtable:name tgnewtable:name",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_event_trigger",
+        oid: 3466,
+        columns: "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char evttags:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_rewrite",
+        oid: 2618,
+        columns: "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool ev_qual:text \
+            ev_action:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_policy",
+        oid: 3256,
+        columns: "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid polqual:text \
+            polwithcheck:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_statistic_ext",
+        oid: 3381,
+        columns: "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 stxkeys:int2vector \
+            stxkind:_char stxexprs:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_matviews",
+        oid: 12038,
+        columns: "schemaname:name matviewname:name matviewowner:name tablespace:name hasindexes:bool ispopulated:bool \
+            definition:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_publication",
+        oid: 6104,
+        columns: "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool \
+            pubtruncate:bool pubviaroot:bool",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_publication_rel",
+        oid: 6106,
+        columns: "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2vector",
+        rows: none,
+    },
+    SystemTable { name: "pg_publication_namespace", oid: 6237, columns: "oid:oid pnpubid:oid pnnspid:oid", rows: none },
+    SystemTable {
+        name: "pg_foreign_table",
+        oid: 3118,
+        columns: "ftrelid:oid ftserver:oid ftoptions:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_foreign_server",
+        oid: 1417,
+        columns: "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text srvacl:_text srvoptions:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_foreign_data_wrapper",
+        oid: 2328,
+        columns: "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_text fdwoptions:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_default_acl",
+        oid: 826,
+        columns: "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_db_role_setting",
+        oid: 2964,
+        columns: "setdatabase:oid setrole:oid setconfig:_text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_shdescription",
+        oid: 2396,
+        columns: "objoid:oid classoid:oid description:text",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_prepared_xacts",
+        oid: 12090,
+        columns: "transaction:oid gid:text prepared:timestamptz owner:name database:name",
+        rows: none,
+    },
+];
+
+pub fn none(_: &Objects, _: &mut Rows) {}

@@ -1,0 +1,151 @@
+//! The system tables. Each has all the columns that it has in PostgreSQL 15, in their order and with their types, except that
+//! expressions and lists of privileges are text.
+
+mod absent;
+mod cluster;
+pub mod descriptions;
+mod information_schema;
+mod relations;
+mod routines;
+pub mod types;
+
+use std::sync::LazyLock;
+
+use tidemark_value::{Modifier, Type, Value, wire};
+
+use super::objects::{Attribute, CATALOG_SCHEMA, INFORMATION_SCHEMA, Objects, Relation};
+use crate::Column;
+use crate::syntax::tree::Name;
+
+pub struct SystemTable {
+    name: &'static str,
+    oid: u32,
+    /// Each is `name:type`, and then says what it holds in a row that does not set it:
+    ///
+    /// - `=text` gives that value, and `?` gives NULL.
+    /// - Otherwise it is false, zero or empty if it is a `bool`, `int2`, `int4`, `oid`, `regproc` or `char`, and else NULL.
+    columns: &'static str,
+    rows: fn(&Objects, &mut Rows),
+}
+
+/// The rows of a table, as they are being made.
+pub struct Rows {
+    layout: &'static Layout,
+    rows: Vec<Vec<Value>>,
+}
+
+struct Layout {
+    table: &'static SystemTable,
+    schema: u32,
+    columns: Vec<Column>,
+    defaults: Vec<Value>,
+}
+
+/// Adds a row, from the columns that do not have their defaults: `row!(rows, oid: 11, nspname: "pg_catalog")`.
+macro_rules! row {
+    ($rows:expr, $($column:ident: $value:expr),* $(,)?) => {
+        $rows.add([$((stringify!($column), tidemark_value::Value::from($value))),*])
+    };
+}
+use row;
+
+static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
+    let of_catalog =
+        [relations::TABLES, types::TABLES, routines::TABLES, descriptions::TABLES, cluster::TABLES, absent::TABLES];
+    let of_catalog = of_catalog.into_iter().flatten().map(|table| Layout::new(table, CATALOG_SCHEMA));
+    of_catalog.chain(information_schema::TABLES.iter().map(|table| Layout::new(table, INFORMATION_SCHEMA))).collect()
+});
+
+/// As in PostgreSQL, those of `pg_catalog` need no schema, and hide a user's of the same name.
+pub fn find_table(name: &Name) -> Option<&'static SystemTable> {
+    let schema = match name.qualifier.as_deref() {
+        None if name.name.starts_with("pg_") => CATALOG_SCHEMA,
+        Some("pg_catalog") => CATALOG_SCHEMA,
+        Some("information_schema") => INFORMATION_SCHEMA,
+        _ => return None,
+    };
+    LAYOUTS.iter().find(|layout| layout.schema == schema && layout.table.name == name.name).map(|layout| layout.table)
+}
+
+/// The system tables are in the system tables too.
+pub(super) fn as_relations() -> &'static [Relation] {
+    static RELATIONS: LazyLock<Vec<Relation>> = LazyLock::new(|| LAYOUTS.iter().map(Layout::as_relation).collect());
+    &RELATIONS
+}
+
+impl SystemTable {
+    pub fn columns(&self) -> Vec<Column> {
+        self.layout().columns.clone()
+    }
+
+    pub(super) fn rows(&self, objects: &Objects) -> Vec<Vec<Value>> {
+        let mut rows = Rows { layout: self.layout(), rows: Vec::new() };
+        (self.rows)(objects, &mut rows);
+        rows.rows
+    }
+
+    fn layout(&self) -> &'static Layout {
+        LAYOUTS.iter().find(|layout| layout.table.oid == self.oid).expect("every table is listed")
+    }
+}
+
+impl Rows {
+    fn add(&mut self, fields: impl IntoIterator<Item = (&'static str, Value)>) {
+        self.rows.push(self.layout.defaults.clone());
+        self.amend(fields);
+    }
+
+    /// Sets more columns of the last row.
+    fn amend(&mut self, fields: impl IntoIterator<Item = (&'static str, Value)>) {
+        let row = self.rows.last_mut().expect("a row has been added");
+        for (name, value) in fields {
+            row[self
+                .layout
+                .columns
+                .iter()
+                .position(|column| column.name == name)
+                .expect("the table has this column")] = value;
+        }
+    }
+}
+
+impl Layout {
+    fn new(table: &'static SystemTable, schema: u32) -> Self {
+        let read = |written: &str| {
+            let (name, rest) = written.split_once(':').expect("a column has a type");
+            let (type_name, default) = rest.split_at(rest.find(['=', '?']).unwrap_or(rest.len()));
+            let (of, _) = Type::from_name(type_name, &[]).expect("the type exists");
+            let default = match (default.strip_prefix('='), of) {
+                (Some(text), _) => wire::read_text(of, text).expect("the default is of its type"),
+                _ if default == "?" => Value::Null,
+                (None, Type::Bool) => false.into(),
+                (None, Type::Int2 | Type::Int4 | Type::Oid) => 0.into(),
+                (None, Type::Regproc) => Value::reference(0, "-"),
+                (None, Type::Char) => "".into(),
+                (None, _) => Value::Null,
+            };
+            (Column::new(name, of), default)
+        };
+        let (columns, defaults) = table.columns.split_whitespace().map(read).unzip();
+        Self { table, schema, columns, defaults }
+    }
+
+    fn as_relation(&self) -> Relation {
+        /// PostgreSQL numbers its tables below this, and its views from there on.
+        const FIRST_VIEW_OID: u32 = 12_000;
+        let attribute =
+            |(column, number): (&Column, i32)| Attribute::new(&column.name, number, column.of, Modifier::None);
+        Relation {
+            oid: self.table.oid,
+            name: self.table.name.into(),
+            schema: self.schema,
+            kind: if self.table.oid < FIRST_VIEW_OID { 'r' } else { 'v' },
+            columns: self.columns.iter().zip(1..).map(attribute).collect(),
+            ..Relation::default()
+        }
+    }
+}
+
+fn array<T: Into<Value>>(elements: impl IntoIterator<Item = T>) -> Value {
+    Value::Array(elements.into_iter().map(Into::into).collect())
+}

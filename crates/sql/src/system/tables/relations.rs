@@ -1,0 +1,250 @@
+//! The tables of `pg_catalog` that describe tables, columns, indexes, constraints, sequences and views.
+
+use tidemark_value::{Modifier, Type, Value};
+
+use super::types::{Storage, collation, operator_class};
+use super::{Rows, SystemTable, array, row};
+use crate::system::definitions;
+use crate::system::objects::{Objects, Relation, class};
+
+pub const HEAP: u32 = 2;
+pub const BTREE: u32 = 403;
+
+pub static TABLES: &[SystemTable] = &[
+    SystemTable {
+        name: "pg_namespace",
+        oid: 2615,
+        columns: "oid:oid nspname:name nspowner:oid=10 nspacl:_text",
+        rows: |objects, rows| {
+            objects.schemas.iter().for_each(|schema| row!(rows, oid: schema.oid, nspname: &schema.name))
+        },
+    },
+    SystemTable {
+        name: "pg_class",
+        oid: 1259,
+        columns: "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid relowner:oid=10 relam:oid \
+            relfilenode:oid reltablespace:oid relpages:int4 reltuples:float4=-1 relallvisible:int4 reltoastrelid:oid \
+            relhasindex:bool relisshared:bool relpersistence:char=p relkind:char relnatts:int2 relchecks:int2 \
+            relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool relforcerowsecurity:bool \
+            relispopulated:bool=t relreplident:char relispartition:bool relrewrite:oid relfrozenxid:oid \
+            relminmxid:oid relacl:_text reloptions:_text relpartbound:text",
+        rows: classes,
+    },
+    SystemTable {
+        name: "pg_attribute",
+        oid: 1249,
+        columns: "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2 attndims:int4 \
+            attcacheoff:int4=-1 atttypmod:int4 attbyval:bool attalign:char attstorage:char attcompression:char \
+            attnotnull:bool atthasdef:bool atthasmissing:bool attidentity:char attgenerated:char attisdropped:bool \
+            attislocal:bool=t attinhcount:int4 attcollation:oid attacl:_text attoptions:_text attfdwoptions:_text \
+            attmissingval:_text",
+        rows: attributes,
+    },
+    SystemTable { name: "pg_attrdef", oid: 2604, columns: "oid:oid adrelid:oid adnum:int2 adbin:text", rows: defaults },
+    SystemTable {
+        name: "pg_index",
+        oid: 2610,
+        columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool indnullsnotdistinct:bool \
+            indisprimary:bool indisexclusion:bool indimmediate:bool=t indisclustered:bool indisvalid:bool=t \
+            indcheckxmin:bool indisready:bool=t indislive:bool=t indisreplident:bool indkey:int2vector \
+            indcollation:oidvector indclass:oidvector indoption:int2vector indexprs:text indpred:text",
+        rows: indexes,
+    },
+    SystemTable {
+        name: "pg_constraint",
+        oid: 2606,
+        columns: "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool \
+            convalidated:bool=t conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid \
+            confupdtype:char confdeltype:char confmatchtype:char conislocal:bool=t coninhcount:int4 \
+            connoinherit:bool conkey:_int2 confkey:_int2 conpfeqop:_oid conppeqop:_oid conffeqop:_oid \
+            confdelsetcols:_int2 conexclop:_oid conbin:text",
+        rows: constraints,
+    },
+    SystemTable {
+        name: "pg_sequence",
+        oid: 2224,
+        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8=1 \
+            seqcycle:bool",
+        rows: sequences,
+    },
+    SystemTable {
+        name: "pg_depend",
+        oid: 2608,
+        columns: "classid:oid objid:oid objsubid:int4 refclassid:oid=1259 refobjid:oid refobjsubid:int4 deptype:char",
+        rows: dependencies,
+    },
+    SystemTable {
+        name: "pg_tables",
+        oid: 12033,
+        columns: "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool hasrules:bool \
+            hastriggers:bool rowsecurity:bool",
+        rows: table_summaries,
+    },
+    SystemTable {
+        name: "pg_views",
+        oid: 12028,
+        columns: "schemaname:name viewname:name viewowner:name definition:text",
+        rows: view_summaries,
+    },
+    SystemTable {
+        name: "pg_indexes",
+        oid: 12043,
+        columns: "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
+        rows: index_summaries,
+    },
+    SystemTable {
+        name: "pg_sequences",
+        oid: 12048,
+        columns: "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 min_value:int8 \
+            max_value:int8 increment_by:int8 cycle:bool cache_size:int8=1 last_value:int8",
+        rows: sequence_summaries,
+    },
+    SystemTable {
+        name: "pg_stat_user_tables",
+        oid: 12161,
+        columns: "relid:oid schemaname:name relname:name seq_scan:int8 seq_tup_read:int8 idx_scan:int8 idx_tup_fetch:int8 \
+            n_tup_ins:int8 n_tup_upd:int8 n_tup_del:int8 n_tup_hot_upd:int8 n_live_tup:int8 n_dead_tup:int8 \
+            n_mod_since_analyze:int8 n_ins_since_vacuum:int8 last_vacuum:timestamptz last_autovacuum:timestamptz \
+            last_analyze:timestamptz last_autoanalyze:timestamptz vacuum_count:int8 autovacuum_count:int8 \
+            analyze_count:int8 autoanalyze_count:int8",
+        rows: statistics,
+    },
+];
+
+fn classes(objects: &Objects, rows: &mut Rows) {
+    for relation in &objects.relations {
+        let (method, replica_identity) = match relation.kind {
+            'r' => (HEAP, 'd'),
+            'i' => (BTREE, 'n'),
+            _ => (0, 'n'),
+        };
+        row!(rows, oid: relation.oid, relname: &relation.name, relnamespace: relation.schema, reltype: relation.row_type,
+            relam: method, relfilenode: if relation.kind == 'v' { 0 } else { relation.oid }, relkind: relation.kind,
+            relhasindex: relation.has_indexes, relnatts: relation.columns.last().map_or(0, |last| last.number),
+            relchecks: relation.check_count, relhasrules: relation.kind == 'v', relhastriggers: relation.has_foreign_keys,
+            relreplident: replica_identity);
+    }
+}
+
+fn attributes(objects: &Objects, rows: &mut Rows) {
+    for (relation, column) in
+        objects.relations.iter().flat_map(|one| one.columns.iter().map(move |column| (one, column)))
+    {
+        let Storage { is_by_value, alignment, strategy } = Storage::of(column.of);
+        row!(rows, attrelid: relation.oid, attname: &column.name, atttypid: column.of.oid(), attnum: column.number,
+            attlen: i32::from(column.of.size()), attndims: i32::from(matches!(column.of, Type::Array(_))),
+            atttypmod: column.modifier.typmod(), attbyval: is_by_value, attalign: alignment, attstorage: strategy,
+            attnotnull: column.not_null, atthasdef: column.default.is_some(), attcollation: collation(column.of));
+        rows.amend(column.identity.map(|letter| ("attidentity", letter.into())));
+    }
+}
+
+fn defaults(objects: &Objects, rows: &mut Rows) {
+    for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
+        if let Some((oid, text)) = &column.default {
+            row!(rows, oid: *oid, adrelid: table.oid, adnum: column.number, adbin: text.as_str());
+        }
+    }
+}
+
+fn indexes(objects: &Objects, rows: &mut Rows) {
+    for (relation, index) in objects.indexes() {
+        let each = |oid: fn(Type) -> u32| Value::vector(relation.columns.iter().map(|column| oid(column.of).into()));
+        let count = index.columns.len() as i64;
+        row!(rows, indexrelid: relation.oid, indrelid: index.table, indnatts: count, indnkeyatts: count,
+            indisunique: index.is_unique, indisprimary: index.is_primary,
+            indkey: Value::vector(index.columns.iter().map(|&number| number.into())),
+            indcollation: each(collation), indclass: each(operator_class), indoption: each(|_| 0));
+    }
+}
+
+fn constraints(objects: &Objects, rows: &mut Rows) {
+    for (constraint, table) in objects.constraints_of_tables() {
+        let foreign = constraint.foreign.as_ref();
+        row!(rows, oid: constraint.oid, conname: &constraint.name, connamespace: table.schema, contype: constraint.kind,
+            condeferrable: constraint.is_deferrable, condeferred: constraint.is_deferred, conrelid: table.oid,
+            conindid: constraint.index, connoinherit: constraint.kind != 'c',
+            conkey: (!constraint.columns.is_empty()).then(|| array(constraint.columns.iter().copied())),
+            conbin: constraint.check.as_ref().map(|source| definitions::expression(source, false)),
+            confrelid: foreign.map_or(0, |foreign| foreign.table),
+            confkey: foreign.map(|foreign| array(foreign.columns.iter().copied())),
+            confupdtype: foreign.map_or(' ', |foreign| foreign.on_update),
+            confdeltype: foreign.map_or(' ', |foreign| foreign.on_delete),
+            confmatchtype: foreign.map_or(' ', |foreign| if foreign.matches_fully { 'f' } else { 's' }));
+    }
+}
+
+fn sequences(objects: &Objects, rows: &mut Rows) {
+    for (relation, sequence) in objects.sequences() {
+        row!(rows, seqrelid: relation.oid, seqtypid: sequence.of.oid(), seqstart: sequence.start,
+            seqincrement: sequence.increment, seqmax: sequence.max, seqmin: sequence.min);
+    }
+}
+
+/// What goes when a column goes: its sequence, its indexes, its constraints and its default.
+fn dependencies(objects: &Objects, rows: &mut Rows) {
+    let mut add = |class: u32, oid: u32, table: u32, column: i32, kind: char| {
+        row!(rows, classid: class, objid: oid, refobjid: table, refobjsubid: column, deptype: kind);
+    };
+    for (relation, (table, number)) in objects.sequences().filter_map(|(one, sequence)| Some((one, sequence.owner?))) {
+        let identity = objects.relation(table).and_then(|table| table.column(number)?.identity);
+        add(class::RELATION, relation.oid, table, number, if identity.is_some() { 'i' } else { 'a' });
+    }
+    let mut behind_constraints = std::collections::HashSet::new();
+    for constraint in &objects.constraints {
+        behind_constraints.extend(constraint.foreign.is_none().then_some(constraint.index));
+        constraint
+            .columns
+            .iter()
+            .for_each(|&column| add(class::CONSTRAINT, constraint.oid, constraint.table, column, 'a'));
+    }
+    for (relation, index) in objects.indexes().filter(|(relation, _)| !behind_constraints.contains(&relation.oid)) {
+        index.columns.iter().for_each(|&column| add(class::RELATION, relation.oid, index.table, column, 'a'));
+    }
+    for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
+        column.default.iter().for_each(|(oid, _)| add(class::DEFAULT, *oid, table.oid, column.number, 'a'));
+    }
+}
+
+fn table_summaries(objects: &Objects, rows: &mut Rows) {
+    for table in of_kind(objects, 'r') {
+        row!(rows, schemaname: objects.schema_name(table.schema), tablename: &table.name,
+            tableowner: &objects.caller.founder, hasindexes: table.has_indexes, hastriggers: table.has_foreign_keys);
+    }
+}
+
+fn view_summaries(objects: &Objects, rows: &mut Rows) {
+    for view in of_kind(objects, 'v') {
+        row!(rows, schemaname: objects.schema_name(view.schema), viewname: &view.name,
+            viewowner: &objects.caller.founder, definition: definitions::view(view));
+    }
+}
+
+fn index_summaries(objects: &Objects, rows: &mut Rows) {
+    for (relation, index) in objects.indexes() {
+        row!(rows, schemaname: objects.schema_name(relation.schema), indexname: &relation.name,
+            tablename: objects.relation(index.table).map(|table| &table.name),
+            indexdef: definitions::index(objects, relation, index, false));
+    }
+}
+
+/// Each site has a last value of its own, so that column is NULL.
+fn sequence_summaries(objects: &Objects, rows: &mut Rows) {
+    for (relation, sequence) in objects.sequences() {
+        row!(rows, schemaname: objects.schema_name(relation.schema), sequencename: &relation.name,
+            sequenceowner: &objects.caller.founder, start_value: sequence.start, increment_by: sequence.increment,
+            data_type: Value::reference(sequence.of.oid(), Modifier::None.describe(sequence.of)),
+            min_value: sequence.min, max_value: sequence.max);
+    }
+}
+
+/// Nothing is counted, so all but the names is NULL.
+fn statistics(objects: &Objects, rows: &mut Rows) {
+    for table in of_kind(objects, 'r').filter(|table| table.row_type != 0) {
+        row!(rows, relid: table.oid, schemaname: objects.schema_name(table.schema), relname: &table.name);
+    }
+}
+
+fn of_kind(objects: &Objects, kind: char) -> impl Iterator<Item = &Relation> {
+    objects.relations.iter().filter(move |relation| relation.kind == kind)
+}
