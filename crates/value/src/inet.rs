@@ -1,8 +1,8 @@
 //! `inet`: an IPv4 or IPv6 address, with the length of its network's prefix.
 
+use core::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::cmp::Ordering;
 use std::fmt;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 
 use minicbor::{Decode, Encode};
