@@ -334,7 +334,8 @@ impl Simulation {
             self.watch_disk(node)?;
             let (status, until) = (self.status(node), self.now + WATCH_INTERVAL);
             let is_cut = self.placement().nodes(node.site).any(|other| self.network.is_cut(node, other));
-            if is_cut || self.machine(node).disk.is_full || status.as_ref().is_none_or(|it| !it.serving || !it.voter) {
+            let is_catching_up = |it: &Status| !it.serving || !it.voter || it.storage.snapshot_from.is_some();
+            if is_cut || self.machine(node).disk.is_full || status.as_ref().is_none_or(is_catching_up) {
                 self.machine_mut(node).was_absent_until = until;
             }
             let Some(status) = status else { continue };
