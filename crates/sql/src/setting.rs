@@ -31,7 +31,20 @@ const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read c
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::OneOf(&["off", "false", "no", "0"]);
 const LOCALE: Kind = Kind::OneOf(&["C", "POSIX", "C.UTF-8"]);
-const UTC: Kind = Kind::OneOf(&["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "Zulu", "UCT", "Universal", "0", "+00:00"]);
+const UTC: Kind = Kind::OneOf(&[
+    "UTC",
+    "Etc/UTC",
+    "GMT",
+    "Etc/GMT",
+    "Z",
+    "Zulu",
+    "UCT",
+    "Universal",
+    "0",
+    "+00:00",
+    "-00:00",
+    "00:00",
+]);
 
 pub const KNOWN: &[Known] = &[
     reported("application_name", Kind::Free("")),

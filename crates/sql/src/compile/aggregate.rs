@@ -26,8 +26,8 @@ impl Compiler<'_> {
             [Written::Row(fields)] if call.name.name == "count" && call.order_by.is_empty() => (&[][..], &fields[..]),
             written => (written, &[][..]),
         };
-        let arguments = self.exprs(written)?;
-        let aggregate = resolve_aggregate(&call.name.name, &types_of(&arguments))?;
+        let (function, arguments) = self.arguments(call, written)?;
+        let aggregate = resolve_aggregate(function, &types_of(&arguments))?;
         let mut arguments = self.convert_all(arguments, &aggregate.arguments)?;
         let sort = self.aggregate_order(call, &aggregate.arguments, &mut arguments)?;
         for field in row {
@@ -115,9 +115,7 @@ impl Compiler<'_> {
 
 /// For sorting, grouping and `DISTINCT`.
 pub fn require_order(of: Type) -> Checked<()> {
-    match of.element().unwrap_or(of) {
-        _ if of.is_ordered() => Ok(()),
-        Type::Jsonb => Err(unsupported("sorting or grouping jsonb", "Cast it to text.")),
-        _ => Err(fail(sqlstate::UNDEFINED_FUNCTION, format!("could not identify an ordering operator for type {of}"))),
-    }
+    let missing =
+        || fail(sqlstate::UNDEFINED_FUNCTION, format!("could not identify an ordering operator for type {of}"));
+    of.is_ordered().then_some(()).ok_or_else(missing)
 }

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use tidemark_value::{
-    CastContext, Type, Value, choose_user_function, is_aggregate, is_set_function, parameter_names, resolve_function,
-    resolve_operator,
+    Cast, CastContext, Type, Value, choose_user_function, is_aggregate, is_function, is_set_function, parameter_names,
+    resolve_function, resolve_operator,
 };
 
 use super::{Compiler, Typed, types_of};
@@ -40,7 +40,10 @@ impl Compiler<'_> {
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());
         }
-        let mut arguments = self.exprs(&call.arguments)?;
+        let (function, mut arguments) = self.arguments(call, &call.arguments)?;
+        if function != call.name.name {
+            return self.builtin_call(&Name::bare(function), arguments);
+        }
         if !call.named.is_empty() {
             self.add_named(call, &mut arguments)?;
         }
@@ -126,6 +129,14 @@ impl Compiler<'_> {
             ("pg_is_in_recovery", []) => Typed::constant(false, Type::Bool),
             _ if let Some(function) = system::resolve_function(name, &types)? => {
                 Typed::new(Expr::System(function, self.convert_all(arguments, &function.parameters)?), function.result)
+            }
+            // A type's name is also a function that casts to it.
+            (_, &[from])
+                if !is_function(name)
+                    && let Ok((to, _)) = Type::from_name(name, &[])
+                    && Cast::explicit(from, to).is_ok() =>
+            {
+                Typed::new(self.convert(arguments.remove(0), to, CastContext::Explicit)?, to)
             }
             _ => self.builtin(name, resolve_function(name, &types)?, arguments)?,
         })

@@ -91,6 +91,7 @@ impl Compiler<'_> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let calls = (self.volatile_calls, self.uses.calls);
         let (source, relation) = self.from(written)?;
+        self.nullable_rows.extend(place.is_nullable.then_some(relation.first));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;

@@ -26,6 +26,7 @@ mod operator;
 mod output;
 mod routine;
 mod row;
+mod row_json;
 mod scope;
 mod seek;
 mod seek_order;
@@ -92,7 +93,9 @@ struct Compiler<'run> {
     columns_win: bool,
     /// Every reference to a column so far. What an expression reads is what was added while it was compiled.
     references: Vec<Slot>,
-    /// Those of them that were operands of a comparison.
+    /// The first slot of each row that an outer join may fill with NULLs.
+    nullable_rows: Vec<Slot>,
+    /// Those of the references that were operands of a comparison.
     comparisons: Vec<summary::Compared>,
     /// Counted in the same way: all volatile calls, and what decides whether a statement keeps a snapshot.
     volatile_calls: usize,
@@ -193,6 +196,7 @@ impl<'run> Compiler<'run> {
             named_queries: vec![],
             columns_win: false,
             references: vec![],
+            nullable_rows: vec![],
             comparisons: vec![],
             volatile_calls: 0,
             uses: Uses::default(),

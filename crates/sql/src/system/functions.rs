@@ -14,6 +14,9 @@ use super::{Caller, definitions};
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
 use crate::{Rights, setting};
 
+/// PostgreSQL's number for it.
+const UTF8: i64 = 6;
+
 pub struct SystemFunction {
     name: &'static str,
     pub parameters: Vec<Type>,
@@ -98,8 +101,14 @@ impl Functions {
         self.of_caller("pg_backend_pid", &[&[]], Int4, |caller, _| Ok(caller.session.process_id.into()));
         self.of_caller("pg_client_encoding getdatabaseencoding", &[&[]], Name, |_, _| Ok("UTF8".into()));
         self.of_caller("pg_encoding_to_char", &[&[Int4]], Name, |_, a| match a[0].as_int() {
-            Some(6) => Ok("UTF8".into()),
+            Some(UTF8) => Ok("UTF8".into()),
             _ => Err(unsupported("an encoding other than UTF8", "Its number is 6.")),
+        });
+        self.of_caller("pg_char_to_encoding", &[&[Name]], Int4, |_, a| {
+            match text(&a[0]).to_ascii_uppercase().as_str() {
+                "UTF8" | "UTF-8" => Ok(UTF8.into()),
+                _ => Err(unsupported("an encoding other than UTF8", "Use UTF8.")),
+            }
         });
         self.of_caller("current_setting", &[&[Text], &[Text, Bool]], Text, |caller, a| {
             match caller.setting(text(&a[0]))? {
@@ -159,7 +168,8 @@ impl Functions {
             Ok(objects.searched_schemas().any(|searched| searched == schema).into())
         });
         // All of these are in `pg_catalog`.
-        let names = "pg_collation_is_visible pg_opclass_is_visible pg_operator_is_visible";
+        let names = "pg_collation_is_visible pg_opclass_is_visible pg_operator_is_visible pg_statistics_obj_is_visible \
+            pg_ts_config_is_visible pg_conversion_is_visible";
         self.of_caller(names, &[&[Oid]], Bool, |_, _| Ok(true.into()));
         self.of_schema("obj_description", &[&[Oid], &[Oid, Name]], Text, |objects, a| {
             let class = a

@@ -14,6 +14,7 @@ mod integers;
 mod json;
 mod like;
 mod network;
+mod number_format;
 mod numerics;
 mod regex;
 mod text;
@@ -45,6 +46,7 @@ pub(crate) static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     like::register(&mut catalog);
     network::register(&mut catalog);
     regex::register(&mut catalog);
+    number_format::register(&mut catalog);
     numerics::register(&mut catalog);
     text::register(&mut catalog);
     text_format::register(&mut catalog);

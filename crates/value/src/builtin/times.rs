@@ -29,6 +29,7 @@ pub(super) fn register(catalog: &mut Catalog) {
     catalog.add("isfinite", &[TIMESTAMP], BOOL, |_, a| Ok(a[0].timestamp()?.is_finite().into()));
     catalog.add("isfinite", &[INTERVAL], BOOL, |_, _| Ok(true.into()));
     catalog.add("to_char", &[TIMESTAMP, TEXT], TEXT, |_, a| Ok(a[0].timestamp()?.format(a[1].str()?, "UTC")?.into()));
+    catalog.add("to_char", &[INTERVAL, TEXT], TEXT, |_, a| Ok(a[0].interval()?.format(a[1].str()?)?.into()));
     catalog.add("to_timestamp", &[FLOAT], TIMESTAMP, from_epoch);
     catalog.add("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT], TIMESTAMP, |_, a| {
         Ok(Timestamp::make([a[0].int()?, a[1].int()?, a[2].int()?, a[3].int()?, a[4].int()?], a[5].float()?)?.into())

@@ -1,8 +1,8 @@
-//! `to_char` for timestamps. A pattern that PostgreSQL knows and we do not is refused, never copied as plain text.
+//! `to_char` for timestamps and intervals. A pattern that PostgreSQL knows and we do not is refused, never copied as plain text.
 
 use chrono::Datelike;
 
-use super::{HOUR, MINUTE, SECOND, Timestamp};
+use super::{HOUR, Interval, MINUTE, SECOND, Timestamp};
 use crate::{Result, SqlError, sqlstate};
 
 pub(super) const PATTERN_BYTES_MAX: usize = 4096;
@@ -14,35 +14,11 @@ const KEYWORDS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF
 impl Timestamp {
     /// `zone` is what `TZ` shows.
     pub(crate) fn format(self, pattern: &str, zone: &str) -> Result<Option<String>> {
-        if pattern.len() > PATTERN_BYTES_MAX {
-            return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "to_char pattern is too long"));
+        if self.is_finite() {
+            expand(pattern, |keyword, unpadded| self.field(keyword, unpadded, zone))
+        } else {
+            Ok(None)
         }
-        if pattern.is_empty() || !self.is_finite() {
-            return Ok(None);
-        }
-        let (mut out, mut rest) = (String::new(), pattern);
-        while let Some(first) = rest.chars().next() {
-            let unpadded = rest.strip_prefix("FM").or(rest.strip_prefix("fm")).inspect(|after| rest = after).is_some();
-            if let Some(keyword) = keyword_at(rest) {
-                rest = &rest[keyword.len()..];
-                let suffixed = ["TH", "th", "SP"].iter().any(|suffix| rest.starts_with(suffix));
-                out +=
-                    &self.field(keyword, unpadded, zone).filter(|_| !suffixed).ok_or_else(|| unsupported(pattern))?;
-            } else if unpadded || first == '\\' || rest.starts_with("TM") || rest.starts_with("tm") {
-                return Err(unsupported(pattern));
-            } else if let Some(quoted) = rest.strip_prefix('"') {
-                let literal;
-                (literal, rest) = quoted.split_once('"').unwrap_or((quoted, ""));
-                if literal.contains('\\') {
-                    return Err(unsupported(pattern));
-                }
-                out += literal;
-            } else {
-                out.push(first);
-                rest = &rest[first.len_utf8()..];
-            }
-        }
-        Ok(Some(out))
     }
 
     fn field(self, keyword: &str, unpadded: bool, zone: &str) -> Option<String> {
@@ -89,6 +65,68 @@ impl Timestamp {
             _ => return None,
         })
     }
+}
+
+impl Interval {
+    pub(crate) fn format(self, pattern: &str) -> Result<Option<String>> {
+        expand(pattern, |keyword, unpadded| {
+            let (number, width) = match keyword.to_ascii_uppercase().as_str() {
+                "YYYY" => ((self.months / 12).into(), 4),
+                "MM" => ((self.months % 12).into(), 2),
+                "DD" => (self.days.into(), 2),
+                "HH24" => (self.micros / HOUR, 2),
+                "HH12" | "HH" => ((self.micros / HOUR + 11) % 12 + 1, 2),
+                "MI" => (self.micros % HOUR / MINUTE, 2),
+                "SS" => (self.micros % MINUTE / SECOND, 2),
+                "MS" if !unpadded => (self.micros % SECOND / 1000, 3),
+                "US" if !unpadded => (self.micros % SECOND, 6),
+                "AM" | "PM" => {
+                    let word = if self.micros / HOUR % 24 < 12 { "AM" } else { "PM" };
+                    return Some(if keyword.starts_with(['a', 'p']) {
+                        word.to_ascii_lowercase()
+                    } else {
+                        word.to_owned()
+                    });
+                }
+                _ => return None,
+            };
+            // PostgreSQL pads each negative field in a way of its own.
+            (self.months >= 0 && self.days >= 0 && self.micros >= 0)
+                .then(|| format!("{number:00$}", if unpadded { 0 } else { width }))
+        })
+    }
+}
+
+/// `field` is given each keyword and whether `FM` came before it, and gives nothing for one that it lacks.
+fn expand(pattern: &str, field: impl Fn(&str, bool) -> Option<String>) -> Result<Option<String>> {
+    if pattern.len() > PATTERN_BYTES_MAX {
+        return Err(SqlError::new(sqlstate::PROGRAM_LIMIT_EXCEEDED, "to_char pattern is too long"));
+    }
+    if pattern.is_empty() {
+        return Ok(None);
+    }
+    let (mut out, mut rest) = (String::new(), pattern);
+    while let Some(first) = rest.chars().next() {
+        let unpadded = rest.strip_prefix("FM").or(rest.strip_prefix("fm")).inspect(|after| rest = after).is_some();
+        if let Some(keyword) = keyword_at(rest) {
+            rest = &rest[keyword.len()..];
+            let suffixed = ["TH", "th", "SP"].iter().any(|suffix| rest.starts_with(suffix));
+            out += &field(keyword, unpadded).filter(|_| !suffixed).ok_or_else(|| unsupported(pattern))?;
+        } else if unpadded || first == '\\' || rest.starts_with("TM") || rest.starts_with("tm") {
+            return Err(unsupported(pattern));
+        } else if let Some(quoted) = rest.strip_prefix('"') {
+            let literal;
+            (literal, rest) = quoted.split_once('"').unwrap_or((quoted, ""));
+            if literal.contains('\\') {
+                return Err(unsupported(pattern));
+            }
+            out += literal;
+        } else {
+            out.push(first);
+            rest = &rest[first.len_utf8()..];
+        }
+    }
+    Ok(Some(out))
 }
 
 pub(super) fn keyword_at(text: &str) -> Option<&str> {

@@ -54,6 +54,12 @@ impl Lowering<'_> {
                 return Err(unsupported("SET ROLE or SET SESSION AUTHORIZATION", "Connect as that user."));
             }
             (VariableSetKind::VarSetDefault, _) => Command::Set { name, value: None, local },
+            // SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE
+            (VariableSetKind::VarSetValue, "timezone")
+                if let [Node { node: Some(NodeEnum::TypeCast(cast)) }] = &args[..] =>
+            {
+                Command::Set { value: Some(self.plain_value(cast.arg.as_deref())?), name, local }
+            }
             (VariableSetKind::VarSetValue, _) => {
                 let values = args.iter().map(|value| self.plain_value(Some(value))).collect::<Checked<Vec<_>>>()?;
                 Command::Set { name, value: Some(values.join(", ")), local }

@@ -141,6 +141,19 @@ pub static TABLES: &[SystemTable] = &[
         columns: "transaction:oid gid:text prepared:timestamptz owner:name database:name",
         rows: none,
     },
+    SystemTable {
+        name: "pg_ts_config",
+        oid: 3602,
+        columns: "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid",
+        rows: none,
+    },
+    SystemTable {
+        name: "pg_conversion",
+        oid: 2607,
+        columns: "oid:oid conname:name connamespace:oid conowner:oid conforencoding:int4 contoencoding:int4 \
+            conproc:regproc condefault:bool",
+        rows: none,
+    },
 ];
 
 pub fn none(_: &Objects, _: &mut Rows) {}

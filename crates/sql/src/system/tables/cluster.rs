@@ -74,6 +74,6 @@ fn settings(objects: &Objects, rows: &mut Rows) {
         let value = objects.caller.setting(known.name).ok().flatten();
         row!(rows, name: known.name, setting: value, boot_val: known.default(),
             context: if matches!(known.kind, Kind::Constant(_) | Kind::Session) { "internal" } else { "user" },
-            source: if value == known.default() { "default" } else { "session" });
+            source: if value.is_none() || value == known.default() { "default" } else { "session" });
     }
 }

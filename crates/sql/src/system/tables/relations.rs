@@ -109,6 +109,20 @@ pub static TABLES: &[SystemTable] = &[
             analyze_count:int8 autoanalyze_count:int8",
         rows: statistics,
     },
+    SystemTable {
+        name: "pg_statio_all_tables",
+        oid: 12170,
+        columns: "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 idx_blks_read:int8 \
+            idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8",
+        rows: statistics,
+    },
+    SystemTable {
+        name: "pg_statio_user_tables",
+        oid: 12179,
+        columns: "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 idx_blks_read:int8 \
+            idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8",
+        rows: statistics,
+    },
 ];
 
 fn classes(objects: &Objects, rows: &mut Rows) {
@@ -238,7 +252,7 @@ fn sequence_summaries(objects: &Objects, rows: &mut Rows) {
     }
 }
 
-/// Nothing is counted, so all but the names is NULL.
+/// The users' tables. Nothing is counted, so all but the names is NULL.
 fn statistics(objects: &Objects, rows: &mut Rows) {
     for table in of_kind(objects, 'r').filter(|table| table.row_type != 0) {
         row!(rows, relid: table.oid, schemaname: objects.schema_name(table.schema), relname: &table.name);
