@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 **SQL**
 
 - [The engine](sql-engine.md) and its [values](values.md)
+- [PostgreSQL's own parser](postgres-parser.md), and [outer joins, windows and WITH](query-features.md)
 - [Sessions run statements late](sessions.md)
 - [A transaction as a state machine, and what its client is told](transaction-states.md)
 - [Real SQL in the simulator](simulated-sql.md)

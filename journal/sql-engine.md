@@ -40,6 +40,8 @@ the body may write what the query reads and `Access` has no cursor over an older
 
 ## The parser library is not PostgreSQL
 
+This is why it was [later replaced](postgres-parser.md).
+
 The guess was that `sqlparser` differs only by accepting too much, so refusing unknown clauses would do. It was wrong. Of
 900 random expressions run on both, more than 130 disagreed, some with a wrong answer and no error:
 

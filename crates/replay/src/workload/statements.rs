@@ -28,6 +28,8 @@ pub const KINDS: &[Kind] = &[
     kind("quote", [25, 400], quote),
     kind("ask-for-room", [12, 30], ask_for_room),
     kind("pool", [15, 25], pool),
+    kind("analysis", [12, 4], analysis),
+    kind("with-writes", [10, 4], with_writes),
     kind("cargo-write", [40, 2], cargo_write),
     kind("cargo-read", [40, 2], cargo_read),
     kind("function-in-update", [4, 0], function_in_update),
@@ -244,6 +246,37 @@ fn cargo_read(dice: &mut Dice) -> Option<Statement> {
             dice.readable("cargo").into(),
         ),
     })
+}
+
+/// Outer joins, windows and recursion over two owners' rows.
+fn analysis(dice: &mut Dice) -> Option<Statement> {
+    let text = dice.pick(&[
+        "SELECT tag, a.id, b.id FROM (SELECT * FROM cargo WHERE port = $1) a \
+         FULL JOIN (SELECT * FROM cargo WHERE port = $2) b USING (tag) ORDER BY 1, 2, 3",
+        "SELECT c.id, count(b.id) FROM cargo a JOIN cargo b ON (a.port, b.port, a.id) = ($2, $2, b.customer) \
+         RIGHT JOIN cargo c ON c.id = a.id WHERE c.port = $1 GROUP BY 1 ORDER BY 1",
+        "SELECT id, rank() OVER (PARTITION BY customer ORDER BY weight), sum(weight) OVER (ORDER BY port, id ROWS 2 PRECEDING) \
+         FROM cargo WHERE port IN ($1, $2) ORDER BY port, id",
+        "WITH RECURSIVE r AS (SELECT id FROM cargo WHERE port = $1 AND id < 9 \
+         UNION SELECT customer FROM r JOIN cargo USING (id) WHERE port = $2) SELECT id FROM r ORDER BY 1",
+        "SELECT id, generate_series(1, customer % 3) FROM cargo WHERE port = $1 \
+         AND (id, customer) NOT IN (SELECT id, customer FROM cargo WHERE port = $2) ORDER BY 1, 2",
+    ])?;
+    Some(Statement::new(Reads, text, [dice.readable("cargo").into(), dice.readable("cargo").into()]))
+}
+
+/// All the parts of such a statement must see the rows as they were when it began.
+fn with_writes(dice: &mut Dice) -> Option<Statement> {
+    let changed = dice.pick(&[
+        "UPDATE cargo SET customer = customer / 2 + 1, tx = $3 WHERE port = $4 AND id BETWEEN $5 AND $5 + 3 RETURNING id",
+        "DELETE FROM cargo WHERE (port, id) IN \
+         (SELECT port, id FROM cargo WHERE port = $4 AND id >= $5 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
+    ])?;
+    let text = format!(
+        "WITH changed AS ({changed}), noted AS (INSERT INTO ledger SELECT $1, $2, count(*), $3 FROM changed RETURNING seen) \
+         SELECT seen, (SELECT sum(customer) FROM cargo WHERE port = $4) FROM noted"
+    );
+    Some(Statement::new(Stamps, text, [dice.here(), dice.ticket(), dice.tx(), dice.writable(), dice.cargo_id()]))
 }
 
 /// Each call of the function must see the rows that the statement has already written. It may be refused instead.

@@ -57,6 +57,11 @@ fn computing() -> Vec<(&'static str, String)> {
         ("distinct long keys", format!("SELECT count(DISTINCT {MEDIUM}) FROM {ENDLESS}")),
         ("union of long keys", format!("SELECT '' UNION SELECT {MEDIUM} FROM {ENDLESS}")),
         ("hash join", format!("SELECT count(*) FROM generate_series(1, 9) j JOIN {ENDLESS} ON i + 0 = j + 0")),
+        ("endless window", format!("SELECT rank() OVER (ORDER BY i) FROM {ENDLESS}")),
+        (
+            "endless recursion",
+            "WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n + 1 FROM t) SELECT count(*) FROM t".into(),
+        ),
         ("comparing arrays", block(array, "LOOP CONTINUE WHEN a = a AND a <= a; END LOOP;")),
         ("assigning elements", block(array, "LOOP a[1] := 2; END LOOP;")),
         ("large variables", block(&list("v# text := repeat('x', 30000000);", " ", 100), "")),
@@ -102,7 +107,9 @@ fn compiling() -> Vec<(&'static str, String)> {
         ("shared literal", format!("WITH q AS (SELECT '{}') SELECT ARRAY[{}]", "x".repeat(900_000), uses(9000))),
         ("folding", format!("SELECT {}", list("length(repeat('x', 30000000 + #))", ",", 1000))),
         ("long literal", format!("SELECT length('[{}1]'::jsonb::text)", "1e1999,".repeat(3000))),
-        ("backtracking", nested("position(", ", 'a')::text")),
+        ("backtracking", nested("position(", " IN 'a')::text")),
+        ("long sum", format!("SELECT {}", list("#", "+", 4900))),
+        ("copied assignment", format!("UPDATE small SET ({}) = ({})", list("a#", ",", 20_000), list("#", ",", 20_000))),
         ("deep nesting", format!("SELECT {}1", "(".repeat(100_000))),
         ("explain", format!("EXPLAIN SELECT 1 FROM documents WHERE tag IN ({})", list("id+#", ",", 50_000))),
     ]
