@@ -94,9 +94,7 @@ impl Retries {
             Conclusion::Failed(_, Cause::AnswerChanged { retry_hint, .. }) => {
                 match (open.first_try, retry_hint.as_ref().map(|hint| &hint.remedy)) {
                     (Some((kind, true)), _) => forecast.note_wrong(kind),
-                    (Some((kind, false)), Some(Remedy::Lease(it) | Remedy::Leased(it, _))) => {
-                        forecast.note_loss(kind, it.clone(), now)
-                    }
+                    (Some((kind, false)), Some(Remedy::Lease(it))) => forecast.note_loss(kind, it.clone(), now),
                     _ => {}
                 }
                 retry_hint.take()

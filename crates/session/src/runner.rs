@@ -15,7 +15,7 @@ use tidemark_value::{Result, SqlError};
 use crate::describe::{Describe, Parts, Split, at_the_present};
 use crate::job::{Attempt, Job, Progress, TimeLimit};
 use crate::retries::Retries;
-use crate::transaction::{self, Cause, Conclusion, Ending, Remedy, RetryHint, State, Transaction, is_missing_name};
+use crate::transaction::{self, Cause, Conclusion, Ending, State, Transaction, is_missing_name};
 use crate::validation::Validations;
 use crate::{Cancelled, Host, Interruption, Location, Metric, Shared, Submission, errors, request_for};
 
@@ -27,8 +27,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(1);
 /// How long a block waits for a group's rows to be fresh. A healthy site is never further behind than this.
 const REFRESH_TIME_MAX: Duration = Duration::from_millis(600);
-/// Which of two ways makes a retry win: the block that lost waits for its lease before it is told, or else its retry does.
-const LOSER_KEEPS_TURN: bool = false;
 
 pub struct Runner<H: Host> {
     pub host: H,
@@ -72,11 +70,6 @@ impl<H: Host> Runner<H> {
             && let Some(claim) = self.claim.take_if(|_| was_sent)
         {
             claim.end(results.receipt.position);
-        }
-        if let Conclusion::Failed(_, Cause::AnswerChanged { retry_hint: Some(hint), .. }) = &mut conclusion
-            && LOSER_KEEPS_TURN
-        {
-            Box::pin(self.keep_turn(hint, limit)).await;
         }
         self.retries.conclude(&mut conclusion, was_sent, &self.shared.forecast, self.host.now());
         (conclusion, was_sent)
@@ -343,22 +336,6 @@ impl<H: Host> Runner<H> {
             }
         }
         Err(self.explain_refusal(&Refusal::Stopped(Stop::OutOfMemory)))
-    }
-
-    /// Gets a block that has lost its lease before it is told so. Its retry can then begin at once.
-    async fn keep_turn(&mut self, hint: &mut RetryHint, limit: TimeLimit) {
-        let Remedy::Lease(rehearsal) = &mut hint.remedy else { return };
-        let id = *self.queue_id.get_or_insert_with(|| LockerId(self.host.random()));
-        let request = Request {
-            queueing: Some(Queueing::Join(id, rehearsal.rows.clone())),
-            is_retry: true,
-            lease: Some(rehearsal.lease),
-            ..request_for(&rehearsal.program)
-        };
-        if let Outcome::Finished(finished) = self.submit(request, limit).await.outcome {
-            self.keeps_place = true;
-            hint.remedy = Remedy::Leased(rehearsal.clone(), finished.position);
-        }
     }
 
     /// Claims the transaction's rows at this node. If they are free, it has them without asking the leader.

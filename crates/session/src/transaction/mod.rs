@@ -310,7 +310,7 @@ impl Transaction {
 
     /// If it retries a block that wrote, and so asks for a lease before it reads: how it asks.
     fn leased_retry(&self) -> Option<&Rehearsal> {
-        if let Some(Remedy::Lease(rehearsal) | Remedy::Leased(rehearsal, _)) = &self.remedy
+        if let Some(Remedy::Lease(rehearsal)) = &self.remedy
             && !self.is_read_only()
         {
             Some(rehearsal)

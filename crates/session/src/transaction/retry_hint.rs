@@ -33,8 +33,6 @@ pub struct RetryHint {
 pub enum Remedy {
     /// Ask for a lease first.
     Lease(Arc<Rehearsal>),
-    /// The block that lost has been given the lease already, at this position.
-    Leased(Arc<Rehearsal>, Position),
     /// Read, and if any of the rows has changed since this position, ask for a lease on it and read again.
     CompareAndSet(Position),
     /// Run these calls first, which moved the snapshot back.

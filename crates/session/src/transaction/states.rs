@@ -117,9 +117,7 @@ impl State {
         {
             let interactive = transaction.interactive.insert(Box::new(Interactive::new(&transaction.demands, true)));
             (interactive.answered_rows, interactive.queued_rows) = (rows.len(), rows);
-            let turn = if let Some(Remedy::Leased(_, turn)) = transaction.remedy { Some(turn) } else { None };
-            let queueing = Queueing { execution, run: None };
-            return if turn.is_some() { queueing.resume(turn) } else { Self::Queueing(Box::new(queueing)) };
+            return Self::Queueing(Box::new(Queueing { execution, run: None }));
         }
         Self::Running(Running(execution))
     }
