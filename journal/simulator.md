@@ -182,6 +182,7 @@ That left failures at about one seed in 20,000. None was a wrong answer. Each ha
 | A write never ran again. | It had read a change feed during a reseed. The scheduler took that for an obstacle that waiting would end, but only another run can. | `reseeds.rs` |
 | A reseed's last chunk passed the bound of an entry. | It carried all of the writer's open fences. They are now spread over the last chunks. | `lanes/many_fences.rs` |
 | A read that demanded nothing had to wait. | A reseed replaced the start of a fence, which the holder had granted, with the earlier one that the writer had asked for. No snapshot had been kept there. | `core/src/site/notices.rs` |
+| Four disks of five stayed full of log. | Their leader kept offering to hand over to the fifth, whose log hung, and so proposed nothing, not even the entries that let logs be trimmed. A leader that is out of room now offers only to a member that has kept up. | `disks.rs` |
 | A read waited for ever for another site's position. | The two sites shared no rows, and so exchanged no time. The plan now joins every site to the first. | `clocks.rs` |
 | An early write's outcome was unknown, 14 s before its timeout. | Its node was briefly out of touch when a shorter limit, meant for other waits, ran out. | `lanes.rs` |
 

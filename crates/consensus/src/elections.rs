@@ -76,8 +76,11 @@ impl Consensus {
     fn seek_successor(&mut self, now: Moment) {
         let is_stuck = self.is_disk_stuck(2 * self.config.election);
         let must_go = self.is_leaving || !self.store.is_usable;
-        if must_go || self.is_disk_full || is_stuck {
+        if must_go || is_stuck {
             self.transfer_to_best(now, self.members.others(), must_go);
+        } else if self.is_disk_full {
+            // Only entries of its own let a log be trimmed, and it proposes none while it waits for a successor.
+            self.offer_leadership(now, &Vec::from_iter(self.members.others()));
         }
     }
 

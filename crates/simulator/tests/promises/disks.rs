@@ -242,6 +242,20 @@ fn the_log_that_is_kept_for_a_hung_member_gives_way_before_writes_do() -> Script
 }
 
 #[test]
+fn a_leader_that_is_out_of_room_does_not_wait_for_a_successor_whose_log_hangs() -> Script {
+    let mut cluster = start()?;
+    let [leader, hung, other] = cluster.roles(TOP);
+    cluster.inject(Fault::Hang(hung, WriteKind::Log, true))?;
+    cluster.run_for(millis(10_000))?;
+    [leader, other].into_iter().try_for_each(|node| cluster.inject(Fault::DiskFull(node, true)))?;
+    cluster.run_for(millis(5000))?;
+    // Its clock keeps time, so its log goes on, with the entries that let it be trimmed.
+    let lag_ms = cluster.status(leader).unwrap().clock_lag_ms;
+    assert!(lag_ms < 300, "{lag_ms} ms");
+    cluster.finish().map(drop)
+}
+
+#[test]
 fn a_write_does_not_wait_for_a_snapshot_that_its_majority_needs() -> Script {
     let mut cluster = start_with(short_logs())?;
     let (notes, [leader, behind, dead]) = (cluster.place("notes", "TOP"), cluster.roles(TOP));
