@@ -47,4 +47,4 @@ PostgreSQL's lexer reads a run of operator characters again for each token in it
 
 - The library keeps only the message of a syntax error, so clients get no position, and we tell the SQLSTATE from the wording.
 - It is version 18's grammar, so a few things that 15 refuses are accepted, such as `1_000`.
-- It takes one of the process's 1,024 thread-local keys for each thread that ever parses, and never gives it back. The threads that parse must stay long-lived.
+- It takes one of the process's 1,024 thread-local keys for each thread that ever parses, and never gives it back. So idle threads for long statements are now kept.

@@ -17,6 +17,12 @@ condition lets one of its tables seek, it gets that condition and runs again for
 A `USING` column of a full join belongs to neither side. It is a lateral source of one row, `VALUES (coalesce(a.k, b.k))`, so that
 grouping, `*` and further joins need to know nothing of it.
 
+## Conditions outside a subquery
+
+ORMs wrap a query in another to count or page it, and put the condition outside. A subquery is planned as it is compiled, before the outer
+`WHERE` is, so it read every owner. Moving compiled terms down would mean planning it again. Instead the outer terms that compare a column with a
+fixed value are found in the syntax, and compiled a second time inside (`compile/narrowing.rs`). They stay outside too, so missing one costs only time.
+
 ## Correlated subqueries
 
 Tools ask the catalog for each column's default or collation in a subquery. A system table has no key to seek by, so that was quadratic.

@@ -48,6 +48,8 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
     let mut clients = Builder::new_multi_thread();
     clients.worker_threads(client_threads).thread_name(process::CLIENT_THREAD).thread_stack_size(process::STACK_BYTES);
+    // The SQL parser takes one of the process's few thread-local keys for each thread that it ever runs on.
+    clients.thread_keep_alive(std::time::Duration::from_secs(365 * 24 * 3600));
     let clients = clients.enable_all().build()?;
     let control = Builder::new_current_thread().thread_name("snapshot").enable_all().build()?;
 

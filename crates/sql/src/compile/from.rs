@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, resolve_function, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
+use super::narrowing::{Narrowing, Outside};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Table, signature};
@@ -45,6 +46,7 @@ impl Compiler<'_> {
     pub fn from(
         &mut self,
         tree::From { source, alias, column_aliases, .. }: &tree::From,
+        terms: &[Narrowing],
     ) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
@@ -75,7 +77,8 @@ impl Compiler<'_> {
             }
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
-                let (select, columns) = self.query(select, &[], column_aliases.is_empty())?;
+                let outside = Outside { column_names: column_aliases, terms, spreads_rows: column_aliases.is_empty() };
+                let (select, columns) = self.query(select, &[], &outside)?;
                 (Source::Select(Box::new(select)), self.relation("", columns))
             }
             tree::Source::Values(rows) => self.values(rows)?,

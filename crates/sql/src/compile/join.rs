@@ -32,6 +32,9 @@ struct Place<'place> {
     /// The parts before it, which it may use if it is lateral.
     earlier: &'place [&'place Names],
     locking: Option<&'place Locking>,
+    /// The query's `WHERE`.
+    filter: Option<&'place tree::Expr>,
+    is_alone: bool,
     is_nullable: bool,
 }
 
@@ -49,8 +52,13 @@ type Computed = Vec<(Expr, Column)>;
 
 impl Compiler<'_> {
     /// Compiles `FROM`, and makes its names those of the innermost scope.
-    pub fn sources(&mut self, written: Option<&tree::From>, locking: Option<&Locking>) -> Result<Sources> {
-        let place = Place { earlier: &[], locking, is_nullable: false };
+    pub fn sources(
+        &mut self,
+        written: Option<&tree::From>,
+        locking: Option<&Locking>,
+        filter: Option<&tree::Expr>,
+    ) -> Result<Sources> {
+        let place = Place { earlier: &[], locking, filter, is_alone: true, is_nullable: false };
         let side = written.map(|written| self.side(written, place)).transpose()?;
         let (sources, Names { relations, merged, listed }) =
             side.map(|side| (side.sources, side.names)).unwrap_or_default();
@@ -79,7 +87,9 @@ impl Compiler<'_> {
     fn side(&mut self, written: &tree::From, place: Place) -> Result<Side> {
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let (sources, names) = match &written.source {
-            tree::Source::Join(join) => self.deeper(1, |compiler| compiler.join(join, place))?,
+            tree::Source::Join(join) => {
+                self.deeper(1, |compiler| compiler.join(join, Place { is_alone: false, ..place }))?
+            }
             _ => self.single(written, place)?,
         };
         let (slots, references) = (first_slot..self.allocate(0), first_reference..self.references.len());
@@ -90,7 +100,11 @@ impl Compiler<'_> {
         *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let calls = (self.volatile_calls, self.uses.calls);
-        let (source, relation) = self.from(written)?;
+        let terms = match (&written.source, &written.alias) {
+            (tree::Source::Select(_), Some(name)) => self.narrowings(place.filter, name, place.is_alone)?,
+            _ => vec![],
+        };
+        let (source, relation) = self.from(written, &terms)?;
         self.nullable_rows.extend(place.is_nullable.then_some(relation.first));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);

@@ -23,7 +23,7 @@ impl Compiler<'_> {
         let from = tree::From::join(JoinKind::Inner, written, others.clone(), Matching::All);
         let first_reference = self.references.len();
         self.scopes.push(Scope::new(vec![], "FROM"));
-        let sources = self.sources(Some(&from), None)?;
+        let sources = self.sources(Some(&from), None, filter)?;
         let filter = self.condition(filter, "WHERE")?;
         let change = assignments.map(|assignments| self.assign(&table, assignments)).transpose()?;
 

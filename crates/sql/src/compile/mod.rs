@@ -7,7 +7,7 @@
 //!
 //! - Names: `scope` for columns, `variable` for a function's variables, `with` for named queries.
 //! - Expressions: `expr`, `operator`, `row`, `call`, `aggregate`, `window` and `sets`.
-//! - Statements: `select` with `output`, `from`, `join` and `combination`; `write` with `arbiter` and `joined_write`.
+//! - Statements: `select` with `output`, `from`, `join`, `narrowing` and `combination`; `write` with `arbiter` and `joined_write`.
 //! - Functions: `routine`, and `step` for PL/pgSQL.
 //!
 //! The planner works on what those have compiled, and has no state: `seek` chooses each scan's keys from the `terms` of
@@ -22,6 +22,7 @@ mod from;
 mod join;
 mod join_order;
 mod joined_write;
+mod narrowing;
 mod operator;
 mod output;
 mod routine;

@@ -9,6 +9,7 @@ use tidemark_value::Type;
 use super::Compiler;
 use super::aggregate::require_order;
 use super::join_order::Sources;
+use super::narrowing::Outside;
 use super::output::{Item, Output};
 use super::scope::Scope;
 use super::summary::plan_summaries;
@@ -28,28 +29,27 @@ struct Outputs {
 impl Compiler<'_> {
     /// Literals in the result take their types from `hints`.
     pub fn select(&mut self, written: &tree::Select, hints: &[Type]) -> Result<(Select, Vec<Column>)> {
-        self.query(written, hints, false)
+        self.query(written, hints, &Outside::default())
     }
 
-    /// For `spreads_rows`, see [`Self::spread_rows`].
+    /// The same for a subquery in `FROM`.
     pub fn query(
         &mut self,
         written: &tree::Select,
         hints: &[Type],
-        spreads_rows: bool,
+        outside: &Outside,
     ) -> Result<(Select, Vec<Column>)> {
         self.count_nodes(super::QUERY_NODES)?;
         let outermost = self.memos.is_none();
         self.memos.get_or_insert_default();
         self.unit.locks_rows |= written.locking.is_some();
-        let ((mut select, columns), memos) = self.with(&written.with, |compiler| {
-            compiler.deeper(4, |compiler| compiler.clauses(written, hints, spreads_rows))
-        })?;
+        let ((mut select, columns), memos) = self
+            .with(&written.with, |compiler| compiler.deeper(4, |compiler| compiler.clauses(written, hints, outside)))?;
         select.memos = if outermost { self.memos.take().unwrap_or_default() } else { memos };
         Ok((select, columns))
     }
 
-    fn clauses(&mut self, written: &tree::Select, hints: &[Type], spreads_rows: bool) -> Result<(Select, Vec<Column>)> {
+    fn clauses(&mut self, written: &tree::Select, hints: &[Type], outside: &Outside) -> Result<(Select, Vec<Column>)> {
         self.scopes.push(Scope::new(vec![], "LIMIT or FROM"));
         let mut count = |clause: &Option<Written>, name| {
             clause.as_ref().map(|count| self.expr_as(count, Type::Int8, name)).transpose()
@@ -57,11 +57,11 @@ impl Compiler<'_> {
         let (limit, offset) = (count(&written.limit, "LIMIT")?, count(&written.offset, "OFFSET")?);
         let (first_reference, first_node) = (self.references.len(), self.nodes);
         let (first_comparison, first_slot) = (self.comparisons.len(), self.allocate(0));
-        let sources = self.sources(written.from.as_ref(), written.locking.as_ref())?;
+        let sources = self.sources(written.from.as_ref(), written.locking.as_ref(), written.filter.as_ref())?;
 
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;
         self.scope().windows.define(&written.windows)?;
-        let spread = if spreads_rows { self.spread_rows(&written.items)? } else { None };
+        let spread = if outside.spreads_rows { self.spread_rows(&written.items)? } else { None };
         let listed = self.expand(spread.as_ref().unwrap_or(&written.items))?;
         self.scope().sets.are_allowed = true;
         let keys = self.group_keys(&written.group_by, &listed)?;
@@ -73,6 +73,7 @@ impl Compiler<'_> {
         let sort = self.order_by(written, &listed, &columns, &mut outputs)?;
         let distinct_on = self.distinct_on(written, &listed, &columns, &mut outputs)?;
         check_distinct_on(&distinct_on, &sort)?;
+        let filter = self.narrow(written, &listed, outside, filter)?;
 
         let Scope { aggregates, ungrouped, windows, mut sets, .. } = self.scopes.pop().expect("pushed above");
         let sets = sets.take();

@@ -55,6 +55,10 @@ impl WindowScope {
         Ok(())
     }
 
+    pub fn is_used(&self) -> bool {
+        !self.plan.passes.is_empty()
+    }
+
     /// `later` are the expressions that are computed after the windows. The slots below `first_slot` do not change.
     pub fn finish<'expr>(self, later: impl Iterator<Item = &'expr Expr>, first_slot: Slot) -> Option<Windows> {
         let mut windows = Some(self.plan).filter(|windows| !windows.passes.is_empty())?;

@@ -34,6 +34,21 @@ fn no_more_rows_are_read_than_are_needed() {
         ("SELECT min(b), max(b) FROM copied WHERE port = 'NLRTM' AND a = 7", "0,9", 2),
         ("SELECT max(a) FROM copied WHERE port IN ('BEANR', 'NLRTM')", "9", 2),
         ("SELECT count(*) FROM copied WHERE 1 = 0", "0", 0),
+        ("SELECT n FROM (SELECT * FROM copied) s (p) WHERE p = 'NLRTM' AND a IN (2, 3) AND b = 3", "23;33", 2),
+        (
+            "SELECT c FROM (SELECT port, a, count(*) c FROM copied GROUP BY 1, 2) s WHERE port = 'NLRTM' AND a = 2",
+            "10",
+            10,
+        ),
+        ("SELECT n FROM (SELECT * FROM copied WHERE port = 'NLRTM' LIMIT 20) s WHERE a > 0 AND b = 3", "13", 20),
+        ("SELECT c FROM (SELECT n, count(*) OVER () c FROM copied WHERE port = 'NLRTM') s WHERE n = 3", "100", 100),
+        ("SELECT count(*) FROM copied WHERE (port, a) IN (SELECT 'NLRTM', 4)", "10", 10),
+        (
+            "SELECT y.n FROM (VALUES (1), (2)) v (k) LEFT JOIN (copied x JOIN copied y USING (port, a, b)) \
+             ON (x.port, x.a, x.b) = ('NLRTM', k, 0)",
+            "10;20",
+            4,
+        ),
         (
             "UPDATE copied SET n = 0 FROM (VALUES (8), (9)) v (x) WHERE port = 'SGSIN' AND a = x AND b = 1 RETURNING a",
             "8;9",

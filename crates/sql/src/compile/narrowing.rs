@@ -1,0 +1,113 @@
+//! Repeats the simplest terms of a `WHERE` inside a subquery in its `FROM`, so that the subquery can seek.
+//!
+//! `SELECT * FROM (SELECT * FROM bookings) b WHERE port = $1` then reads one owner's rows, and waits for no other. The
+//! terms also stay where they were written. None holds for NULL, so this is right on either side of an outer join.
+
+use tidemark_value::Type;
+
+use super::output::{Item, Output};
+use super::terms::conjunction;
+use super::{Compiler, Typed};
+use crate::error::Result;
+use crate::plan::{Comparison, Expr};
+use crate::syntax::tree::{self, Expr as Written, Set};
+
+/// Beyond these, a term is only tested outside.
+const TERMS_MAX: usize = 16;
+const VALUES_MAX: usize = 16;
+
+/// What the query around a subquery in `FROM` asks of it.
+#[derive(Default)]
+pub struct Outside<'outside> {
+    /// What it calls the first columns, if not by their own names.
+    pub column_names: &'outside [String],
+    pub terms: &'outside [Narrowing],
+    /// See [`Compiler::spread_rows`].
+    pub spreads_rows: bool,
+}
+
+/// `column operator value`, for at least one of the values.
+pub struct Narrowing {
+    column: String,
+    operator: String,
+    values: Vec<(Expr, Type)>,
+}
+
+impl Compiler<'_> {
+    /// The terms of `filter` that concern only the source called `name`. A column without a table's name is surely its
+    /// own only if it `is_alone`.
+    pub fn narrowings(&mut self, filter: Option<&Written>, name: &str, is_alone: bool) -> Result<Vec<Narrowing>> {
+        let (mut written, mut narrowings) = (Vec::from_iter(filter), Vec::new());
+        while let Some(term) = written.pop().filter(|_| narrowings.len() < TERMS_MAX) {
+            self.count_nodes(1)?;
+            let (operator, column, values) = match term {
+                Written::And(terms) => {
+                    written.extend(terms.iter().rev());
+                    continue;
+                }
+                Written::Binary { operator, left, right } => (operator, left, std::slice::from_ref(&**right)),
+                Written::Quantified { operator, all: false, left, set: Set::List(list) } => (operator, left, &list[..]),
+                _ => continue,
+            };
+            if let Written::Name(column) = &**column
+                && column.qualifier.as_ref().map_or(is_alone, |table| table == name)
+                && Comparison::named(operator).is_some()
+                && values.len() <= VALUES_MAX
+                && values.iter().all(|value| self.is_fixed(value))
+            {
+                let values = self.exprs(values)?.into_iter().map(|value| (value.expr, value.of)).collect();
+                narrowings.push(Narrowing { column: column.name.clone(), operator: operator.clone(), values });
+            }
+        }
+        Ok(narrowings)
+    }
+
+    /// Adds to a subquery's `filter` the terms from `outside` that are on plain columns of its select list.
+    pub fn narrow(
+        &mut self,
+        written: &tree::Select,
+        listed: &[Output],
+        outside: &Outside,
+        filter: Option<Expr>,
+    ) -> Result<Option<Expr>> {
+        let picks_rows = written.limit.is_some() || written.offset.is_some() || !written.distinct_on.is_empty();
+        if outside.terms.is_empty() || picks_rows || self.scope().windows.is_used() {
+            return Ok(filter);
+        }
+        let mut terms = Vec::from_iter(filter);
+        for Narrowing { column, operator, values } in outside.terms {
+            let names = outside
+                .column_names
+                .iter()
+                .chain(listed.iter().skip(outside.column_names.len()).map(|output| &output.name));
+            let Some((_, Output { item: Item::Column(path), .. })) =
+                names.zip(listed).find(|(name, _)| *name == column)
+            else {
+                continue;
+            };
+            let mut tests = Vec::new();
+            for (value, of) in values {
+                let operands = vec![self.column(*path), Typed::new(value.clone(), *of)];
+                tests.push(self.operator(operator, operands)?.expr);
+            }
+            terms.push(if tests.len() == 1 { tests.remove(0) } else { Expr::Or(tests) });
+        }
+        Ok(conjunction(terms))
+    }
+
+    /// Whether it means the same anywhere in the statement. A parameter must have its type, which it has when it is run.
+    fn is_fixed(&self, value: &Written) -> bool {
+        match value {
+            Written::Number(_) | Written::String(_) | Written::Boolean(_) => true,
+            Written::Parameter(index) => self.parameters.get(*index).is_some_and(|&(_, of)| of != Type::Unknown),
+            Written::Name(name) => {
+                !self.columns_win
+                    && self
+                        .variable_value(name)
+                        .is_some_and(|value| value.is_ok_and(|value| value.expr.as_slot().is_some()))
+            }
+            Written::Cast(operand, _) => self.is_fixed(operand),
+            _ => false,
+        }
+    }
+}
