@@ -5,12 +5,14 @@
 
 mod access;
 pub mod adapter;
+mod address;
 pub mod encoding;
 mod key;
 mod memory;
 mod names;
 mod placement;
 mod plan;
+mod plan_spec;
 mod position;
 mod scratch;
 mod summary;
@@ -19,11 +21,13 @@ mod time;
 pub use access::{
     Access, Change, Changes, CopyState, Direction, Executor, LaneTerms, Operation, Page, Row, Stop, Verdict,
 };
+pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};
 pub use memory::{MemoryPool, PerWorkload, Reservation, Workload};
 pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
-pub use placement::{Holding, Mode, Placement, PlacementSpec};
+pub use placement::{Holding, Lineage, Mode, Placement, PlacementSpec, Stage};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
+pub use plan_spec::PlanSpec;
 pub use position::{Lane, Position};
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};

@@ -2,7 +2,7 @@
 //!
 //! An *id* is given to a name once, and never changes or passes to another name. Keys, stored state and messages use
 //! ids, so a cluster can gain a site or a table, or change its order, without rewriting any of them. Ids sort, so that
-//! they can be the keys of maps, but their order means nothing: a site's place in the order is its [`Rank`].
+//! they can be the keys of maps, but their order means nothing: ask the [`crate::Placement`] for a site's place in the order.
 
 use std::collections::BTreeMap;
 
@@ -14,19 +14,13 @@ use serde::{Deserialize, Serialize};
 #[cbor(transparent)]
 pub struct SiteId(pub u16);
 
-/// A site's place in the planner's order, counted from 0. A lower rank is further up.
+/// What orders the commits of different sites within one tick, and so is part of every [`crate::Position`].
 ///
-/// It orders the commits of different sites within one tick, and so is part of every [`crate::Position`]. Nothing else
-/// that is stored or sent has a rank, because a later placement may change ranks from an agreed tick on.
+/// Ranks rise down the planner's order. A cluster starts with 0, 1, 2 and so on. A rank belongs to one site for ever, so a
+/// new order gives some sites new ranks, and sites can take those at different times. See [`crate::Lineage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Rank(pub u16);
-
-impl Rank {
-    pub fn index(self) -> usize {
-        usize::from(self.0)
-    }
-}
 
 /// One node of a site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]

@@ -1,10 +1,15 @@
 //! Who writes and who holds each fragment, and which of those edges are lazy.
 
+mod changing;
+mod lineage;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::changing::Stage;
+pub use self::lineage::Lineage;
 use crate::{Fragment, Ids, LayoutId, NodeId, OwnerId, Position, Rank, SiteId};
 
 /// A placement by name. All that the data on a node's disk depends on is here.
@@ -75,29 +80,49 @@ impl Holding {
     }
 }
 
-/// A [`PlacementSpec`] in numbers, with every site's holdings worked out.
-#[derive(Debug)]
+/// A [`PlacementSpec`] in numbers, with every site's holdings worked out. While the placement is being changed, it is a
+/// mixture of two: see [`Stage`].
+#[derive(Clone, Debug)]
 pub struct Placement {
     spec: PlacementSpec,
-    /// By rank.
-    sites: Vec<SiteId>,
+    lineage: Lineage,
+    /// From the top of the order down. A site's place in this list is its *index*.
+    sites: Vec<Site>,
     /// By id, with the default for one that is not in use.
     owners: Vec<Owner>,
     owners_by_name: Vec<OwnerId>,
     /// The tables that the file names.
     tables: BTreeMap<String, LayoutId>,
-    /// By rank.
-    holdings: Vec<BTreeMap<(LayoutId, OwnerId), Holding>>,
+    /// Their layouts, rising.
+    layouts: Vec<LayoutId>,
 }
 
-#[derive(Debug, Default)]
+/// What one site holds, for all the tables of each layout.
+type Holdings = BTreeMap<(LayoutId, OwnerId), Holding>;
+
+#[derive(Clone, Debug)]
+struct Site {
+    id: SiteId,
+    rank: Rank,
+    node_count: u8,
+    /// What its transactions go by.
+    holdings: Holdings,
+    change: changing::SiteChange,
+}
+
+#[derive(Clone, Debug, Default)]
 struct Owner {
     name: String,
     /// `None` for a group.
-    rank: Option<Rank>,
+    index: Option<usize>,
     /// The site itself, or the group's members from the top of the order down.
     writers: Vec<SiteId>,
+    /// The writers, and then the sites that once were.
+    authors: Vec<SiteId>,
 }
+
+/// Stands for a name that the placement does not have, as in a refusal that names a site whose joining has been undone.
+const UNKNOWN_NAME: &str = "(removed)";
 
 impl PlacementSpec {
     fn tables(&self) -> BTreeSet<String> {
@@ -106,32 +131,40 @@ impl PlacementSpec {
 }
 
 impl Placement {
+    /// The first placement of a cluster.
+    ///
     /// # Panics
     /// If the spec names a site that it does not list, or gives two names one id. Checking a user's file is the
     /// planner's job.
-    pub fn new(mut spec: PlacementSpec) -> Self {
+    pub fn new(spec: PlacementSpec) -> Self {
+        Self::with_lineage(spec, Lineage::default())
+    }
+
+    /// A placement that follows those of which `lineage` tells. It panics as [`Self::new`] does.
+    pub fn with_lineage(mut spec: PlacementSpec, mut lineage: Lineage) -> Self {
         let tables = spec.tables();
         spec.ids.assign(spec.sites.iter().map(|(name, _)| name).chain(spec.groups.keys()), &tables);
         let tables: BTreeMap<_, _> =
             tables.iter().map(|name| (name.clone(), LayoutId(spec.ids.tables[name]))).collect();
-        let layouts: BTreeSet<_> = tables.values().filter(|&&layout| layout > LayoutId::PRIVATE).collect();
+        let layouts: BTreeSet<_> = tables.values().copied().filter(|&layout| layout > LayoutId::PRIVATE).collect();
         assert_eq!(layouts.len(), tables.len(), "each table has an id of its own");
 
-        let sites: Vec<_> = spec.sites.iter().map(|(name, _)| SiteId(spec.ids.owners[name])).collect();
-        let ranks: BTreeMap<&String, Rank> = spec.sites.iter().map(|(name, _)| name).zip((0..).map(Rank)).collect();
-        let ranked = |names: Option<&BTreeSet<String>>| names.into_iter().flatten().map(|name| ranks[name]).collect();
-        let mut writers_by_name: BTreeMap<&String, BTreeSet<Rank>> =
-            ranks.iter().map(|(&name, &rank)| (name, [rank].into())).collect();
-        writers_by_name.extend(spec.groups.iter().map(|(name, members)| (name, ranked(Some(members)))));
+        let ids: Vec<_> = spec.sites.iter().map(|(name, _)| SiteId(spec.ids.owners[name])).collect();
+        let indexes: BTreeMap<&String, usize> = spec.sites.iter().map(|(name, _)| name).zip(0..).collect();
+        let indexed =
+            |names: Option<&BTreeSet<String>>| names.into_iter().flatten().map(|name| indexes[name]).collect();
+        let mut writers_by_name: BTreeMap<&String, BTreeSet<usize>> =
+            indexes.iter().map(|(&name, &index)| (name, [index].into())).collect();
+        writers_by_name.extend(spec.groups.iter().map(|(name, members)| (name, indexed(Some(members)))));
 
         let (mut owners, mut owners_by_name) = (Vec::new(), Vec::new());
-        let mut holdings = vec![BTreeMap::new(); sites.len()];
+        let mut holdings = vec![Holdings::new(); ids.len()];
         for (&name, writers) in &writers_by_name {
-            let (owner, rank) = (OwnerId(spec.ids.owners[name]), ranks.get(name).copied());
-            let mode = if rank.is_some() { Mode::Own } else { Mode::Group };
+            let (owner, index) = (OwnerId(spec.ids.owners[name]), indexes.get(name).copied());
+            let mode = if index.is_some() { Mode::Own } else { Mode::Group };
             let mut place = |layout, copies, reports| {
-                for (rank, holding) in hold(&sites, mode, writers, &ranked(copies), &ranked(reports)) {
-                    holdings[rank.index()].insert((layout, owner), holding);
+                for (index, holding) in hold(&ids, mode, writers, &indexed(copies), &indexed(reports)) {
+                    holdings[index].insert((layout, owner), holding);
                 }
             };
             place(LayoutId::PRIVATE, None, None);
@@ -145,17 +178,32 @@ impl Placement {
             let slot = usize::from(owner.0);
             owners.resize_with(owners.len().max(slot + 1), Owner::default);
             assert!(owners[slot].writers.is_empty(), "each owner has an id of its own");
-            let writers = writers.iter().map(|rank| sites[rank.index()]).collect();
-            owners[slot] = Owner { name: name.clone(), rank, writers };
+            let writers: Vec<_> = writers.iter().map(|&index| ids[index]).collect();
+            let authors = lineage.authors(owner, &writers);
+            owners[slot] = Owner { name: name.clone(), index, writers, authors };
             owners_by_name.push(owner);
         }
-        for (site, held) in sites.iter().zip(&mut holdings) {
-            let others: Vec<_> = sites.iter().copied().filter(|other| other != site).collect();
+        for (site, held) in ids.iter().zip(&mut holdings) {
+            let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
             let schema =
                 Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: others.clone(), audience: others };
             held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
         }
-        Self { sites, owners, owners_by_name, tables, holdings, spec }
+
+        let ranks = lineage.ranks_for(&ids);
+        let site = |(index, holdings): (usize, _)| Site {
+            id: ids[index],
+            rank: ranks[index],
+            node_count: spec.sites[index].1,
+            holdings,
+            change: Default::default(),
+        };
+        let sites = holdings.into_iter().enumerate().map(site).collect();
+        Self { sites, owners, owners_by_name, tables, layouts: layouts.into_iter().collect(), lineage, spec }
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// With an id for every name.
@@ -164,44 +212,50 @@ impl Placement {
     }
 
     pub fn site_count(&self) -> usize {
-        self.spec.sites.len()
+        self.sites.len()
     }
 
     /// Every site, from the top of the order down.
     pub fn sites(&self) -> impl DoubleEndedIterator<Item = SiteId> + use<> {
-        self.sites.clone().into_iter()
+        Vec::from_iter(self.sites.iter().map(|site| site.id)).into_iter()
     }
 
     /// Nothing else may be asked about a site that a peer has named until this holds.
     pub fn has_site(&self, site: SiteId) -> bool {
-        self.owners.get(usize::from(site.0)).is_some_and(|owner| owner.rank.is_some())
+        self.owners.get(usize::from(site.0)).is_some_and(|owner| owner.index.is_some())
     }
 
+    /// The site's place in the order, counted from 0.
+    pub fn index(&self, site: SiteId) -> usize {
+        self.owners[usize::from(site.0)].index.expect("only a site has a place in the order")
+    }
+
+    /// The rank that the site's positions have under this placement.
     pub fn rank(&self, site: SiteId) -> Rank {
-        self.owners[usize::from(site.0)].rank.expect("only a site has a rank")
+        self.site(site).rank
     }
 
     /// Whether `site` comes before `other` in the order.
     pub fn is_above(&self, site: SiteId, other: SiteId) -> bool {
-        self.rank(site) < self.rank(other)
+        self.index(site) < self.index(other)
     }
 
-    pub fn site_at(&self, rank: Rank) -> SiteId {
-        self.sites[rank.index()]
+    pub fn site_at(&self, index: usize) -> SiteId {
+        self.sites[index].id
     }
 
-    /// The site that committed at `position`. It takes the whole position, because a rank means a site only at a tick.
+    /// The site that committed at `position`, under this placement or an earlier one.
     pub fn committer(&self, position: Position) -> SiteId {
-        self.site_at(position.rank)
+        self.lineage.site_with(position.rank).expect("only a site commits")
     }
 
     /// The same as a question, which may be asked of any position, also one that no site could have committed at.
     pub fn is_committer(&self, site: SiteId, position: Position) -> bool {
-        position.rank == self.rank(site)
+        self.lineage.site_with(position.rank) == Some(site)
     }
 
     pub fn site_name(&self, site: SiteId) -> &str {
-        &self.spec.sites[self.rank(site).index()].0
+        self.owner_name(self.owner_of(site))
     }
 
     pub fn site_named(&self, name: &str) -> Option<SiteId> {
@@ -209,7 +263,7 @@ impl Placement {
     }
 
     pub fn nodes(&self, site: SiteId) -> impl ExactSizeIterator<Item = NodeId> + use<> {
-        (0..self.spec.sites[self.rank(site).index()].1).map(move |member| NodeId { site, member })
+        (0..self.site(site).node_count).map(move |member| NodeId { site, member })
     }
 
     pub fn node_name(&self, node: NodeId) -> String {
@@ -227,7 +281,10 @@ impl Placement {
     }
 
     pub fn owner_name(&self, owner: OwnerId) -> &str {
-        &self.owners[usize::from(owner.0)].name
+        self.owners
+            .get(usize::from(owner.0))
+            .filter(|owner| !owner.name.is_empty())
+            .map_or(UNKNOWN_NAME, |owner| &owner.name)
     }
 
     pub fn owner_named(&self, name: &str) -> Option<OwnerId> {
@@ -245,6 +302,11 @@ impl Placement {
         &self.owners[usize::from(owner.0)].writers
     }
 
+    /// Every site that may have written rows of `owner`: its writers, and then the former members of a group.
+    pub fn authors(&self, owner: OwnerId) -> &[SiteId] {
+        &self.owners[usize::from(owner.0)].authors
+    }
+
     /// The layout of the table with this name.
     pub fn layout(&self, table: &str) -> LayoutId {
         self.tables.get(table).copied().unwrap_or(LayoutId::PRIVATE)
@@ -256,13 +318,12 @@ impl Placement {
     }
 
     pub fn holding(&self, site: SiteId, fragment: Fragment) -> Option<&Holding> {
-        self.holdings[self.rank(site).index()].get(&(fragment.table.layout, fragment.owner))
+        self.site(site).holdings.get(&self.key_of(fragment))
     }
 
     /// All that `site` holds of users' tables, by layout and then by owner.
     pub fn holdings(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId, &Holding)> {
-        let of_users = self.holdings[self.rank(site).index()].range((LayoutId::PRIVATE, OwnerId(0))..);
-        of_users.map(|(&(layout, owner), holding)| (layout, owner, holding))
+        of_users(&self.site(site).holdings)
     }
 
     /// The sites with a lazy edge into `site`. Its clock follows their marks.
@@ -271,36 +332,51 @@ impl Placement {
         in_graph.flat_map(|(_, _, holding)| holding.marked_writers.iter().copied()).collect()
     }
 
-    /// The sites that hold any user's rows that `site` writes.
+    /// The sites that hold any user's rows that `site` writes. During a change, those of both placements.
     pub fn audience(&self, site: SiteId) -> BTreeSet<SiteId> {
-        self.holdings(site).flat_map(|(_, _, holding)| holding.audience.iter().copied()).collect()
+        self.holdings_in_either(site).flat_map(|(_, _, holding)| holding.audience.iter().copied()).collect()
     }
+
+    fn site(&self, site: SiteId) -> &Site {
+        &self.sites[self.index(site)]
+    }
+
+    /// Where [`Holdings`] have `fragment`. A table that the file does not name is placed as [`LayoutId::PRIVATE`] is.
+    fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
+        let layout = fragment.table.layout;
+        let is_listed = layout <= LayoutId::PRIVATE || self.layouts.binary_search(&layout).is_ok();
+        (if is_listed { layout } else { LayoutId::PRIVATE }, fragment.owner)
+    }
+}
+
+fn of_users(holdings: &Holdings) -> impl Iterator<Item = (LayoutId, OwnerId, &Holding)> {
+    holdings.range((LayoutId::PRIVATE, OwnerId(0))..).map(|(&(layout, owner), holding)| (layout, owner, holding))
 }
 
 /// How each holder holds one fragment. An edge that points up the order is a backedge, unless it is to a report copy.
 fn hold(
     sites: &[SiteId],
     writer_mode: Mode,
-    writers: &BTreeSet<Rank>,
-    copies: &BTreeSet<Rank>,
-    reports: &BTreeSet<Rank>,
-) -> Vec<(Rank, Holding)> {
+    writers: &BTreeSet<usize>,
+    copies: &BTreeSet<usize>,
+    reports: &BTreeSet<usize>,
+) -> Vec<(usize, Holding)> {
     let in_graph = writers | copies;
     let holders = &in_graph | reports;
-    let id = |rank: &Rank| sites[rank.index()];
-    let holding = |rank: Rank| {
-        let above = writers.range(..rank).map(id).collect();
-        if writers.contains(&rank) {
-            let eager_peers = in_graph.range(..rank).map(id).collect();
-            let audience = holders.iter().filter(|&&holder| holder != rank).map(id).collect();
+    let id = |&index: &usize| sites[index];
+    let holding = |index: usize| {
+        let above = writers.range(..index).map(id).collect();
+        if writers.contains(&index) {
+            let eager_peers = in_graph.range(..index).map(id).collect();
+            let audience = holders.iter().filter(|&&holder| holder != index).map(id).collect();
             return Holding { mode: writer_mode, marked_writers: above, eager_peers, audience };
         }
-        let (mode, marked_writers) = match in_graph.contains(&rank) {
+        let (mode, marked_writers) = match in_graph.contains(&index) {
             false => (Mode::Report, writers.iter().map(id).collect()),
-            true if writers.iter().any(|&writer| writer > rank) => (Mode::Eager, above),
+            true if writers.iter().any(|&writer| writer > index) => (Mode::Eager, above),
             true => (Mode::Lazy, above),
         };
         Holding { mode, marked_writers, eager_peers: vec![], audience: vec![] }
     };
-    holders.iter().map(|&rank| (rank, holding(rank))).collect()
+    holders.iter().map(|&index| (index, holding(index))).collect()
 }

@@ -3,26 +3,66 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Placement, SiteId};
+use crate::{NodeAddresses, NodeId, Placement, SiteId, Stage};
 
 /// Only the placement bears on safety. The rest is about speed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     pub placement: Placement,
-    /// By rank and rank; zero from a site to itself.
+    /// By two sites' indexes; zero from a site to itself.
     pub round_trips: Vec<Vec<Duration>>,
     /// The sites, in order, that relay a writer's stream to a holder. A pair that is not here goes direct.
     pub relays: BTreeMap<(SiteId, SiteId), Vec<SiteId>>,
-    /// By rank: how far its clock should trail wall time when all is well.
+    /// By a site's index: how far its clock should trail wall time when all is well.
     pub lags: Vec<Duration>,
     pub settings: Settings,
+    /// Only drivers read these. A plan that is not for real nodes has none.
+    pub addresses: BTreeMap<NodeId, NodeAddresses>,
 }
 
 impl Plan {
+    /// The plan at `stage` of the change from `old` to `new`. See [`Placement::between`].
+    pub fn between(old: &Self, new: &Self, stage: Stage) -> Self {
+        let current = if stage >= Stage::Switch { new } else { old };
+        let mut plan = current.with_placement(Placement::between(&old.placement, &new.placement, stage), new);
+        plan.addresses.clone_from(&new.addresses);
+        plan
+    }
+
+    /// This plan's settings and routes for another placement. The times for sites that this plan lacks come from `other`.
+    pub fn with_placement(&self, placement: Placement, other: &Self) -> Self {
+        let sites: Vec<_> = placement.sites().collect();
+        let knowing = |some: [SiteId; 2]| {
+            [self, other].into_iter().find(|plan| some.iter().all(|&site| plan.placement.has_site(site)))
+        };
+        let round_trip = |from, to| knowing([from, to]).map_or(Duration::ZERO, |plan| plan.round_trip(from, to));
+        let round_trips = sites.iter().map(|&from| sites.iter().map(|&to| round_trip(from, to)).collect()).collect();
+        let lags = sites.iter().map(|&site| knowing([site; 2]).map_or(Duration::ZERO, |plan| plan.lag(site))).collect();
+        let mut relays = self.relays.clone();
+        relays.retain(|(writer, holder), relays| {
+            relays.iter().chain([writer, holder]).all(|&site| placement.has_site(site))
+        });
+        Self {
+            placement,
+            round_trips,
+            relays,
+            lags,
+            settings: self.settings.clone(),
+            addresses: self.addresses.clone(),
+        }
+    }
+
+    /// Whether schema, roles and placement may be changed from `site`.
+    pub fn may_administer(&self, site: SiteId) -> bool {
+        let allowed = &self.settings.admin_sites;
+        allowed.is_empty() || allowed.contains(self.placement.site_name(site))
+    }
+
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {
-        self.round_trips[self.placement.rank(from).index()][self.placement.rank(to).index()]
+        self.round_trips[self.placement.index(from)][self.placement.index(to)]
     }
 
     pub fn relays(&self, writer: SiteId, holder: SiteId) -> &[SiteId] {
@@ -47,7 +87,8 @@ impl Plan {
     /// The other sites that `site` always has business with: its holders, its writers, and the next hops of what it relays.
     fn partners(&self, site: SiteId) -> BTreeSet<SiteId> {
         let mut neighbours = self.placement.audience(site);
-        neighbours.extend(self.placement.holdings(site).flat_map(|(_, owner, _)| self.placement.writers(owner)));
+        neighbours.extend(self.placement.writers_into(site));
+        neighbours.extend(self.placement.sources(site).into_iter().chain(self.placement.filled_by(site)));
         for (&(writer, holder), relays) in &self.relays {
             let path: Vec<_> = [writer].into_iter().chain(relays.iter().copied()).chain([holder]).collect();
             neighbours.extend(path.windows(2).filter(|hop| hop[0] == site).map(|hop| hop[1]));
@@ -84,19 +125,26 @@ impl Plan {
     }
 
     pub fn lag(&self, site: SiteId) -> Duration {
-        self.lags[self.placement.rank(site).index()]
+        self.lags[self.placement.index(site)]
     }
 }
 
 /// The choices under `[settings]` in the cluster file that the protocol reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Settings {
     /// Whether sites go on without an upstream site that has stalled.
+    #[n(0)]
     pub leave_behind: bool,
+    #[n(1)]
     pub fences: FencePolicy,
+    #[n(2)]
     pub lanes: LanePolicy,
     /// The tables whose writes are answered only once every reachable holder of a copy can see them.
+    #[n(3)]
     pub await_holders: BTreeSet<String>,
+    /// The sites from which schema, roles and placement may be changed. None means all.
+    #[n(4)]
+    pub admin_sites: BTreeSet<String>,
 }
 
 impl Default for Settings {
@@ -106,6 +154,7 @@ impl Default for Settings {
             fences: FencePolicy::default(),
             lanes: LanePolicy::default(),
             await_holders: BTreeSet::new(),
+            admin_sites: BTreeSet::new(),
         }
     }
 }
@@ -119,24 +168,31 @@ impl Settings {
 }
 
 /// Whether sites have two lanes. Which tables are late, and with which summaries, is always learned from the traffic.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "kebab-case")]
+#[cbor(index_only)]
 pub enum LanePolicy {
     /// Two lanes if that makes most writers wait much less.
     #[default]
+    #[n(0)]
     Auto,
+    #[n(1)]
     On,
+    #[n(2)]
     Off,
 }
 
 /// Which fences a site asks for, and when.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "kebab-case")]
+#[cbor(index_only)]
 pub enum FencePolicy {
     /// Row fences for quiet data; for crowded fragments, standing fences that are used once a period.
     #[default]
+    #[n(0)]
     Adaptive,
 
     /// Only fences that the transaction itself has asked for, so none was granted before it began.
+    #[n(1)]
     Own,
 }

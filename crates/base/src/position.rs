@@ -12,7 +12,7 @@ use crate::{Rank, Tick};
 pub struct Position {
     #[n(0)]
     pub tick: Tick,
-    /// The rank that the committing site had at this tick.
+    /// One of the ranks of the site that committed.
     #[n(1)]
     pub rank: Rank,
     /// Its top bit is set in the late lane.

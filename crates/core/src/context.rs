@@ -1,13 +1,25 @@
-//! What does not change while a node runs.
+//! What all the parts of a node go by. It is replaced as a whole, and only when the site adopts a step of a change of
+//! placement.
 
 use std::sync::Arc;
 
-use tidemark_base::{Executor, Fragment, Holding, MemoryPool, PerWorkload, Placement, Plan, Rank, SiteId};
+use tidemark_base::{
+    Executor, Fragment, Holding, MemoryPool, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
+};
+use tidemark_wire::change::{Change, Step};
 
 use crate::Tuning;
 
+#[derive(Clone)]
 pub(crate) struct Context {
+    /// During a change, a mixture of the old plan and the new.
     pub plan: Arc<Plan>,
+    /// The one of those two that reads and clocks go by.
+    pub base_plan: Arc<Plan>,
+    /// The last change of placement that the site has learned of, and the step of it that it has adopted.
+    pub change: Option<(Arc<Change>, Step)>,
+    /// From the cluster file that this node was started with.
+    configured: Arc<Plan>,
     pub site: SiteId,
     pub tuning: Tuning,
     pub executor: Arc<dyn Executor>,
@@ -16,6 +28,51 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
+        let memory = tuning.memory_pool_bytes.map(MemoryPool::with_overdraft);
+        Self { base_plan: plan.clone(), configured: plan.clone(), plan, change: None, site, tuning, executor, memory }
+    }
+
+    /// The context of a site whose log begins with `placement`, or that has no log yet. If this node was started with a
+    /// later file, it borrows that one's times and settings until it has caught up with the change.
+    pub fn beginning_with(&self, placement: Option<&PlacementSpec>) -> Arc<Self> {
+        let plan = match placement.filter(|&spec| spec != self.configured.placement.spec()) {
+            Some(spec) => Arc::new(self.configured.with_placement(Placement::new(spec.clone()), &self.configured)),
+            None => self.configured.clone(),
+        };
+        Arc::new(Self { base_plan: plan.clone(), plan, change: None, ..self.clone() })
+    }
+
+    /// The context once the site has adopted `step`, which is of the change that it knows unless another is given.
+    pub fn at_step(&self, step: Step, change: Option<Arc<Change>>) -> Arc<Self> {
+        let known = || self.change.as_ref().expect("a change comes with the first of its steps").0.clone();
+        let change = change.unwrap_or_else(known);
+        let (plan, base_plan) = if step.stage == Stage::Settled {
+            let plan = self.prefer_configured(change.new.to_plan());
+            (plan.clone(), plan)
+        } else {
+            let (old, new) = (change.old.to_plan(), change.new.to_plan());
+            let mixed = Arc::new(Plan::between(&old, &new, step.stage));
+            (mixed, Arc::new(if step.stage == Stage::Switch { new } else { old }))
+        };
+        Arc::new(Self { plan, base_plan, change: Some((change, step)), ..self.clone() })
+    }
+
+    pub fn step(&self) -> Option<Step> {
+        self.change.as_ref().map(|&(_, step)| step)
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.step().map_or(Stage::Settled, |step| step.stage)
+    }
+
+    /// Only the placement bears on safety. So a node whose file has the placement in force takes all else from the file,
+    /// and an operator can still change a setting by restarting with it.
+    fn prefer_configured(&self, settled: Plan) -> Arc<Plan> {
+        let is_same = settled.placement.spec() == self.configured.placement.spec();
+        Arc::new(if is_same { Plan { placement: settled.placement, ..Plan::clone(&self.configured) } } else { settled })
+    }
+
     pub fn placement(&self) -> &Placement {
         &self.plan.placement
     }

@@ -33,6 +33,7 @@ pub struct Message(pub(crate) Body);
 
 /// All that a node starts from.
 pub struct Setup {
+    /// From the cluster file. Once the site has a log, the placement in force is the one in that.
     pub plan: Arc<Plan>,
     pub node: NodeId,
     pub tuning: Tuning,
@@ -62,6 +63,9 @@ pub enum Input {
     /// Proposes to all sites that they write these tables in their late lanes. Only a leader acts on it, and a choice that
     /// the sites make later from their traffic replaces it.
     ChooseLanes(LateTables),
+    /// An operator wants the cluster to go by this plan, whose placement's number must be above that of every earlier
+    /// change. Only a leader acts on it. [`crate::Status::placement`] shows how that goes.
+    ChangePlan(Arc<Plan>),
     /// Gets exactly one outcome, in [`Output::Answer`] or in [`Apply::outcomes`].
     Submit {
         ticket: Ticket,

@@ -41,7 +41,8 @@ pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, 
 pub use retention::Retention;
 pub use run::Budget;
 pub use status::{
-    ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, Pulse, Status, StorageStatus, StreamStatus, TideStatus,
+    ChangeStatus, ClockOffset, CopyStatus, FenceStatus, LaneStatus, LateTable, PlacementStatus, Pulse, Status,
+    StorageStatus, StreamStatus, TideStatus,
 };
 pub use storage::{SnapshotEvent, SnapshotId, SnapshotPoint};
 pub use tidemark_consensus::{

@@ -99,6 +99,20 @@ pub enum Mistake {
     StageAllAtOnce,
     /// A leader puts all that arrives between two polls into one entry.
     FillEntryUntilPoll,
+    /// Writers never ask for the fences that a new placement needs until it has settled.
+    SwitchWithoutFences,
+    /// A site is ready for the next step of a change before its holders have had its stream up to the last.
+    StepAheadOfStream,
+    /// A site goes by a new placement alone before its clock has passed all that others read under the old one.
+    SettleAtOnce,
+    /// A site keeps the rows of a copy that it has dropped, and uses them if it gets the copy again.
+    KeepDroppedCopy,
+    /// A site reads a new copy at positions from before it was filled.
+    ReadNewCopyInThePast,
+    /// A new copy is not told that its writer writes it in the late lane.
+    NewCopyMissesLateTerms,
+    /// A fill leaves out the rows that were last written by a former member of their group.
+    FillOnlyOwnRows,
 }
 
 thread_local! {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use tidemark_base::Position;
+use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::stream::Record;
 
@@ -16,6 +17,8 @@ use crate::{Batch, DiskError, EntryId, LogIndex, MemoryStore, Retention, Store, 
 
 pub(crate) struct Replica {
     pub state: SiteState,
+    /// As of the same entry as `state`.
+    pub context: Arc<Context>,
     /// The newest view whose batch is known to be in the store, and its index.
     pub view: Arc<View>,
     pub stored: LogIndex,
@@ -41,13 +44,15 @@ struct Unstored {
 }
 
 impl Replica {
-    pub fn load(context: Arc<Context>, store: Arc<dyn Store>, time: NetworkTime) -> Result<Self, DiskError> {
+    pub fn load(context: &Context, store: Arc<dyn Store>, time: NetworkTime) -> Result<Self, DiskError> {
         let state = SiteState::load(&*store, context.placement(), context.site)?;
+        let context = state.placing.load_context(&*store, context)?;
         let retention = Arc::new(state.history.retention.clone());
         let readers = Arc::<Readers>::default();
         readers.retain(&mut Retention::clone(&retention));
         let view = View {
-            context,
+            context: context.clone(),
+            purges: 0,
             store,
             readers,
             wanted_rows: Arc::default(),
@@ -61,6 +66,7 @@ impl Replica {
         Ok(Self {
             large_updates: state.installs.updates().map(Arc::downgrade).collect(),
             state,
+            context,
             view: Arc::new(view),
             stored,
             published: Position::MIN,
@@ -74,12 +80,27 @@ impl Replica {
 
     pub fn apply(&mut self, id: EntryId, events: Vec<Event>, batch: &mut Batch) -> Option<Record> {
         assert_eq!(id.index.0, self.state.applied.index.0 + 1, "entries are applied in order, and none is skipped");
+        match &events[..] {
+            [Event::Adopt(adoption)] => return self.adopt(id, adoption, batch),
+            [Event::BeginWith(spec), ..] if **spec != *self.context.placement().spec() => {
+                self.context = self.context.beginning_with(Some(spec));
+            }
+            _ => {}
+        }
         let saves = events.iter().any(|event| matches!(event, Event::CollectGarbage(_) | Event::Found(_)));
         self.requests_ended += events.iter().filter(|event| matches!(event, Event::Conclude { .. })).count() as u64;
-        let record = self.state.apply(self.view.context.placement(), id, events, batch);
+        let record = self.state.apply(self.context.placement(), id, events, batch);
         if saves {
             self.saving = id.index;
         }
+        record
+    }
+
+    fn adopt(&mut self, id: EntryId, adoption: &Adoption, batch: &mut Batch) -> Option<Record> {
+        let next = self.context.at_step(adoption.step, adoption.change.clone());
+        let (record, purged) = self.state.adopt(self.context.placement(), next.placement(), id, adoption, batch);
+        self.view.readers.note_purged(purged);
+        self.context = next;
         record
     }
 
@@ -111,7 +132,8 @@ impl Replica {
             self.state.reclaim_dropped(oldest_read, batch);
         }
         let view = Arc::new(View {
-            context: self.view.context.clone(),
+            context: self.context.clone(),
+            purges: self.view.readers.purges(),
             store: self.view.store.clone(),
             readers: self.view.readers.clone(),
             wanted_rows: self.view.wanted_rows.clone(),
@@ -140,13 +162,13 @@ impl Replica {
 
 /// Loads the site's state. If the store is damaged, that is returned beside an empty state, to stand in until it is replaced.
 pub(crate) fn load_replica(
-    context: &Arc<Context>,
+    context: &Context,
     store: Arc<dyn Store>,
     time: NetworkTime,
 ) -> Result<(Replica, Option<DiskError>), DiskError> {
-    match Replica::load(context.clone(), store, time) {
+    match Replica::load(context, store, time) {
         Err(damage @ DiskError::Corrupt(_)) => {
-            Ok((Replica::load(context.clone(), Arc::<MemoryStore>::default(), time)?, Some(damage)))
+            Ok((Replica::load(context, Arc::<MemoryStore>::default(), time)?, Some(damage)))
         }
         loaded => Ok((loaded?, None)),
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, TableId, Workload};
+use tidemark_base::{Access, Fragment, Holding, Mode, Moment, Position, Span, Stage, TableId, Workload};
 use tidemark_wire::promises::FenceKind;
 
 use crate::{Attempt, Budget, ComparisonStatus, ReadRequest, Role, View};
@@ -46,6 +46,8 @@ pub struct Status {
     pub uninstalled_bytes: usize,
     pub storage: StorageStatus,
     pub comparison: ComparisonStatus,
+    #[serde(default)]
+    pub placement: PlacementStatus,
     /// From here on, known only to the leader.
     pub streams: Vec<StreamStatus>,
     pub clock_offsets: Vec<ClockOffset>,
@@ -70,6 +72,30 @@ pub struct Pulse {
     pub clock_lag: Duration,
     /// Those that are open at the leader, or else at this node.
     pub transactions: usize,
+}
+
+/// Which placement the site goes by, and how far a change of it has got.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PlacementStatus {
+    /// Of the placement that its transactions go by.
+    pub number: u32,
+    /// The last change that it has learned of. Its stage is `settled` once it is over here.
+    pub change: Option<ChangeStatus>,
+    /// Known only to the leader: the number of the last change that it was asked to begin and could not, and why.
+    pub refused: Option<(u32, String)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeStatus {
+    pub number: u32,
+    pub coordinator: String,
+    pub stage: Stage,
+    /// How many rows the site has been sent for its new copies.
+    pub rows_filled: u64,
+    /// Known only to the leader: what the site is waiting for before it is ready for the next stage.
+    pub waiting_for: Vec<String>,
+    /// Known only to the coordinator's leader: the sites that are not ready.
+    pub sites_awaited: Vec<String>,
 }
 
 /// How the site uses its lanes. The counts are of commits since the leader began to lead.
@@ -183,6 +209,18 @@ impl LaneStatus {
 }
 
 impl View {
+    pub(crate) fn placement_status(&self) -> PlacementStatus {
+        let change = self.context.step().map(|step| ChangeStatus {
+            number: step.change.number,
+            coordinator: self.context.name(step.change.coordinator).to_owned(),
+            stage: step.stage,
+            rows_filled: self.frontier.new_copies.rows_filled(),
+            waiting_for: Vec::new(),
+            sites_awaited: Vec::new(),
+        });
+        PlacementStatus { number: self.context.placement().spec().number, change, refused: None }
+    }
+
     pub(crate) fn copies(&self, now: Moment) -> Vec<CopyStatus> {
         let placement = self.context.placement();
         let describe = |(layout, owner, holding): (_, _, &Holding)| {

@@ -112,6 +112,8 @@ pub struct Tuning {
     pub step_versions_max: usize,
     /// A page of a scan or of the change feed ends with the row that brings it to this size.
     pub page_bytes: usize,
+    /// The pace at which a site reads its rows to fill the new copies of other sites.
+    pub fill_rows_per_second: u32,
     /// The pace at which a site's leader has its rows compared with their other copies. 0 compares only on demand.
     pub compare_rows_per_second: u64,
     /// From the end of one pass of that to the start of the next.
@@ -177,6 +179,7 @@ impl Default for Tuning {
             recent_bytes: 4 << 20,
             step_versions_max: 1024,
             page_bytes: 256 << 10,
+            fill_rows_per_second: 30_000,
             compare_rows_per_second: 5000,
             compare_interval: Duration::from_secs(600),
             compare_step_rows: 8192,

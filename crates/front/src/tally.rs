@@ -129,7 +129,7 @@ impl Tally {
             Refusal::Behind { site, .. } => (site, 1),
             _ => return,
         };
-        add(&self.blame(placement)[placement.rank(*site).index()][at], 1);
+        add(&self.blame(placement)[placement.index(*site)][at], 1);
     }
 
     fn counters(&self, is_write: bool) -> &Counters {

@@ -25,7 +25,14 @@ impl LoneSite {
         let groups = [("G".into(), ["A".into()].into())].into();
         let placement = Placement::new(PlacementSpec { sites: vec![("A".into(), 1)], groups, ..Default::default() });
         let (round_trips, lags) = (vec![vec![Duration::ZERO]], vec![Duration::ZERO]);
-        let plan = Plan { placement, round_trips, relays: [].into(), lags, settings: Settings::default() };
+        let plan = Plan {
+            addresses: Default::default(),
+            placement,
+            round_trips,
+            relays: [].into(),
+            lags,
+            settings: Settings::default(),
+        };
         let (store, log) = (Arc::<MemoryStore>::default(), Arc::<MemoryLog>::default());
         let setup = Setup {
             plan: Arc::new(plan),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidemark_base::{Plan, Rank, SiteId};
+use tidemark_base::{Plan, SiteId};
 
 use crate::graph::{Graph, LOAD_WHOLE};
 use crate::score::trip;
@@ -14,7 +14,7 @@ pub struct Explanation {
     pub goal: Goal,
     /// Whether the file gave the order.
     pub is_order_fixed: bool,
-    /// By rank: its parent in the tree.
+    /// By index: its parent in the tree.
     pub tree: Vec<Option<SiteId>>,
     /// The lazy edges whose streams do not follow the tree, as writer and holder.
     pub shortcuts: Vec<(SiteId, SiteId)>,
@@ -23,7 +23,7 @@ pub struct Explanation {
     pub edge_count: usize,
     /// The edges that `[copies]` asks for. The others join members of a group.
     pub copy_edge_count: usize,
-    /// By rank: all that a write there can wait on. These are its eager peers and, if it has any, the sites that its
+    /// By index: all that a write there can wait on. These are its eager peers and, if it has any, the sites that its
     /// clock depends on.
     pub waits_on: Vec<Vec<SiteId>>,
     /// The part of the load, in percent, at sites whose writes to copied rows need no other site.
@@ -61,7 +61,7 @@ impl Explanation {
         needed.map(|backedge| backedge.wait).max().unwrap_or_default()
     }
 
-    /// `order` lists the graph's sites by rank.
+    /// `order` lists the graph's sites by index.
     pub(crate) fn new(
         cluster: &Cluster,
         graph: &Graph,
@@ -69,9 +69,9 @@ impl Explanation {
         plan: &Plan,
         tree: Vec<Option<SiteId>>,
     ) -> Self {
-        let rank = |site| plan.placement.rank(site);
+        let index = |site| plan.placement.index(site);
         let mut ids = vec![SiteId(0); order.len()];
-        plan.placement.sites().for_each(|site| ids[order[rank(site).index()]] = site);
+        plan.placement.sites().for_each(|site| ids[order[index(site)]] = site);
         let (mut backedges, mut shortcuts) = (Vec::new(), Vec::new());
         let (mut eager_load, mut waits) = (0, 0);
         for (writer, &site) in plan.placement.sites().zip(order) {
@@ -84,15 +84,15 @@ impl Explanation {
                     copy_wait = copy_wait.max(edge.is_copy.then_some(wait));
                     let wait = Duration::from_micros(wait as u64);
                     backedges.push(Backedge { writer, holder, is_copy: edge.is_copy, wait });
-                } else if tree[rank(holder).index()] != Some(writer) && plan.relays(writer, holder).is_empty() {
+                } else if tree[index(holder)] != Some(writer) && plan.relays(writer, holder).is_empty() {
                     shortcuts.push((writer, holder));
                 }
             }
             eager_load += copy_wait.map_or(0, |_| graph.loads[site]);
             waits += copy_wait.unwrap_or(0) * graph.loads[site];
         }
-        backedges.sort_by_key(|backedge| (rank(backedge.writer), rank(backedge.holder)));
-        shortcuts.sort_by_key(|&(writer, holder)| (rank(writer), rank(holder)));
+        backedges.sort_by_key(|backedge| (index(backedge.writer), index(backedge.holder)));
+        shortcuts.sort_by_key(|&(writer, holder)| (index(writer), index(holder)));
         let mut explanation = Self {
             goal: cluster.goal,
             is_order_fixed: cluster.order.is_some(),
@@ -115,7 +115,7 @@ impl Explanation {
         let site = plan
             .placement
             .sites()
-            .find(|site| others > 0 && self.waits_on[plan.placement.rank(*site).index()].len() == others)?;
+            .find(|site| others > 0 && self.waits_on[plan.placement.index(*site)].len() == others)?;
         let remedy = match (self.goal, self.is_order_fixed) {
             (Goal::Paper, _) => {
                 "`plan = \"short-waits\"` under [settings] avoids that if any order can. If none can, move"
@@ -132,24 +132,24 @@ impl Explanation {
 }
 
 fn waits_on(plan: &Plan, backedges: &[Backedge]) -> Vec<Vec<SiteId>> {
-    let (count, rank) = (plan.placement.site_count(), |site| plan.placement.rank(site));
-    // By rank and rank: whether the first one's clock depends on the second.
+    let (count, index) = (plan.placement.site_count(), |site| plan.placement.index(site));
+    // By index and index: whether the first one's clock depends on the second.
     let mut depends: Vec<Vec<bool>> = Vec::new();
     for site in plan.placement.sites() {
         let mut row = vec![false; count];
         for writer in plan.placement.upstream(site) {
-            row.iter_mut().zip(&depends[rank(writer).index()]).for_each(|(ours, theirs)| *ours |= theirs);
-            plan.relays(writer, site).iter().chain([&writer]).for_each(|other| row[rank(*other).index()] = true);
+            row.iter_mut().zip(&depends[index(writer)]).for_each(|(ours, theirs)| *ours |= theirs);
+            plan.relays(writer, site).iter().chain([&writer]).for_each(|other| row[index(*other)] = true);
         }
         depends.push(row);
     }
     let mut waits_on = vec![BTreeSet::new(); count];
     for backedge in backedges {
-        let (set, row) = (&mut waits_on[rank(backedge.writer).index()], &depends[rank(backedge.writer).index()]);
+        let (set, row) = (&mut waits_on[index(backedge.writer)], &depends[index(backedge.writer)]);
         if set.is_empty() {
-            set.extend((0..count as u16).map(Rank).filter(|other| row[other.index()]));
+            set.extend((0..count).filter(|&other| row[other]));
         }
-        set.insert(rank(backedge.holder));
+        set.insert(index(backedge.holder));
     }
-    waits_on.into_iter().map(|set| set.into_iter().map(|rank| plan.placement.site_at(rank)).collect()).collect()
+    waits_on.into_iter().map(|set| set.into_iter().map(|index| plan.placement.site_at(index)).collect()).collect()
 }

@@ -7,7 +7,6 @@
 //! `anneal` improves that order by its `score`. `routes` then lays the tree. The rest is for people: an
 //! [`Explanation`] of who waits for whom, as a `report` or a `picture`.
 
-mod address;
 mod anneal;
 mod cluster;
 mod explanation;
@@ -22,8 +21,8 @@ mod routes;
 mod score;
 mod write;
 
-pub use address::{Address, NodeAddresses};
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};
 pub use explanation::{Backedge, Explanation};
 pub use parse::FileError;
 pub use planner::{Effort, Planned, plan, plan_with};
+pub use tidemark_base::{Address, NodeAddresses};

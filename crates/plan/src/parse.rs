@@ -299,6 +299,9 @@ fn read_setting(key: &str, value: &Value, cluster: &mut Cluster) -> Result<(), S
                     "`await_holders` names `{table}`, which has no [copies] section; correct the name"
                 ));
             }
+            if let Some(site) = cluster.settings.admin_sites.iter().find(|site| cluster.site(site).is_none()) {
+                return Err(format!("`admin_sites` names `{site}`, which is not under [sites]; correct the name"));
+            }
         }
         _ => {
             let known = protocol.keys().map(String::as_str).chain(["order", "plan"]).collect::<Vec<_>>().join(", ");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Placement, Plan};
+use tidemark_base::{NodeId, Placement, Plan};
 
 use crate::anneal::anneal;
 use crate::fewest::fewest_backedges;
@@ -37,7 +37,10 @@ pub fn plan_with(cluster: &Cluster, effort: Effort) -> Planned {
     let round_trips: Vec<Vec<_>> = in_file.iter().map(row).collect();
     let routes = route(&placement, &round_trips, cluster.goal);
     let lags = routes.lags.iter().map(|&lag| Duration::from_micros(lag as u64)).collect();
-    let plan = Plan { placement, round_trips, relays: routes.relays, lags, settings: cluster.settings.clone() };
+    let nodes = placement.sites().flat_map(|site| placement.nodes(site));
+    let listed = |node: NodeId| Some((node, cluster.addresses(placement.site_name(node.site), node.member)?.clone()));
+    let (addresses, settings) = (nodes.filter_map(listed).collect(), cluster.settings.clone());
+    let plan = Plan { placement, round_trips, relays: routes.relays, lags, settings, addresses };
     let explanation = Explanation::new(cluster, &graph, &order, &plan, routes.parents);
     Planned { plan, explanation }
 }

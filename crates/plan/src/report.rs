@@ -33,7 +33,7 @@ impl Planned {
         json!({
             "plan": explanation.goal,
             "order": self.names(plan.placement.sites()),
-            "tree": by_site(&|site| json!(explanation.tree[self.plan.placement.rank(site).index()].map(|parent| self.name(parent)))),
+            "tree": by_site(&|site| json!(explanation.tree[self.plan.placement.index(site)].map(|parent| self.name(parent)))),
             "backedges": explanation.backedges.iter().map(|edge| pair(edge.writer, edge.holder)).collect::<Vec<_>>(),
             "shortcuts": explanation.shortcuts.iter().map(|edge| pair(edge.0, edge.1)).collect::<Vec<_>>(),
             "relays": relays.collect::<Vec<_>>(),
@@ -41,7 +41,7 @@ impl Planned {
             "waits_ms": waits,
             "wait_ms_max": ms(explanation.wait_max()),
             "wait_ms_mean": ms(explanation.wait_mean),
-            "waits_on": by_site(&|site| json!(self.names(explanation.waits_on[self.plan.placement.rank(site).index()].iter().copied()))),
+            "waits_on": by_site(&|site| json!(self.names(explanation.waits_on[self.plan.placement.index(site)].iter().copied()))),
             "clock_lag_ms": by_site(&|site| json!(ms(plan.lag(site)))),
             "warnings": explanation.warnings,
         })
@@ -111,11 +111,11 @@ impl Planned {
             writeln!(
                 out,
                 "{:5}  {:width$}  {:width$}  {:6.0} ms  {:8}  {}",
-                self.plan.placement.rank(site).index() + 1,
+                self.plan.placement.index(site) + 1,
                 self.name(site),
-                explanation.tree[self.plan.placement.rank(site).index()].map_or("-", |parent| self.name(parent)),
+                explanation.tree[self.plan.placement.index(site)].map_or("-", |parent| self.name(parent)),
                 ms(self.plan.lag(site)),
-                explanation.waits_on[self.plan.placement.rank(site).index()].len(),
+                explanation.waits_on[self.plan.placement.index(site)].len(),
                 if peers.is_empty() { "-".into() } else { peers.join(", ") },
             )?;
         }

@@ -99,7 +99,7 @@ proptest! {
         for holder in plan.placement.sites() {
             for writer in plan.placement.upstream(holder) {
                 let path = [&[writer], plan.relays(writer, holder), &[holder]].concat();
-                prop_assert!(path.windows(2).all(|hop| explanation.tree[plan.placement.rank(hop[1]).index()] == Some(hop[0])));
+                prop_assert!(path.windows(2).all(|hop| explanation.tree[plan.placement.index(hop[1])] == Some(hop[0])));
                 prop_assert!(arrival(&plan, writer, holder, plan.relays(writer, holder)) <= plan.lag(holder));
             }
         }

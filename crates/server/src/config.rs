@@ -101,6 +101,7 @@ impl Config {
         };
         let (near, far) = (Duration::ZERO, Duration::from_millis(100));
         let plan = Plan {
+            addresses: Default::default(),
             placement: Placement::new(spec),
             round_trips: vec![vec![near, far], vec![far, near]],
             relays: BTreeMap::new(),

@@ -13,7 +13,7 @@ use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Fragment, LanePolicy, NodeId, Rank, TableId, encoding};
+use tidemark_base::{Fragment, LanePolicy, NodeId, TableId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Fault, Mix, Observation, Op, Place, Simulation, Violation, counter_up_to};
@@ -105,7 +105,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     for second in 1..=arguments.warmup {
         sent.extend(terminals.send_for(&mut simulation, 1)?);
         if let Some(status) = simulation
-            .leader(simulation.placement().site_at(Rank(0)))
+            .leader(simulation.placement().site_at(0))
             .and_then(|leader| simulation.status(leader))
             .filter(|_| arguments.watch)
         {
@@ -120,7 +120,7 @@ fn measure(cluster: &Cluster, arguments: &Arguments) -> Result<(), Violation> {
     sent.extend(terminals.send_for(&mut simulation, arguments.seconds)?);
     set_health(&mut simulation, arguments, true)?;
     let status = simulation
-        .leader(simulation.placement().site_at(Rank(0)))
+        .leader(simulation.placement().site_at(0))
         .and_then(|leader| simulation.status(leader))
         .expect("it has a leader");
     let later: Vec<_> =

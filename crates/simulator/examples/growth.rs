@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{NodeId, Rank, SiteId, encoding};
+use tidemark_base::{NodeId, SiteId, encoding};
 use tidemark_core::Outcome;
 use tidemark_plan::Cluster;
 use tidemark_simulator::{Mix, Op, Place, Simulation, Violation};
@@ -111,7 +111,7 @@ impl Terminals {
         let (end, mut sent) = (simulation.now() + Duration::from_secs(seconds.into()), Vec::new());
         let mean_gap = Duration::from_secs(1) / self.rate / self.ports.len() as u32;
         while simulation.now() < end {
-            let site = simulation.placement().site_at(Rank(self.random.random_range(0..self.ports.len()) as u16));
+            let site = simulation.placement().site_at(self.random.random_range(0..self.ports.len()));
             let (node, ops) = self.draw(simulation, site);
             sent.push((simulation.submit(node, ops)?, simulation.now()));
             simulation.run_for(mean_gap.mul_f64(-(1.0 - self.random.random::<f64>()).ln()))?;
@@ -121,7 +121,7 @@ impl Terminals {
 
     /// The reads and writes of `book` in the freight schema. One in eight wants the first voyage, as there.
     fn draw(&mut self, simulation: &Simulation, site: SiteId) -> (NodeId, Vec<Op>) {
-        let (nodes, partners) = &self.ports[simulation.placement().rank(site).index()];
+        let (nodes, partners) = &self.ports[simulation.placement().index(site)];
         let voyage = (256_f64.powf(self.random.random()) - 1.0) as u8;
         let here = simulation.placement().site_name(site);
         let first = self.random.random_range(0..partners.len());

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidemark_simulator::{Mix, run_seed, run_seeds, with_trace};
+use tidemark_simulator::{Mix, run_reshaping_seed, run_seed, run_seeds_with, with_trace};
 
 /// Runs the core through seeded faults, and checks every answer.
 #[derive(Parser)]
@@ -23,6 +23,9 @@ struct Arguments {
     /// Run only the seeds that have a second run with SQL clients, which are one in seven.
     #[arg(long, conflicts_with = "disks")]
     sql: bool,
+    /// Give every seed a run in which the placement is changed, and no other.
+    #[arg(long, conflicts_with = "sql")]
+    reshape: bool,
     /// The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -32,7 +35,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, trace, disks, sql, threads, failures_max } = Arguments::parse();
+    let Arguments { seed, seeds, trace, disks, sql, reshape, threads, failures_max } = Arguments::parse();
+    let run_seed = if reshape { run_reshaping_seed } else { run_seed };
     let has_passed = match trace {
         Some(filter) => with_trace(&filter, || run_seed(seed)).inspect_err(|failure| println!("{failure}")).is_ok(),
         None => {
@@ -40,7 +44,7 @@ fn main() -> ExitCode {
             let chosen = (seed..)
                 .filter(|&seed| (!disks || Mix::is_about_disks(seed)) && (!sql || Mix::has_sql_run(seed)))
                 .take(seeds as usize);
-            let summary = run_seeds(chosen, threads, failures_max);
+            let summary = run_seeds_with(run_seed, chosen, threads, failures_max);
             println!("{summary}");
             summary.failures.is_empty()
         }

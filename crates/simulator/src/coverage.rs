@@ -36,6 +36,7 @@ paths! {
     Pinned, LeftBehind, Bypassed, Reseeded, UpdateStaged, UpdateUninstalled,
     FenceStanding, FencePostponed, FenceOpen, FenceClosed, TideHeld, HoldExpired, PeriodLengthened,
     LateLane, LateSummary, EarlyCommit, FencedLateCommit, TurnTaken, SummaryRead,
+    PlacementChanged, ChangeFellBack, ChangeUndone, ChangeReplaced, SiteJoined, CopyFilled,
     Shed, Prefetched, WallClockJumped,
 }
 

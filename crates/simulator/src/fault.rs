@@ -128,7 +128,7 @@ impl Simulation {
             Fault::EmptyCache(node) => self.machine(node).disk.rot.empty_cache(),
             Fault::KeepLongLog(node) => self.machine_mut(node).keeps_long_log = true,
             Fault::Scrub(node) => self.scrub(node)?,
-            Fault::DeclareLost(node) => self.machines[self.mix.plan.placement.rank(node.site).index()]
+            Fault::DeclareLost(node) => self.machines[self.mix.plan.placement.index(node.site)]
                 .iter_mut()
                 .for_each(|machine| machine.lost_members.push(node.member)),
             Fault::SetWallClock(node, wall) => {
@@ -149,10 +149,9 @@ impl Simulation {
                 self.perform(node, Task::Input(Input::Stop))?;
             }
             Fault::AcceptLoss(node, term) => self.machine_mut(node).accepted_loss = Some(term),
-            Fault::BackUp(node) => self.machines[self.mix.plan.placement.rank(node.site).index()]
-                [usize::from(node.member)]
-            .disk
-            .back_up(&mut self.dice),
+            Fault::BackUp(node) => self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)]
+                .disk
+                .back_up(&mut self.dice),
         }
         Ok(())
     }
@@ -163,7 +162,7 @@ impl Simulation {
         for id in &process.open {
             self.history.submissions.get_mut(id).expect("it is open").ended = Some((self.now, Outcome::Unknown));
         }
-        let machine = &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)];
+        let machine = &mut self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)];
         self.coverage.reach_if(!machine.disk.unsynced.is_empty(), Path::LogWritesLost);
         self.coverage.reach_if(!machine.disk.unflushed.is_empty(), Path::BatchesLost);
 
@@ -195,7 +194,7 @@ impl Simulation {
             tuning.log_bytes_max = Tuning::default().log_bytes_max;
         }
         let setup = Setup {
-            plan: self.mix.plan.clone(),
+            plan: self.file_for(node),
             node,
             tuning,
             seed: self.dice.seed(),

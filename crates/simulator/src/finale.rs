@@ -129,7 +129,7 @@ impl Simulation {
         let everyone = self.dice.chance(0.5);
         let restarted: Vec<_> = self.nodes().into_iter().filter(|node| everyone || node.site == site).collect();
         restarted.iter().try_for_each(|&node| self.inject(Fault::Crash(node)))?;
-        self.machines[self.mix.plan.placement.rank(site).index()].iter_mut().for_each(|machine| machine.disk.wipe());
+        self.machines[self.mix.plan.placement.index(site)].iter_mut().for_each(|machine| machine.disk.wipe());
         self.members.forget(site);
         restarted.iter().try_for_each(|&node| self.inject(Fault::Start(node, Return::Intact)))?;
         self.coverage.reach(Path::SiteEmptied);

@@ -17,6 +17,7 @@
 //! | clients | `workload` draws `program`s; `clients`, `readers` and `lockers` send them |
 //! | SQL clients | `sql` runs real sessions and the real executor instead, in a second run of one seed in seven |
 //! | trouble, and its end | `nemesis` draws `fault`s, as far as `tampering` allows; `recovery` and the `operator` heal them; a `finale` may follow |
+//! | changes of placement | `reshaping` begins, replaces and undoes them, in a second run of another seed in seven |
 //! | the verdict | `check` judges the `history`; `coverage` says which paths were taken |
 //!
 //! Tests script rare cases on the same [`Simulation`], and the same checkers judge them.
@@ -40,6 +41,7 @@ mod operator;
 mod program;
 mod readers;
 mod recovery;
+mod reshaping;
 mod rot;
 mod runner;
 mod simulation;
@@ -61,6 +63,6 @@ pub use history::Read;
 pub use mix::Mix;
 pub use program::{COUNTER_START, Observation, Op, Place, counter_up_to, transcript_of};
 pub use rot::Harm;
-pub use runner::{Failure, Summary, run_seed, run_seeds, run_sql_seed};
+pub use runner::{Failure, Summary, run_reshaping_seed, run_seed, run_seeds, run_seeds_with, run_sql_seed};
 pub use simulation::{Report, Simulation};
 pub use trace::with_trace;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::Plan;
+use tidemark_base::{Placement, PlacementSpec, Plan};
 use tidemark_core::Tuning;
 
 use crate::dice::Dice;
@@ -15,7 +15,12 @@ use crate::workload::Habits;
 
 #[derive(Clone, Debug)]
 pub struct Mix {
+    /// The plan with which the run ends.
     pub plan: Arc<Plan>,
+    /// Other plans that the cluster may have on its way there. If there are any, it is founded with the first.
+    pub earlier_plans: Vec<Arc<Plan>>,
+    /// The longest time between two requests for a change of placement. Zero for none.
+    pub(crate) change_gap_max: Duration,
     pub tuning: Tuning,
     /// How long work and faults are drawn for.
     pub length: Duration,
@@ -56,6 +61,8 @@ impl Mix {
     pub fn quiet(plan: Plan) -> Self {
         Self {
             plan: Arc::new(plan),
+            earlier_plans: Vec::new(),
+            change_gap_max: Duration::ZERO,
             tuning: Tuning::default(),
             length: Duration::ZERO,
             disk_bytes: None,
@@ -98,6 +105,51 @@ impl Mix {
         Self { has_sql: true, habits: Habits::default(), tuning, ..self }
     }
 
+    /// Whether this seed is run a second time, with changes of placement.
+    pub fn has_reshaping_run(seed: u64) -> bool {
+        seed % 7 == 5
+    }
+
+    /// Has the cluster begin with `first`, so that it must be changed to end with its plan.
+    pub fn founded_with(self, first: Plan) -> Self {
+        // A site that is to join knows by the number that its file is not the one that the others began with.
+        let placement = Placement::new(PlacementSpec { number: 1, ..self.plan.placement.spec().clone() });
+        let plan = Arc::new(Plan { placement, ..Plan::clone(&self.plan) });
+        Self { plan, earlier_plans: vec![Arc::new(first)], ..self }
+    }
+
+    /// The same workload and faults, while an operator changes the placement. A change takes seconds, and a large cluster's
+    /// seconds are dear, so only small ones get many.
+    pub fn with_reshaping(self, seed: u64) -> Self {
+        let (dice, sites) = (&mut Dice::new(seed.rotate_left(32)), self.plan.placement.site_count());
+        let mut draw = |may_lack_site: bool| {
+            let lacks_site = may_lack_site && sites > 2 && dice.chance(0.4);
+            topology::draw_earlier(dice, self.theme, &self.plan, lacks_site)
+        };
+        let (first, second) = (draw(true), draw(false));
+        let mut mix = self.founded_with(first);
+        mix.earlier_plans.push(Arc::new(second));
+        mix.tuning.window =
+            mix.plans().map(|plan| topology::healthy_lag_max(plan)).fold(mix.tuning.window, Duration::max);
+        mix.tuning.fill_rows_per_second = dice.pick(&[mix.tuning.fill_rows_per_second, 300]);
+        // A plan travels whole, and that of a large cluster is larger than the least entry that a seed draws.
+        mix.tuning.entry_bytes = mix.tuning.entry_bytes.max(20 * sites * sites);
+        mix.change_gap_max = dice.millis(300..=3000);
+        mix.length += Duration::from_secs(if sites > 5 { 2 } else { 8 });
+        // The operator who mends a site's disks waits for it to serve, which a site that is to join does not.
+        (mix.faults.may_exceed_minority, mix.faults.has_finale) = (false, false);
+        mix
+    }
+
+    /// Its own plan first.
+    pub(crate) fn plans(&self) -> impl Iterator<Item = &Arc<Plan>> {
+        [&self.plan].into_iter().chain(&self.earlier_plans)
+    }
+
+    pub(crate) fn placements(&self) -> Vec<&Placement> {
+        self.plans().map(|plan| &plan.placement).collect()
+    }
+
     /// Whether snapshots are often held up here, while some members keep more log than others.
     pub fn favours_late_snapshots(&self) -> bool {
         self.faults.kinds.contains(&Kind::LateSnapshot)
@@ -125,6 +177,8 @@ impl Mix {
             batching: dice.pick(&[0.0, 0.3, 1.0]),
             collection: dice.pick(&[0.005, 0.03, 0.2]),
             plan: Arc::new(plan),
+            earlier_plans: Vec::new(),
+            change_gap_max: Duration::ZERO,
         };
         match theme {
             Theme::Anything => {}
@@ -147,8 +201,9 @@ impl Mix {
         let owners: Vec<_> = placement.owners().map(|owner| placement.owner_name(owner)).collect();
         format!(
             "{:?}\nowners {owners:?}\nrelays {relays:?}\nlags {lags:?}\n{settings:?}\n{tuning:?}\n{habits:?}\n{faults:?}\n\
-             {weather:?}\nsyncs take {sync_time:?}; the heal is at {length:?}",
-            placement.spec()
+             {weather:?}\nsyncs take {sync_time:?}; the heal is at {length:?}\nfounded with {:?}",
+            placement.spec(),
+            self.earlier_plans.first().map(|plan| (plan.placement.spec(), &plan.settings))
         )
     }
 

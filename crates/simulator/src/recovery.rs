@@ -83,6 +83,7 @@ impl Simulation {
         self.await_outcomes()?;
         let sites = std::mem::take(&mut self.majority_at_fault);
         self.attend(sites)?;
+        self.finish_reshaping()?;
         if self.mix.has_sql {
             return self.recover_sql();
         }
@@ -99,6 +100,7 @@ impl Simulation {
         self.check_memory_clears()?;
         self.check_pieces_are_deleted()?;
         self.check_receipts_are_kept()?;
+        self.check_dropped_copies_are_gone()?;
         self.exercise_comparison()
     }
 

@@ -28,11 +28,12 @@ pub struct Summary {
     pub trace_hash: u64,
 }
 
-/// The report is of both runs, if the seed has one with SQL too.
+/// The report is of both runs, if the seed has a second: with SQL, or with changes of placement.
 pub fn run_seed(seed: u64) -> Result<Report, Failure> {
     let mut report = run(seed, Mix::draw)?;
-    if Mix::has_sql_run(seed) {
-        let Report { coverage, events, simulated, trace_hash } = run_sql_seed(seed)?;
+    let with_sql = Mix::has_sql_run(seed).then(|| run_sql_seed(seed));
+    if let Some(second) = with_sql.or_else(|| Mix::has_reshaping_run(seed).then(|| run_reshaping_seed(seed))) {
+        let Report { coverage, events, simulated, trace_hash } = second?;
         report.coverage.add(&coverage);
         (report.events, report.simulated) = (report.events + events, report.simulated + simulated);
         report.trace_hash ^= trace_hash;
@@ -43,6 +44,11 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
 /// Only the run with SQL clients, which any seed can have.
 pub fn run_sql_seed(seed: u64) -> Result<Report, Failure> {
     run(seed, |seed| Mix::draw(seed).with_sql())
+}
+
+/// Only the run with changes of placement, which any seed can have.
+pub fn run_reshaping_seed(seed: u64) -> Result<Report, Failure> {
+    run(seed, |seed| Mix::draw(seed).with_reshaping(seed))
 }
 
 fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {
@@ -63,6 +69,16 @@ fn run(seed: u64, draw: fn(u64) -> Mix) -> Result<Report, Failure> {
 
 /// Stops early once `failures_max` seeds have failed.
 pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, threads: usize, failures_max: usize) -> Summary {
+    run_seeds_with(run_seed, seeds, threads, failures_max)
+}
+
+/// The same, with another way to run a seed.
+pub fn run_seeds_with(
+    run_seed: fn(u64) -> Result<Report, Failure>,
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    failures_max: usize,
+) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let lock = || shared.lock().expect("panics are caught");
     let next = || {

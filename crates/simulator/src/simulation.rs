@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHasher;
-use tidemark_base::{Fragment, NodeId, Placement, Rank, SiteId, TableId, Tick};
+use tidemark_base::{Fragment, NodeId, Placement, SiteId, TableId, Tick};
 use tidemark_core::{HardState, Input, LockerId, LogState, Message, Role, Status};
 
 use crate::check::{self, Members, Violation};
@@ -18,6 +18,7 @@ use crate::machine::{Machine, Task};
 use crate::mix::Mix;
 use crate::network::Network;
 use crate::program::Place;
+use crate::reshaping::Reshaping;
 use crate::sql::{Address, SqlClients};
 use crate::workload::{FIXED_SERIAL, Workload};
 
@@ -32,6 +33,7 @@ pub struct Simulation {
     pub(crate) history: History,
     pub(crate) sql: Option<Box<SqlClients>>,
     pub(crate) members: Members,
+    pub(crate) reshaping: Reshaping,
     pub(crate) coverage: Coverage,
     /// Once healed, no fault is drawn or undone, and no more work is drawn.
     pub(crate) is_healed: bool,
@@ -74,6 +76,7 @@ pub(crate) enum Event {
     },
     DrawWork,
     DrawLanes,
+    DrawChange,
     UsePlace(NodeId, LockerId, Vec<Bytes>),
     /// A SQL client begins its next attempt.
     SqlAttempt(usize),
@@ -104,10 +107,11 @@ impl Simulation {
                 .map(|site| placement.nodes(site).map(|_| Machine::default()).collect())
                 .collect(),
             network: Network::default(),
-            workload: Workload::new(placement),
+            workload: Workload::new(&mix.placements()),
             history: History::default(),
             sql: mix.has_sql.then(Box::default),
             members: Members::default(),
+            reshaping: Reshaping::default(),
             coverage: Coverage::default(),
             is_healed: false,
             has_changed_rows: false,
@@ -128,6 +132,9 @@ impl Simulation {
         }
         simulation.schedule(Duration::ZERO, Event::DrawWork);
         simulation.schedule(Duration::from_millis(800), Event::DrawLanes);
+        if !simulation.mix.change_gap_max.is_zero() {
+            simulation.schedule(Duration::from_millis(1500), Event::DrawChange);
+        }
         if simulation.mix.has_sql {
             // Making the schema needs every site, so the faults and the loss of packets begin only after that.
             let weather = std::mem::take(&mut simulation.network.weather);
@@ -176,7 +183,7 @@ impl Simulation {
         }
         match self.mix.has_sql {
             true => self.check_sql()?,
-            false => check::history(&self.history, &self.mix.plan.placement, self.clock_error(), &mut self.coverage)?,
+            false => check::history(&self.history, &self.mix.placements(), self.clock_error(), &mut self.coverage)?,
         }
         recovery?;
         if self.mix.faults.has_finale && !self.mix.has_sql {
@@ -206,12 +213,12 @@ impl Simulation {
 
     /// Where a site is in the lists that go by rank.
     pub(crate) fn rank_of(&self, site: SiteId) -> usize {
-        self.placement().rank(site).index()
+        self.placement().index(site)
     }
 
     pub(crate) fn draw_site(&mut self) -> SiteId {
-        let rank = Rank(self.dice.below(self.machines.len()) as u16);
-        self.placement().site_at(rank)
+        let index = self.dice.below(self.machines.len());
+        self.placement().site_at(index)
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -257,7 +264,7 @@ impl Simulation {
     }
 
     pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
-        &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)]
+        &mut self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)]
     }
 
     pub(crate) fn schedule(&mut self, delay: Duration, event: Event) {
@@ -285,7 +292,11 @@ impl Simulation {
             Event::Deliver { from, to, message } => self.perform(to, Task::Input(Input::Message { from, message })),
             Event::Task { node, start, task } if start == self.machine(node).starts => self.perform(node, task),
             Event::Task { .. } => Ok(()),
-            Event::DrawWork | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_) if self.is_healed => Ok(()),
+            Event::DrawWork | Event::DrawChange | Event::UsePlace(..) | Event::DrawFault | Event::Fault(_)
+                if self.is_healed =>
+            {
+                Ok(())
+            }
             Event::DrawWork => self.draw_work(),
             Event::UsePlace(node, locker, keys) => self.go_on_from_place(node, locker, keys),
             Event::SqlAttempt(_) if self.is_healed => Ok(()),
@@ -295,6 +306,10 @@ impl Simulation {
             Event::Fault(fault) => self.inject(fault),
             Event::DrawLanes => {
                 self.draw_lanes();
+                Ok(())
+            }
+            Event::DrawChange => {
+                self.draw_change();
                 Ok(())
             }
             Event::Watch => self.watch(),
@@ -347,6 +362,7 @@ impl Simulation {
             if status.streams.iter().any(|stream| stream.reseeding) && self.dice.chance(0.2) {
                 self.tempt_fate(node);
             }
+            self.watch_change(node, &status);
             self.coverage.note_status(&status);
             let period = status.tides.period_ms;
             let before = std::mem::replace(&mut self.machine_mut(node).period_ms, period);

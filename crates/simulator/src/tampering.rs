@@ -74,7 +74,7 @@ impl Simulation {
     pub fn lose_every_disk(&mut self, site: SiteId) -> Result<(), Violation> {
         let nodes: Vec<_> = self.placement().nodes(site).collect();
         nodes.iter().for_each(|&node| self.crash(node));
-        self.machines[self.mix.plan.placement.rank(site).index()].iter_mut().for_each(|machine| machine.disk.wipe());
+        self.machines[self.mix.plan.placement.index(site)].iter_mut().for_each(|machine| machine.disk.wipe());
         self.members.forget(site);
         nodes.into_iter().try_for_each(|node| self.start(node, Return::Intact))
     }
@@ -93,7 +93,7 @@ impl Simulation {
             return Ok(());
         }
         let foreign = if disk == Return::Foreign { Some(self.disk_of_earlier_cluster(node)?) } else { None };
-        let machine = &mut self.machines[self.mix.plan.placement.rank(node.site).index()][usize::from(node.member)];
+        let machine = &mut self.machines[self.mix.plan.placement.index(node.site)][usize::from(node.member)];
         match disk {
             Return::Old => machine.disk.restore(&mut self.dice),
             Return::Torn => machine.disk.tear(&mut self.dice),
@@ -176,7 +176,7 @@ impl Simulation {
     fn disk_of_earlier_cluster(&mut self, node: NodeId) -> Result<(MemoryLog, MemoryStore), Violation> {
         if self.earlier_cluster.is_none() {
             let (mut mix, seed, length) = (self.mix.clone(), self.dice.seed(), self.dice.millis(1000..=3000));
-            mix.faults = Default::default();
+            (mix.faults, mix.earlier_plans, mix.change_gap_max) = Default::default();
             let run = || {
                 let mut earlier = Simulation::founded_at(mix, seed, Some(EPOCH - EARLIER_BY))?;
                 earlier.settle_sites()?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{FencePolicy, Ids, LanePolicy, Placement, PlacementSpec, Plan, Settings, SiteId};
-use tidemark_plan::{Cluster, Effort, Goal, Nodes, Site, plan_with};
+use tidemark_plan::{Cluster, Copies, Effort, Goal, Nodes, Site, plan_with};
 
 use crate::dice::Dice;
 use crate::mix::Theme;
@@ -13,11 +13,56 @@ use crate::mix::Theme;
 pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
     let spec = draw_spec(dice, theme);
     let round_trips = draw_round_trips(dice, spec.sites.len());
+    plan(dice, theme, spec, round_trips)
+}
+
+/// A plan that a cluster may have had before `last`. It has other copies, members and settings and another order, and may
+/// lack a site, a group or a table.
+pub fn draw_earlier(dice: &mut Dice, theme: Theme, last: &Plan, lacks_site: bool) -> Plan {
+    let mut spec = PlacementSpec { number: 0, ..last.placement.spec().clone() };
+    if lacks_site {
+        spec.sites.remove(dice.below(spec.sites.len()));
+    }
+    if dice.chance(0.7) {
+        dice.shuffle(&mut spec.sites);
+    }
+    let sites: Vec<_> = spec.sites.iter().map(|(name, _)| name.clone()).collect();
+    let share = dice.pick(&[0.1, 0.3, 0.6]);
+    for members in spec.groups.values_mut() {
+        *members = sites.iter().filter(|&site| members.contains(site) != dice.chance(share / 2.0)).cloned().collect();
+    }
+    spec.groups.retain(|_, members| !members.is_empty());
+    let (copies, report_copies) = (std::mem::take(&mut spec.copies), std::mem::take(&mut spec.report_copies));
+    for table in spec.ids.tables.keys() {
+        if dice.chance(0.1) {
+            continue;
+        }
+        for (owner, holder) in
+            sites.iter().chain(spec.groups.keys()).flat_map(|it| sites.iter().map(move |site| (it, site)))
+        {
+            let has =
+                |copies: &Copies| copies.get(table).and_then(|it| it.get(owner)).is_some_and(|it| it.contains(holder));
+            let as_it_was = [&copies, &report_copies].into_iter().position(has);
+            let kind = if dice.chance(share) { dice.pick(&[None, None, Some(0), Some(0), Some(1)]) } else { as_it_was };
+            let is_writer = holder == owner || spec.groups.get(owner).is_some_and(|group| group.contains(holder));
+            if let Some(kind) = kind.filter(|_| !is_writer) {
+                let copies = if kind == 0 { &mut spec.copies } else { &mut spec.report_copies };
+                copies.entry(table.clone()).or_default().entry(owner.clone()).or_default().insert(holder.clone());
+            }
+        }
+    }
+
+    let ids: Vec<_> = sites.iter().filter_map(|name| last.placement.site_named(name)).collect();
+    let round_trips = ids.iter().map(|&from| ids.iter().map(|&to| last.round_trip(from, to)).collect()).collect();
+    plan(dice, theme, spec, round_trips)
+}
+
+fn plan(dice: &mut Dice, theme: Theme, spec: PlacementSpec, round_trips: Vec<Vec<Duration>>) -> Plan {
     let settings = Settings {
         leave_behind: dice.chance(0.85) || theme == Theme::Lanes,
         fences: dice.pick(&[FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Adaptive, FencePolicy::Own]),
         lanes: dice.pick(&[LanePolicy::Auto, LanePolicy::On]),
-        await_holders: Default::default(),
+        ..Settings::default()
     };
     if dice.chance(0.4) {
         return arbitrary_plan(dice, spec, round_trips, settings);
@@ -34,7 +79,7 @@ pub fn draw(dice: &mut Dice, theme: Theme) -> Plan {
 pub fn healthy_lag_max(plan: &Plan) -> Duration {
     let streams = plan.placement.sites().flat_map(|writer| plan.placement.sites().map(move |holder| (writer, holder)));
     let lag = |(writer, holder)| {
-        let hops = plan.relays(writer, holder).len() + plan.placement.rank(writer).index();
+        let hops = plan.relays(writer, holder).len() + plan.placement.index(writer);
         plan.lag(writer) + travel_time(plan, writer, holder) + Duration::from_millis(100 + 30 * hops as u64)
     };
     streams.map(lag).max().unwrap_or_default()
@@ -131,7 +176,7 @@ fn arbitrary_plan(dice: &mut Dice, spec: PlacementSpec, round_trips: Vec<Vec<Dur
             routes.push(route);
         }
     }
-    let mut plan = Plan { placement, round_trips, relays, lags: Vec::new(), settings };
+    let mut plan = Plan { placement, round_trips, relays, lags: Vec::new(), settings, addresses: BTreeMap::new() };
     for site in plan.placement.sites() {
         let through = |writer| plan.lag(writer) + travel_time(&plan, writer, site);
         let lag = plan.placement.upstream(site).into_iter().map(through).max().unwrap_or_default();

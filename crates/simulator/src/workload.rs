@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, LayoutId, Mode, NodeId, Placement, Position, Rank, SiteId, Summary, TableId};
+use tidemark_base::{Fragment, LayoutId, Mode, NodeId, Placement, Position, SiteId, Summary, TableId};
 use tidemark_core::{Freshness, Input, LateTables, LockerId, Ticket};
 
 use crate::check::Violation;
@@ -110,10 +110,13 @@ impl Habits {
 }
 
 impl Workload {
-    pub fn new(placement: &Placement) -> Self {
+    /// For clients that use what any of `placements` gives their site. The first has every site and every table.
+    pub fn new(placements: &[&Placement]) -> Self {
+        let placement = placements[0];
         // By name, so that the ids which a seed has drawn have no bearing on the work that it draws.
         let by_name = |site| {
-            let mut held: Vec<_> = placement.holdings(site).collect();
+            let of_site = placements.iter().filter(|placement| placement.has_site(site));
+            let mut held: Vec<_> = of_site.flat_map(|placement| placement.holdings(site)).collect();
             held.sort_by_key(|&(layout, owner, _)| (placement.layout_name(layout), placement.owner_name(owner)));
             held.into_iter()
         };
@@ -121,7 +124,7 @@ impl Workload {
             let fixed = |layout, owner| Fragment { table: TableId { layout, serial: FIXED_SERIAL }, owner };
             by_name(site).map(|(layout, owner, holding)| (fixed(layout, owner), holding.mode)).collect()
         };
-        let mut layouts: Vec<_> = by_name(placement.site_at(Rank(0))).map(|(layout, ..)| layout).collect();
+        let mut layouts: Vec<_> = by_name(placement.site_at(0)).map(|(layout, ..)| layout).collect();
         layouts.dedup();
         Self { holdings: placement.sites().map(held).collect(), layouts, late_tables: Vec::new(), programs_made: 0 }
     }

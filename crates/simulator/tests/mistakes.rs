@@ -5,7 +5,7 @@ use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
     self, Availability, Durability, Feed, Membership, Progress, Serializability, Versions,
 };
-use tidemark_simulator::{Mix, run_seed, run_sql_seed};
+use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
 const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
@@ -123,6 +123,45 @@ fn an_oversized_entry_is_caught() {
     check(Mistake::StageAllAtOnce, &[Concern::Size]);
 }
 
+/// Mistakes in a change of placement. Every seed is tried in its run with such changes.
+mod reshaping {
+    use super::*;
+
+    #[test]
+    fn switching_to_a_backedge_whose_writer_asks_for_no_fence_is_caught() {
+        check_reshaping(Mistake::SwitchWithoutFences, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_step_that_overtakes_the_stream_is_caught() {
+        check_reshaping(Mistake::StepAheadOfStream, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn keeping_the_rows_of_a_dropped_copy_is_caught() {
+        check_reshaping(Mistake::KeepDroppedCopy, &[Concern::Ownership, Serializability]);
+    }
+
+    #[test]
+    fn reading_a_new_copy_from_before_its_fill_is_caught() {
+        check_reshaping(Mistake::ReadNewCopyInThePast, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_new_copy_that_is_not_told_of_the_late_lane_is_caught() {
+        check_reshaping(Mistake::NewCopyMissesLateTerms, WRONG_ANSWERS);
+    }
+
+    #[test]
+    fn a_fill_without_the_rows_of_former_members_is_caught() {
+        check_reshaping(Mistake::FillOnlyOwnRows, WRONG_ANSWERS);
+    }
+
+    fn check_reshaping(mistake: Mistake, concerns: &[Concern]) {
+        check_runs(run_reshaping_seed, 0.., mistake, concerns);
+    }
+}
+
 /// The defects of disks and restarts that once got past every seed. Only the seeds that are about disks are tried.
 mod disks {
     use super::*;
@@ -234,6 +273,15 @@ fn check_among_lane_seeds(mistake: Mistake, concerns: &[Concern]) {
 
 /// One of the `seeds` must fail for one of `concerns`, and pass without the mistake.
 fn check_among(seeds: impl Iterator<Item = u64>, mistake: Mistake, concerns: &[Concern]) {
+    check_runs(run_seed, seeds, mistake, concerns);
+}
+
+fn check_runs(
+    run_seed: fn(u64) -> Result<Report, Failure>,
+    seeds: impl Iterator<Item = u64>,
+    mistake: Mistake,
+    concerns: &[Concern],
+) {
     let catch = |seed| mistake.plant(|| run_seed(seed)).err().filter(|it| concerns.contains(&it.violation.concern));
     let mut tries = (1..=SEEDS_MAX).zip(seeds);
     let (count, caught) = tries.find_map(|(count, seed)| Some((count, catch(seed)?))).expect("nothing caught it");

@@ -12,7 +12,7 @@ use crate::OpenError;
 use crate::error::corrupt;
 
 /// Rises whenever an older program could misread the folder.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const DIFFERENCES_SHOWN_MAX: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

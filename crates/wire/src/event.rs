@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Position, SiteId, Tick, adapter};
+use tidemark_base::{Fragment, PlacementSpec, Position, SiteId, Tick, adapter};
 use tidemark_consensus::Incarnation;
 
+use crate::change::{Adoption, FillChunk};
 use crate::client::Outcome;
 use crate::message::Origin;
 use crate::promises::Fence;
@@ -114,6 +115,23 @@ pub enum Event {
         #[cbor(n(2), with = "adapter")]
         part: Bytes,
     },
+    /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
+    /// whichever cluster file a node replays it with.
+    #[n(40)]
+    BeginWith(#[n(0)] Box<PlacementSpec>),
+    /// A step of a change of placement. It is the last event of its entry.
+    #[n(41)]
+    Adopt(#[n(0)] Box<Adoption>),
+    #[n(42)]
+    Fill {
+        #[n(0)]
+        source: SiteId,
+        #[n(1)]
+        chunk: FillChunk,
+    },
+    /// At a change's coordinator: every site has adopted the last step.
+    #[n(43)]
+    EndChange,
 }
 
 /// Lets go of what is no longer needed. The limits travel with it, so that all members do the same.
@@ -166,10 +184,11 @@ impl Event {
         self.items().iter().filter_map(|item| if let Item::Update(update) = item { Some(update) } else { None })
     }
 
-    fn items(&self) -> &[Item] {
+    pub fn items(&self) -> &[Item] {
         match self {
             Self::Publish(item) => std::slice::from_ref(item),
             Self::Receive { items, .. } | Self::Reseed { chunk: ReseedChunk { items, .. }, .. } => items,
+            Self::Fill { chunk, .. } => &chunk.items,
             _ => &[],
         }
     }

@@ -1,12 +1,14 @@
 //! What nodes say to each other.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Moment, Tick};
+use tidemark_base::{Fragment, Moment, Tick, adapter};
 use tidemark_consensus::{Envelope, Incarnation, Term};
 
+use crate::change::{Change, FillChunk, PlacementReport, Step};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber};
@@ -41,7 +43,7 @@ pub enum Body {
     Compare(#[n(0)] CompareMessage),
     /// The rest go between the leaders of different sites.
     #[n(4)]
-    Ping(#[n(0)] Ping),
+    Ping(#[n(0)] Box<Ping>),
     #[n(5)]
     Packet(#[n(0)] Packet),
     #[n(6)]
@@ -49,6 +51,11 @@ pub enum Body {
     /// To every node of the first site in the order. Only its leader takes it in.
     #[n(7)]
     Traffic(#[n(0)] Traffic),
+    /// From a change's coordinator to a site that does not know of it yet. Later steps go in pings.
+    #[n(40)]
+    Change(#[n(0)] Step, #[cbor(n(1), with = "adapter")] Arc<Change>),
+    #[n(41)]
+    Fill(#[n(0)] FillChunk),
 }
 
 /// Shows a neighbouring site that this one is there, and how far it has got with that site's stream.
@@ -80,6 +87,8 @@ pub struct Ping {
     /// Absent until the sender has heard from the receiver's leader.
     #[n(10)]
     pub reply: Option<Reply>,
+    #[cbor(n(11), default)]
+    pub placement: PlacementReport,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, SiteId, Span, Tick, adapter,
+    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, Rank, SiteId, Span, Tick, adapter,
 };
 use tidemark_consensus::Term;
 
@@ -56,6 +56,9 @@ pub enum Item {
         to: Sites,
         #[n(1)]
         notice: Notice,
+        /// The rank with which the writer's fences start. Its holders may not have the same placement yet.
+        #[cbor(n(2), default)]
+        rank: Rank,
     },
     /// Part of a large update that has not committed yet, for every holder of its fragment.
     #[n(2)]
@@ -159,6 +162,9 @@ pub enum Notice {
     },
     #[n(7)]
     MoveToEarly(#[n(0)] Fragment),
+    /// To a site with new copies of the writer's rows: where their change feeds stand at this point of the stream.
+    #[n(40)]
+    FeedEnds(#[n(0)] Vec<(Fragment, Lane, FeedEnd)>),
 }
 
 /// A stretch of one writer's stream, cut down to what its destinations hold.
@@ -284,7 +290,7 @@ impl Write {
 impl Item {
     /// The part of this that any of `sites` needs.
     pub fn part_for(&self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
-        let is_held = |fragment| sites.iter().any(|&site| placement.holding(site, fragment).is_some());
+        let is_held = |fragment| sites.iter().any(|&site| placement.receives(site, fragment));
         match self {
             Self::Update(Update { position, writes, manifest }) => {
                 let mut held = Vec::new();
@@ -302,7 +308,7 @@ impl Item {
 
     /// The same, in place.
     pub fn into_part_for(mut self, sites: &[SiteId], placement: &Placement) -> Option<Self> {
-        let is_held = |fragment| sites.iter().any(|&site| placement.holding(site, fragment).is_some());
+        let is_held = |fragment| sites.iter().any(|&site| placement.receives(site, fragment));
         let is_needed = match &mut self {
             Self::Notice { to, .. } => to.iter().any(|site| sites.contains(site)),
             Self::Piece { piece, .. } => is_held(piece.fragment()),
@@ -347,6 +353,9 @@ impl Item {
             Self::Piece { piece, .. } => may_be_staged(piece.fragment(), writer, placement),
             Self::Notice { notice: Notice::MoveToLate { fragment, .. }, .. } => {
                 may_be_late(*fragment, writer, placement)
+            }
+            Self::Notice { notice: Notice::FeedEnds(ends), .. } => {
+                ends.iter().all(|&(fragment, _, end)| end.count <= COUNT_MAX && placement.may_write(writer, fragment))
             }
             Self::Notice { .. } | Self::Discard { .. } => true,
         }
@@ -438,7 +447,7 @@ pub fn may_be_late(fragment: Fragment, writer: SiteId, placement: &Placement) ->
 }
 
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
-    key.len() >= Fragment::BYTES && placement.holding(writer, Fragment::of(key)).is_some_and(|held| held.is_writable())
+    key.len() >= Fragment::BYTES && placement.may_write(writer, Fragment::of(key))
 }
 
 fn may_be_staged(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
@@ -483,6 +492,7 @@ mod tests {
         let sites = ["A", "B", "C", "D"].map(|name| (name.into(), 1)).into();
         let [a, b, c, d] = [0, 1, 2, 3].map(SiteId);
         let plan = Plan {
+            addresses: Default::default(),
             placement: Placement::new(PlacementSpec { sites, ..PlacementSpec::default() }),
             round_trips: Vec::new(),
             relays: [((a, c), vec![b])].into(),

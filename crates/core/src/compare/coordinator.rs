@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, OwnerId, Position, SiteId};
+use tidemark_wire::change::Step;
 use tidemark_wire::compare::Answer;
 use tidemark_wire::event::{Event, KeptCopy};
 
@@ -29,6 +30,8 @@ pub(super) struct Coordinator {
 
 /// One comparison of all that the site holds.
 struct Pass {
+    /// The last change of placement that the site had adopted a step of when the pass began, and which step.
+    step: Option<Step>,
     /// `None` in the background.
     request: Option<CheckRequest>,
     /// Those that have not ended.
@@ -72,6 +75,10 @@ impl Coordinator {
         if node.now < self.wake_at() {
             return;
         }
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.step != node.context().step()) {
+            // The site may no longer hold what the pass is going through.
+            *pass = Pass::new(node, pass.request);
+        }
         self.pass.get_or_insert_with(|| Pass::new(node, None)).step(node, ids, effects);
         if let Some(pass) = self.pass.take_if(|pass| pass.walks.is_empty()) {
             self.finish(node, pass, effects);
@@ -114,6 +121,7 @@ impl Coordinator {
 impl Pass {
     fn new(node: NodeState, request: Option<CheckRequest>) -> Self {
         Self {
+            step: node.context().step(),
             request,
             walks: Walk::all(node.context().placement(), node.id.site),
             rest_until: node.now,

@@ -36,7 +36,8 @@ impl Responder {
         majority: Option<Digest>,
         effects: &mut Vec<Effect>,
     ) {
-        let holds = |site| node.context().placement().holding(site, question.fragment()).is_some();
+        let placement = node.context().placement();
+        let holds = |site| placement.has_site(site) && placement.holding(site, question.fragment()).is_some();
         let is_valid = question.is_well_formed()
             && holds(node.id.site)
             && holds(asker.site)
@@ -65,6 +66,7 @@ impl Responder {
         // A pin keeps neither dropped tables nor expired request ids, so these may have gone while the job was reading.
         let fragment = task.question.fragment();
         let answer = match answer? {
+            _ if view.has_lost(fragment) => Answer::Unavailable,
             _ if node.site.frontier.is_dropped(fragment.table) => Answer::Dropped,
             _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,
             answer => answer,
@@ -134,7 +136,7 @@ pub(super) fn written_from(node: NodeState, fragment: Fragment) -> Position {
 /// reads only the store, so that must have every large update too.
 fn is_complete(view: &View, fragment: Fragment, at: Position) -> bool {
     let (placement, span) = (view.context.placement(), fragment.span());
-    let holding = view.context.holding(fragment).expect("the question was checked");
+    let Some(holding) = view.context.holding(fragment) else { return false };
     view.is_installed_through(at)
         && view.frontier.complete_through(placement, holding, fragment) >= at
         && view.frontier.limit(placement, holding, Read::whole(Keys::Span(&span.start, &span.end)), at).is_none()

@@ -49,6 +49,12 @@ impl Clock {
         Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX, followed_lane: lane }
     }
 
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment, frontier: &Frontier) {
+        let old = std::mem::replace(self, Self::new(context, now, frontier));
+        self.upstream.inherit(old.upstream, now);
+        (self.slip, self.floor, self.followed_lane) = (old.slip, old.floor, old.followed_lane);
+    }
+
     /// The latest tick that the clock should move to now.
     pub fn target(
         &mut self,

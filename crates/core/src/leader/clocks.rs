@@ -49,6 +49,16 @@ impl Clocks {
         }
     }
 
+    /// Has the clocks go on from where they are, by another plan.
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment, frontier: &Frontier) {
+        self.early.replan(context.clone(), now, frontier);
+        self.tides.replan(&context);
+        self.alternating.iter_mut().for_each(|clock| clock.replan(&context));
+        self.late.iter_mut().for_each(|late| late.replan(context.clone(), now, frontier));
+        self.lead.replan(&context, now);
+        self.context = context;
+    }
+
     /// The time that the early clock, the tides and the timetable go by.
     pub fn early_time(&self, time: NetworkTime) -> NetworkTime {
         time.ahead_by(self.lead.current())

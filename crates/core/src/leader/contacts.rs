@@ -76,6 +76,21 @@ impl Contacts {
         contacts
     }
 
+    /// Keeps in touch with the neighbours of another plan.
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment) {
+        let neighbours = context.plan.neighbours(context.site);
+        self.sites.retain(|&site, _| context.placement().has_site(site));
+        self.interest.retain(|fragment| context.holding(fragment).is_some());
+        self.context = context;
+        for contact in self.sites.values_mut() {
+            contact.needed_until = contact.needed_until.min(now + 2 * self.context.tuning.wait_max);
+        }
+        for site in neighbours {
+            self.need(now, site);
+            self.contact(site).needed_until = Moment::MAX;
+        }
+    }
+
     /// Makes sure that `site` is being pinged, for a while at least.
     pub fn need(&mut self, now: Moment, site: SiteId) {
         self.need_until(now, site, now + 2 * self.context.tuning.wait_max);

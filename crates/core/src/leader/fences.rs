@@ -89,6 +89,32 @@ impl Fences {
         }
     }
 
+    /// Takes over from the fences of the last context, of which no transaction has any. A standing fence stays if its
+    /// fragment still has the same eager peers, since asking for it again would hold up its writers for a round trip.
+    pub fn inherit(&mut self, mut old: Self, pending: &mut Pending) {
+        for (fragment, fence) in std::mem::take(&mut old.standing) {
+            let holding = self.context.holding(fragment).filter(|holding| holding.is_writable());
+            if holding.is_some_and(|holding| holding.eager_peers[..] == old.asked[&fence].held.peers[..]) {
+                self.standing.insert(fragment, fence);
+            } else {
+                old.lift(fence, pending);
+            }
+        }
+        assert_eq!(old.asked.len(), self.standing.len(), "only standing fences outlast their transactions");
+        (self.asked, self.contention, self.wanted) = (old.asked, old.contention, old.wanted);
+        (self.postponements, self.closings) = (old.postponements, old.closings);
+    }
+
+    /// If the site's rank has risen, has each standing fence start with the new one. The holders' own ranks rise too, and
+    /// their transactions at a tide would otherwise come after the fence's start.
+    pub fn restate_standing(&mut self, pending: &mut Pending) {
+        for (&fence, asked) in &mut self.asked {
+            if asked.held.start.rank < pending.rank() && asked.earliest < Position::MAX {
+                asked.postpone(fence, asked.held.start.tick, pending);
+            }
+        }
+    }
+
     pub fn describe(&self, status: &mut Status) {
         status.fences_asked = self.asked.len();
         status.tides.fences_open = self.standing.values().filter(|fence| self.asked[fence].is_open).count();
@@ -367,7 +393,7 @@ impl Asked {
     }
 
     fn postpone(&mut self, fence: FenceId, until: Tick, pending: &mut Pending) {
-        let start = Position::start_of(until, pending.frontier.present().rank);
+        let start = Position::start_of(until, pending.rank());
         (self.held.start, self.earliest) = (self.held.start.max(start), self.earliest.max(start));
         #[cfg(debug_assertions)]
         let until = crate::mistake::overstate(until);

@@ -51,6 +51,16 @@ impl Following {
         Self { context, sites, lag, slowed_by: Duration::ZERO, checked_at: now, woke_at: Some(now) }
     }
 
+    /// Takes over from the same clock under the last plan. The clock may be ahead of a site that it did not follow then. That
+    /// site has not stalled, so the clock stands until its mark has caught up.
+    pub fn inherit(&mut self, mut old: Self, now: Moment) {
+        for (site, followed) in &mut self.sites {
+            let new = Followed { mark: followed.mark, moved_at: now, close_at: now, is_left_behind: false };
+            *followed = old.sites.remove(site).unwrap_or(new);
+        }
+        (self.slowed_by, self.woke_at) = (old.slowed_by, old.woke_at);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.sites.is_empty()
     }
@@ -120,7 +130,7 @@ impl Following {
         let Context { plan, site, tuning, .. } = &*self.context;
         // A site further down is a little more patient, so that it does not give up on one that is about to recover
         // by leaving the real culprit behind.
-        let allowance = tuning.stall / 2 * u32::from(plan.placement.rank(*site).0) / plan.placement.site_count() as u32;
+        let allowance = tuning.stall / 2 * plan.placement.index(*site) as u32 / plan.placement.site_count() as u32;
         for (&writer, followed) in &mut self.sites {
             let mark = mark_of(writer);
             if std::mem::replace(&mut followed.mark, mark) < mark || mark >= time {

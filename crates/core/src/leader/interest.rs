@@ -24,6 +24,10 @@ impl Interest {
         if is_news { below } else { &[] }
     }
 
+    pub fn retain(&mut self, is_held: impl Fn(Fragment) -> bool) {
+        self.read_at.retain(|&fragment, _| is_held(fragment));
+    }
+
     pub fn forget_old(&mut self, context: &Context, now: Moment) {
         self.read_at.retain(|_, read_at| now.since(*read_at) < context.tuning.interest_max);
     }

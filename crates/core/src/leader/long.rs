@@ -72,6 +72,7 @@ struct Long {
     time_waited: Duration,
     /// While it runs: when to stop waiting for the result.
     abandon_at: Option<Moment>,
+    started_at: Moment,
     rerun: Rerun,
 }
 
@@ -126,6 +127,11 @@ impl LongRuns {
         }
     }
 
+    /// The runs of the last context have been cancelled, but keep their threads until they notice.
+    pub fn inherit(&mut self, old: Self) {
+        (self.running, self.alone_from) = (old.running, old.alone_from);
+    }
+
     /// Whether a run has the site to itself, so that no other may run and the clock must stand.
     pub fn has_site(&self) -> bool {
         self.alone.is_some()
@@ -159,6 +165,12 @@ impl LongRuns {
                 self.alone_staging = None;
             }
         }
+    }
+
+    /// For how long the transaction's present run has been going on another thread, if it has one.
+    pub fn running_for(&self, now: Moment, id: TransactionId) -> Duration {
+        let running = self.transactions.get(&id).filter(|long| long.abandon_at.is_some());
+        running.map_or(Duration::ZERO, |long| now.since(long.started_at))
     }
 
     /// The transactions whose runs are no longer worth waiting for.
@@ -252,6 +264,7 @@ impl LongRuns {
             client_deadline.unwrap_or(now + tuning.background_time_max)
         };
         self.running += 1;
+        long.started_at = now;
         long.abandon_at = Some(deadline + tuning.exclusive_time_max / 2);
         let job = Job::Long(Box::new(LongJob {
             id: id.0,

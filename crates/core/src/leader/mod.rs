@@ -6,6 +6,8 @@
 
 mod admission;
 mod beat;
+mod change;
+mod changing;
 mod chooser;
 mod clock;
 mod clocks;
@@ -50,6 +52,7 @@ use std::time::Duration;
 
 use tidemark_base::{Lane, Moment, NodeId, Position, SiteId, Summary, TableId, Tick};
 use tidemark_consensus::Incarnation;
+use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
@@ -57,6 +60,10 @@ use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
 use self::beat::Beat;
+use self::change::adopter::Adopter;
+use self::change::coordinator::Coordinator;
+use self::change::fill::Fills;
+use self::change::readiness::Readiness;
 use self::chooser::decider::Decider;
 use self::clock::Clock;
 use self::clocks::Clocks;
@@ -76,6 +83,7 @@ use crate::site::SiteState;
 use crate::{BackgroundResult, DiskError, EntryId, LogIndex, Output, Pulse, Status, Term};
 
 pub(crate) struct Leader {
+    /// That of the last step of a change of placement that it has proposed. See [`changing`].
     context: Arc<Context>,
     term: Term,
     pending: Pending,
@@ -87,6 +95,13 @@ pub(crate) struct Leader {
     installer: Installer,
     /// Only at the first site in the order does it hear anything.
     decider: Decider,
+    adopter: Adopter,
+    is_adopting: bool,
+    readiness: Readiness,
+    coordinator: Coordinator,
+    fills: Fills,
+    /// The number of the last change of placement that it could not begin, and why.
+    refused_change: Option<(u32, String)>,
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
@@ -100,6 +115,7 @@ impl Leader {
         let term = state.applied.term;
         let mut pending = Pending::new(context.clone(), state);
         if state.frontier.stream_id.is_none() {
+            pending.record(Event::BeginWith(Box::new(context.placement().spec().clone())));
             pending.record(Event::Found(stream_id));
         }
         let fenced: Sites =
@@ -118,6 +134,12 @@ impl Leader {
             scheduler: Scheduler::new(context.clone(), term, clocks.tides.next),
             clocks,
             decider: Decider::new(context.clone()),
+            adopter: Adopter::default(),
+            is_adopting: false,
+            readiness: Readiness::new(&context),
+            coordinator: Coordinator::default(),
+            fills: Fills::default(),
+            refused_change: None,
             context,
             installer: Installer::default(),
             admissions: BTreeMap::new(),
@@ -210,7 +232,7 @@ impl Leader {
     pub fn handle_ping(&mut self, host: &mut Host, from: NodeId, ping: &Ping) -> Result<(), DiskError> {
         let is_genuine =
             self.pending.frontier.inbox(from.site).stream_id.is_none_or(|stream_id| stream_id == ping.stream_id);
-        self.recognition.hear(host.now, from.site, ping.acquaintance, &host.replica.state.frontier)?;
+        self.recognition.hear(host.now, from.site, ping, &host.replica.state.frontier)?;
         if !is_genuine {
             // Our pings tell it what is wrong, though they echo none of its own.
             self.contacts.keep_pinging(host.now, from.site);
@@ -225,11 +247,10 @@ impl Leader {
             self.adopt(host.now, &ping.lanes);
         }
         self.scheduler.note_ping();
-        if let Some(progress) =
-            self.contacts.hear(host.now, host.time.wall(host.now), from, ping)
-            // An emptied site says why it waits. The progress of its lost stream would only make it stop.
-            && !self.recognition.is_waiting()
-        {
+        let Some(progress) = self.contacts.hear(host.now, host.time.wall(host.now), from, ping) else { return Ok(()) };
+        self.hear_placement(host, from.site, &ping.placement);
+        // An emptied site says why it waits. The progress of its lost stream would only make it stop.
+        if !self.recognition.is_waiting() && !may_forget_us(&host.replica.context, ping) {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
         }
         Ok(())
@@ -269,6 +290,15 @@ impl Leader {
         if !host.can_propose {
             self.wake_at = Moment::MAX;
             return Ok(None);
+        }
+        if !self.is_adopting(host) {
+            self.adopt_if_due(host)?;
+        }
+        if self.is_adopting {
+            // The store's reports do not wake the node.
+            let entry = self.pending.seal(now, &self.context.tuning);
+            self.wake_at = self.pending.seal_at(&self.context.tuning).min(now + self.context.tuning.entry_interval / 4);
+            return Ok(entry);
         }
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
@@ -337,13 +367,17 @@ impl Leader {
         let is_beat = self.beat.is_due(host.now, &host.replica.state.frontier, &self.context.tuning);
         if is_beat {
             self.contacts.need_those_with_business(host.now, &host.replica.state);
+            self.coordinate(host);
         }
-        self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), is_beat);
+        let (now, replica) = (host.now, host.replica);
+        let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
+        self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
         for holder in self.sender.begin_reseeds(host, self.pending.next_index()) {
             self.with_scheduler(host, |scheduler, env| scheduler.give_up_on(env, holder));
         }
         self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
         let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
+        self.wake_at = self.wake_at.min(self.fills.poll(host, &self.contacts, self.scheduler.has_work())?);
         self.wake_at = self.wake_at.min(if has_more {
             host.now + self.context.tuning.entry_interval
         } else {
@@ -375,6 +409,7 @@ impl Leader {
         status.left_behind =
             left_behind.collect::<BTreeSet<_>>().into_iter().map(|site| self.context.name(site).to_owned()).collect();
         self.scheduler.describe(now, status);
+        self.describe_change(replica, &mut status.placement);
         self.clocks.tides.describe(time + self.clocks.lead.current(), &mut status.tides);
         let (frontier, lanes) = (&self.pending.frontier, &mut status.lanes);
         (lanes.has_late_lane, lanes.lead_ms) =
@@ -514,4 +549,10 @@ impl Leader {
         };
         act(&mut self.scheduler, &mut env)
     }
+}
+
+/// Whether this site is joining, and the sender of `ping` knows it only from an earlier change, which may yet be undone there.
+fn may_forget_us(context: &Context, ping: &Ping) -> bool {
+    let change = |step: Option<Step>| step.map(|step| step.change);
+    context.placement().is_joining(context.site) && change(ping.placement.step) < change(context.step())
 }

@@ -99,5 +99,12 @@ impl Needs {
 }
 
 fn eager_peers(context: &Context, fragment: Fragment) -> &[SiteId] {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::SwitchWithoutFences.is_planted()
+        && let Some((change, _)) = context.change.as_ref().filter(|_| context.stage() != tidemark_base::Stage::Settled)
+        && change.old.to_plan().placement.holding(context.site, fragment).is_some_and(|it| it.eager_peers.is_empty())
+    {
+        return &[];
+    }
     &context.holding(fragment).expect("a site holds what it writes").eager_peers
 }

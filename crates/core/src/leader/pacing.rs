@@ -68,6 +68,11 @@ impl Stager {
         Self { context, next_stage, transactions: Vec::new(), unstored: Unstored::default(), uninstalled_bytes: 0 }
     }
 
+    /// Takes over from the stager of the last context, whose stages have all been discarded.
+    pub fn inherit(&mut self, old: Self) {
+        (self.next_stage, self.unstored) = (old.next_stage, old.unstored);
+    }
+
     pub fn has_work(&self) -> bool {
         !self.transactions.iter().all(Staging::is_complete)
     }

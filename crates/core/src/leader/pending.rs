@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Position, Reservation};
+use tidemark_base::{Moment, Position, Rank, Reservation};
+use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
 use tidemark_wire::promises::{FenceId, Sites};
@@ -15,7 +16,7 @@ use crate::context::Context;
 use crate::large_update::LargeUpdate;
 use crate::rules::Covered;
 use crate::run::{Changed, Overlay};
-use crate::site::{Frontier, SiteState, StageChange, Stages};
+use crate::site::{Frontier, SiteState, StageChange, Stages, is_purged};
 use crate::{LogIndex, Outcome, Tuning};
 
 pub(super) struct Pending {
@@ -148,8 +149,26 @@ impl Pending {
         std::mem::replace(&mut self.next_fence, next)
     }
 
+    /// The rank with which the site's fences start.
+    pub fn rank(&self) -> Rank {
+        self.context.rank()
+    }
+
+    /// Logs a step of a change of placement in an entry of its own. All that follows goes by `next`.
+    pub fn adopt(&mut self, next: Arc<Context>, adoption: Adoption) {
+        if !self.events.is_empty() {
+            self.close();
+        }
+        let (step, site) = (adoption.step, next.site);
+        self.frontier.adopt(next.placement(), step);
+        self.stages.adopt(|fragment| is_purged(next.placement(), step.stage, site, fragment));
+        self.events.push(Event::Adopt(Box::new(adoption)));
+        self.close();
+        self.context = next;
+    }
+
     pub fn give_notice(&mut self, to: Sites, notice: Notice) {
-        self.record(Event::Publish(Item::Notice { to, notice }));
+        self.record(Event::Publish(Item::Notice { to, notice, rank: self.rank() }));
     }
 
     pub fn seal_at(&self, tuning: &Tuning) -> Moment {

@@ -17,7 +17,7 @@ use crate::Output;
 impl Leader {
     pub fn handle_packet(&mut self, host: &mut Host, from: SiteId, mut packet: Packet) {
         let (own, writer) = (self.context.site, packet.writer);
-        let is_by_route = packet.may_come_from(from, &self.context.plan);
+        let is_by_route = packet.may_come_from(from, &host.replica.context.plan);
         if writer == own || !packet.is_well_formed(self.context.placement()) || !is_by_route {
             return;
         }
@@ -71,8 +71,9 @@ impl Leader {
             Some(chunk) => inbox.reseed == Some(ReseedProgress { chunk, ..progress }),
             None => inbox.reseed < Some(progress),
         };
-        let is_genuine =
-            inbox.stream_id.is_none_or(|stream_id| stream_id == chunk.stream_id) && chunk.is_from(writer, placement);
+        let is_genuine = inbox.stream_id.is_none_or(|stream_id| stream_id == chunk.stream_id)
+            && placement.has_site(writer)
+            && chunk.is_from(writer, placement);
         if self.recognition.is_waiting()
             || !follows_on
             || !is_genuine
@@ -88,8 +89,11 @@ impl Leader {
             }
             item => Some(item),
         };
-        chunk.items = chunk.items.into_iter().filter_map(unless_had).collect();
-        let is_marked = placement.holdings(self.context.site).any(|(.., held)| held.marked_writers.contains(&writer));
+        // The writer may not know yet that this site has dropped a copy.
+        let (site, items) = (self.context.site, chunk.items.iter());
+        chunk.items = items.filter_map(|item| item.part_for(&[site], placement)).filter_map(unless_had).collect();
+        chunk.end.iter_mut().for_each(|end| end.feeds.retain(|&(fragment, ..)| placement.receives(site, fragment)));
+        let is_marked = placement.holdings(site).any(|(.., held)| held.marked_writers.contains(&writer));
         let is_last = chunk.end.is_some();
         self.pending.record(Event::Reseed { writer, chunk, is_marked });
         self.scheduler.note_lift_all(writer);
@@ -102,7 +106,7 @@ impl Leader {
 
     /// Whether the site has too much to do to take `items` now. They will be sent again. An entry stays full only while
     /// the leader cannot propose.
-    fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
+    pub(super) fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
         let takes_nothing = host.is_congested || host.is_disk_full || self.has_full_entry();
         let takes_no_pieces =
             host.replica.state.installs.backlog_bytes() > 2 * self.context.tuning.uninstalled_bytes_max;
@@ -140,10 +144,12 @@ impl Leader {
         }
     }
 
+    /// It goes by the committed plan: a step that is only proposed may never be, and must not keep rows from other sites.
     fn relay(&self, host: &mut Host, packet: &Packet) {
+        let plan = &host.replica.context.plan;
         let mut by_hop: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for &destination in &packet.destinations {
-            let relays = self.context.plan.relays(packet.writer, destination.site);
+            let relays = plan.relays(packet.writer, destination.site);
             if let Some(place) = relays.iter().position(|&relay| relay == self.context.site) {
                 by_hop.entry(*relays.get(place + 1).unwrap_or(&destination.site)).or_default().push(destination);
             }
@@ -151,7 +157,7 @@ impl Leader {
         for (hop, destinations) in by_hop {
             let Some(leader) = self.contacts.leader(hop) else { continue };
             let sites: Sites = destinations.iter().map(|destination| destination.site).collect();
-            let records = packet.records.iter().filter_map(|record| record.part_for(&sites, self.context.placement()));
+            let records = packet.records.iter().filter_map(|record| record.part_for(&sites, &plan.placement));
             host.outputs.push(Output::send(
                 leader,
                 Body::Packet(Packet { destinations, records: records.collect(), ..*packet }),

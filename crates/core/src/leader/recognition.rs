@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::{Lane, Moment, SiteId, Tick};
-use tidemark_wire::message::Acquaintance;
+use tidemark_wire::message::Ping;
 
 use crate::DiskError;
 use crate::context::Context;
@@ -41,6 +41,13 @@ impl Recognition {
         Self { context, began_leading: now, awaited, objector: None, is_recognized: false, impostors: BTreeSet::new() }
     }
 
+    pub fn replan(&mut self, context: Arc<Context>) {
+        self.awaited.retain(|&site| context.placement().has_site(site));
+        self.objector.take_if(|site| !context.placement().has_site(*site));
+        self.impostors.retain(|&site| context.placement().has_site(site));
+        self.context = context;
+    }
+
     /// While this holds, the site neither moves its clock nor takes in other sites' streams, and so serves no client.
     pub fn is_waiting(&self) -> bool {
         !self.awaited.is_empty()
@@ -51,19 +58,19 @@ impl Recognition {
     }
 
     /// Takes in what `site` remembers of this one. `committed` is this site's committed frontier.
-    pub fn hear(
-        &mut self,
-        now: Moment,
-        site: SiteId,
-        known: Acquaintance,
-        committed: &Frontier,
-    ) -> Result<(), DiskError> {
+    pub fn hear(&mut self, now: Moment, site: SiteId, ping: &Ping, committed: &Frontier) -> Result<(), DiskError> {
         // Until its own stream id is committed, this may be a first leader that has been replaced.
         let Some(own) = committed.stream_id else { return Ok(()) };
+        let (known, placement) = (ping.acquaintance, &ping.placement);
         self.is_recognized |= known.stream_id == Some(own);
         if self.is_waiting() {
             if known.stream_id == Some(own) || known.stream_id.is_none() && !known.has_confirmed {
-                self.awaited.remove(&site);
+                // A site that is to join a running cluster must not begin on its own, but as part of the change that adds it.
+                let is_founded_alike =
+                    placement.step.is_none() && placement.number == self.context.placement().spec().number;
+                if is_founded_alike || self.context.step().is_some() {
+                    self.awaited.remove(&site);
+                }
             } else if self.objector.replace(site).is_none() {
                 tracing::error!("{}", self.objection(site));
             }
@@ -97,7 +104,7 @@ impl Recognition {
         let site = self.context.name(*self.awaited.first()?);
         Some(format!(
             "the site has no data, and serves once every other site has confirmed that it never had any. Start {site}, or \
-             mend the link to it"
+             mend the link to it. If the others are running without this site, `tidemark apply` adds it"
         ))
     }
 

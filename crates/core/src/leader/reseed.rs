@@ -24,8 +24,8 @@ use tidemark_wire::piece::{Manifest, Packer, RowRef, StageId};
 use tidemark_wire::promises::Fence;
 use tidemark_wire::stream::{Item, ReseedChunk, ReseedEnd, ReseedProgress, StreamNumber, Update, Write};
 
-use self::scan::Scan;
-use self::window::Window;
+pub(super) use self::scan::{Scan, StepSize};
+pub(super) use self::window::Window;
 use super::Host;
 use super::contacts::Contacts;
 use super::sender::Recent;
@@ -59,7 +59,7 @@ struct Pass {
     overflow_bytes: usize,
     /// For the next chunk.
     gathered: Gathered,
-    window: Window,
+    window: Window<ReseedChunk>,
     /// What the last chunk says, once it has been made: how far the stream is covered, and the site's position there.
     end: Option<(StreamNumber, Position)>,
 }
@@ -132,7 +132,7 @@ impl Pass {
             uninstalled: uninstalled
                 .filter(|position| context.placement().is_committer(context.site, *position))
                 .collect(),
-            scan: Scan::new(holder, since),
+            scan: Scan::new(Some(context.site), since),
             followed: state.outbox.last,
             overflow_bytes: 0,
             gathered: Gathered::default(),
@@ -187,13 +187,16 @@ impl Pass {
         if !self.may_scan(context, host.replica) {
             return Ok(());
         }
-        for (position, write) in self.scan.step(context, store, state.history.retention.horizon)? {
+        let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
+        let size = StepSize { versions: context.tuning.step_versions_max, bytes: 4 * context.tuning.packet_bytes };
+        for (position, write) in
+            self.scan.step(context.placement(), store, state.history.retention.horizon, size, &is_held)?
+        {
             for item in carry_version(position, write, context.tuning.piece_bytes) {
                 self.add(item, state, chunk_bytes);
             }
         }
         if self.scan.is_finished() {
-            let is_held = |fragment| context.holding(fragment).is_some_and(|held| held.audience.contains(&holder));
             let mut promises = state.frontier.own.concerning(is_held);
             for fence in std::mem::take(&mut promises.fences).iter() {
                 self.gathered.bytes += fence.bytes();
@@ -233,13 +236,13 @@ impl Pass {
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
         let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
         let Gathered { items, fences, bytes } = std::mem::take(&mut self.gathered);
-        self.window.push(ReseedChunk { stream_id, progress: self.progress, items, end, fences }, bytes);
+        self.window.push(self.progress, ReseedChunk { stream_id, progress: self.progress, items, end, fences }, bytes);
         self.progress.chunk += 1;
     }
 }
 
 /// The items that carry one version that the scan has found: an update, after pieces if the value is long.
-fn carry_version(position: Position, write: Write, piece_bytes: usize) -> Vec<Item> {
+pub(super) fn carry_version(position: Position, write: Write, piece_bytes: usize) -> Vec<Item> {
     if write.value.len() <= piece_bytes || Fragment::of(&write.key).is_schema() {
         return vec![Item::Update(Update::whole(position, vec![write]))];
     }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, SiteId};
+use tidemark_base::{Moment, SiteId, Stage};
 
 use crate::context::Context;
 
@@ -28,7 +28,9 @@ pub(super) struct Route {
 
 impl Route {
     pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
-        let relays = context.plan.relays(context.site, holder);
+        // Across the switch to another placement, the relays of one plan may be going by the other.
+        let is_switching = matches!(context.stage(), Stage::Fence | Stage::Switch);
+        let relays = if is_switching { &[] } else { context.plan.relays(context.site, holder) };
         let circuit: Vec<_> =
             [context.site].into_iter().chain(relays.iter().copied()).chain([holder, context.site]).collect();
         let travel: Duration = circuit.windows(2).map(|hop| context.plan.round_trip(hop[0], hop[1]) / 2).sum();
@@ -42,6 +44,16 @@ impl Route {
             relayed: now,
             late_at: None,
         }
+    }
+
+    /// Goes by another plan. Returns whether that changes the way, so that what is under way must go again.
+    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, has_late_fragments: bool) -> bool {
+        let mut new = Self::new(context, now, holder);
+        new.suit(now, has_late_fragments);
+        if new.relay == self.relay {
+            (new.relayed, new.late_at) = (self.relayed, self.late_at);
+        }
+        std::mem::replace(self, new).relay != self.relay
     }
 
     /// Returns whether that changes the way, so that what is under way must go again.

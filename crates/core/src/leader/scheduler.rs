@@ -5,6 +5,8 @@
 //!
 //! The scheduler only joins its parts, each of which owns its state and knows nothing of the scheduler.
 
+mod replan;
+
 use std::sync::Arc;
 
 use tidemark_base::{Lane, Moment, Position, SiteId, Span, Stop, Tick};
@@ -157,7 +159,7 @@ impl Scheduler {
         let all = self.transactions.abandon();
         let forget = |id| {
             let taken = self.transactions.take(id).expect("it was just listed");
-            self.forget(pending, taken)
+            self.forget(pending, taken).origin
         };
         all.into_iter().map(forget).collect()
     }
@@ -186,7 +188,7 @@ impl Scheduler {
     pub fn note_notice(&mut self, pending: &mut Pending, from: SiteId, notice: &Notice) {
         let waiting = &mut self.transactions.waiting;
         match *notice {
-            Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) => {}
+            Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) | Notice::FeedEnds(_) => {}
             // Early transactions that read the fragment must now leave their lane.
             Notice::MoveToLate { .. } => waiting.wake_lifts(from),
             Notice::Grant { fence, start } => {
@@ -614,11 +616,11 @@ impl Scheduler {
     }
 
     fn conclude(&mut self, pending: &mut Pending, taken: Taken, outcome: Outcome, is_spreading: bool) {
-        let origin = self.forget(pending, taken);
+        let origin = self.forget(pending, taken).origin;
         pending.record(Event::Conclude { origin, outcome, is_spreading });
     }
 
-    fn forget(&mut self, pending: &mut Pending, Taken { id, mut transaction, blocker }: Taken) -> Origin {
+    fn forget(&mut self, pending: &mut Pending, Taken { id, mut transaction, blocker }: Taken) -> Transaction {
         if let Some(locker) = transaction.locker() {
             self.end_lease(locker, pending);
             self.row_queues.leave(locker, &mut self.transactions.waiting);
@@ -632,7 +634,7 @@ impl Scheduler {
         self.execution.long.forget(id);
         self.stager.discard(id, pending);
         self.prefetch.forget(id);
-        transaction.origin
+        transaction
     }
 
     /// Refuses the transactions whose time is up, or whose wait is known to be hopeless.

@@ -21,7 +21,7 @@ use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::reseed::Reseed;
 use crate::context::Context;
-use crate::site::Outbox;
+use crate::site::{Outbox, starts_joining};
 use crate::{DiskError, LogIndex, Output, StreamStatus, Term};
 
 pub(super) struct Sender {
@@ -39,6 +39,19 @@ pub(super) struct Sender {
 impl Sender {
     pub fn new(context: Arc<Context>, term: Term) -> Self {
         Self { context, term, cursors: BTreeMap::new(), recent: Recent::default(), doubt: None, tide: Tick(0) }
+    }
+
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment, outbox: &Outbox) {
+        let is_fresh = starts_joining(context.placement(), context.stage(), context.site);
+        self.cursors.retain(|&holder, _| context.placement().has_site(holder) && !is_fresh);
+        self.cursors.iter_mut().for_each(|(&holder, cursor)| cursor.replan(&context, now, holder, outbox));
+        self.doubt.take_if(|(holder, _)| !context.placement().has_site(*holder));
+        self.context = context;
+    }
+
+    /// How much of the stream `holder` has committed, if it has told this leader.
+    pub fn confirmed_by(&self, holder: SiteId) -> Option<StreamNumber> {
+        self.cursors.get(&holder).map(|cursor| cursor.confirmed)
     }
 
     pub fn is_reseeding(&self, holder: SiteId) -> bool {
@@ -123,7 +136,7 @@ impl Sender {
         let mut tests: BTreeMap<SiteId, Vec<Destination>> = BTreeMap::new();
         for (&holder, cursor) in self.cursors.iter_mut().filter(|(holder, _)| contacts.is_active(now, **holder)) {
             if is_beat {
-                let is_held = |fragment: &Fragment| self.context.placement().holding(holder, *fragment).is_some();
+                let is_held = |fragment: &Fragment| self.context.placement().receives(holder, *fragment);
                 cursor.holds_late = own.late.keys().any(is_held);
                 if cursor.route.suit(now, cursor.holds_late) && cursor.reseed.is_none() {
                     cursor.rewind(now, &state.outbox);
@@ -142,9 +155,11 @@ impl Sender {
                 has_more |= reseed.poll(&self.context, host, contacts, &self.recent)?;
                 continue;
             }
-            let addressed = state.outbox.holders.get(&holder).map_or(StreamNumber(0), |holder| holder.addressed);
+            let (addressed, needless) =
+                state.outbox.holders.get(&holder).map(|it| (it.addressed, it.needless)).unwrap_or_default();
             let has_records = addressed > cursor.sent;
-            cursor.sent = if has_records { cursor.sent.max(state.outbox.trimmed) } else { state.outbox.last };
+            cursor.sent =
+                if has_records { cursor.sent.max(state.outbox.trimmed).max(needless) } else { state.outbox.last };
             let has_room = cursor.is_window_open(tuning);
             let is_due = has_room && cursor.has_news(has_records, own.marks, (clocks.tides.last, last_step), tuning);
             if is_due || is_beat && cursor.is_quiet(now, tuning) {

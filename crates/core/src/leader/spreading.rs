@@ -35,6 +35,13 @@ impl Spreading {
         Self { context, layouts, commits: Vec::new() }
     }
 
+    pub fn inherit(&mut self, old: Self) {
+        self.commits = old.commits;
+        for commit in &mut self.commits {
+            commit.holders.retain(|holder| self.context.placement().has_site(*holder));
+        }
+    }
+
     /// A transaction has written to `fragments` at `position`. Returns whether its answer must wait.
     pub fn note_commit(&mut self, now: Moment, position: Position, fragments: impl Iterator<Item = Fragment>) -> bool {
         let awaited =

@@ -69,6 +69,16 @@ impl Tides {
         }
     }
 
+    /// The next tide stays where it is, since the standing fences have been postponed to it.
+    pub fn replan(&mut self, context: &Context) {
+        let Self { timetable, mut announced, .. } = Self::new(context, self.last);
+        announced.iter_mut().for_each(|(site, tides)| *tides = self.announced.remove(site).unwrap_or_default());
+        self.announced = announced;
+        if !self.timetable.has_epochs_of(&timetable) {
+            self.timetable = timetable;
+        }
+    }
+
     pub fn describe(&self, time: Tick, status: &mut TideStatus) {
         status.period_ms = self.timetable.period(time).as_millis() as u64;
         (status.holds, status.holds_expired) = (self.holds, self.holds_expired);

@@ -36,7 +36,7 @@ impl Timetable {
     pub fn new(context: &Context) -> Self {
         let (tuning, micros) = (&context.tuning, |span: Duration| span.as_micros() as u64);
 
-        let period = context.plan.longest_trip().max(tuning.idle_mark_interval);
+        let period = context.base_plan.longest_trip().max(tuning.idle_mark_interval);
         let periods_max = micros(EPOCH_MIN).div_ceil(micros(period)).max(PERIODS_MIN);
         Self {
             periods_max,
@@ -48,6 +48,11 @@ impl Timetable {
             fine_steps_max: 2 * tuning.window,
             news: TimetableNews::default(),
         }
+    }
+
+    /// Whether what is known of this timetable's epochs would mean the same for `other`.
+    pub fn has_epochs_of(&self, other: &Self) -> bool {
+        (self.epoch, self.periods_max) == (other.epoch, other.periods_max)
     }
 
     pub fn news(&self) -> &TimetableNews {

@@ -133,6 +133,13 @@ impl Transaction {
         std::mem::replace(&mut self.state, next)
     }
 
+    /// Forgets its runs, and puts it back in line.
+    pub fn start_again(&mut self) {
+        (self.lane, self.has_left_early, self.has_shown_interest) = (Lane::Late, false, false);
+        (self.claim, self.late_claim, self.last_run, self.peers, self.early_writes) = Default::default();
+        (self.limit, self.state) = (None, State::Queued);
+    }
+
     /// Allows for time that is spent working rather than waiting. A client's own timeout covers both.
     pub fn extend_deadline(&mut self, span: Duration) {
         if !self.has_timeout {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{MemoryPool, Moment, NodeId, Tick};
+use tidemark_base::{Moment, NodeId, Plan, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -64,15 +64,10 @@ pub struct Node {
 
 impl Node {
     pub fn start(setup: Setup) -> Result<Self, DiskError> {
-        let context = Arc::new(Context {
-            plan: setup.plan.clone(),
-            site: setup.node.site,
-            tuning: setup.tuning.clone(),
-            executor: setup.executor.clone(),
-            memory: setup.tuning.memory_pool_bytes.map(MemoryPool::with_overdraft),
-        });
+        let context = Context::new(setup.plan.clone(), setup.node.site, setup.tuning.clone(), setup.executor.clone());
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let (replica, damage) = load_replica(&context, setup.store.clone(), time)?;
+        let context = replica.context.clone();
         let mut random = ChaCha8Rng::seed_from_u64(setup.seed);
         let stream_id = StreamId::new(setup.wall, random.random());
         let mut consensus =
@@ -114,6 +109,7 @@ impl Node {
             }
             Input::Disconnected(_) => {}
             Input::ChooseLanes(late) => drop(self.with_leader(now, |leader, host| leader.choose_lanes(host, late))),
+            Input::ChangePlan(plan) => self.leader.iter_mut().for_each(|leader| leader.begin_change(&plan)),
             Input::Submit { ticket, .. } if self.consensus.is_disk_full => {
                 self.outbox.push(refuse(ticket, Refusal::DiskFull))
             }
@@ -134,7 +130,10 @@ impl Node {
             Input::Applied(index) => self.note_stored(index),
             Input::Flushed(number) => self.note_flushed(now, number),
             Input::Snapshot(id, event) => self.note_snapshot(now, id, event),
-            Input::StoreReplaced(store) => self.note_store_replaced(store)?,
+            Input::StoreReplaced(store) => {
+                self.note_store_replaced(store)?;
+                self.follow_context(now);
+            }
             Input::BackgroundFinished(BackgroundResult { done: Ok(Done::Probed(result)), .. }) => {
                 self.gateway.note_probed(result)
             }
@@ -190,6 +189,16 @@ impl Node {
         Ok(())
     }
 
+    /// The plan as of the last entry applied, with the addresses of all the nodes that this one may send to.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.context.plan
+    }
+
+    /// The same, but during a change the old plan until the switch, and then the new.
+    pub fn plan_in_force(&self) -> &Arc<Plan> {
+        &self.context.base_plan
+    }
+
     /// When to poll again if no input comes.
     pub fn wake_at(&self) -> Moment {
         if self.has_entries_to_apply() {
@@ -239,6 +248,7 @@ impl Node {
             uninstalled_bytes: self.replica.state.installs.backlog_bytes(),
             storage: self.storage_status(),
             comparison: self.comparison_status(now),
+            placement: self.replica.view.placement_status(),
             streams: Vec::new(),
             left_behind: Vec::new(),
             transactions_waiting: 0,
@@ -295,6 +305,7 @@ impl Node {
         self.consensus.is_caught_up(state.applied.index)
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
+            && !self.context.placement().is_joining(self.id.site)
     }
 
     fn is_congested(&self) -> bool {
@@ -322,6 +333,10 @@ impl Node {
             if let Some((leader, record)) = self.leader.as_mut().zip(record) {
                 leader.note_record(id.index, record);
             }
+            // A step may remove rows, and a batch removes rows only after it has written all of its own.
+            if self.follow_context(now) {
+                break;
+            }
         }
         self.save_if_wanted(now, &mut batch);
         if batch.applied > LogIndex(0) {
@@ -334,6 +349,17 @@ impl Node {
             outputs.push(Output::Apply(Apply { batch, view: self.is_serving().then_some(view), outcomes }));
         }
         Ok(())
+    }
+
+    /// Has every part of the node go by the context of the last entry applied. Returns whether that is a new one.
+    fn follow_context(&mut self, now: Moment) -> bool {
+        let is_new = !Arc::ptr_eq(&self.context, &self.replica.context);
+        if is_new {
+            self.context = self.replica.context.clone();
+            self.survey = LinkSurvey::new(self.context.clone(), self.id);
+            self.leader.iter_mut().for_each(|leader| leader.note_step_committed(now, &self.replica));
+        }
+        is_new
     }
 
     /// Acts on what a committed event means to this node in particular.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidemark_base::Position;
+use tidemark_base::{Fragment, Position};
 
 use crate::Retention;
 
@@ -14,6 +14,7 @@ use crate::Retention;
 pub(crate) struct Readers {
     /// The horizon's tick, so that the usual check takes no lock.
     horizon: AtomicU64,
+    purges: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -22,6 +23,8 @@ struct State {
     /// The newest that the store may have been told of, without the open pins.
     retention: Retention,
     open: BTreeMap<Position, usize>,
+    /// The copies whose rows have been removed, each with the last purge that did so.
+    purged: BTreeMap<Fragment, u64>,
 }
 
 /// Keeps the snapshot at one position until it is dropped.
@@ -42,6 +45,22 @@ impl Readers {
     /// Whether no version that a read at `at` needs can have been collected so far.
     pub fn is_kept(&self, at: Position) -> bool {
         at.tick.0 > self.horizon.load(Ordering::SeqCst) || self.lock().is_kept(at)
+    }
+
+    /// How often the rows of some copies have been removed from this store, by changes of placement.
+    pub fn purges(&self) -> u64 {
+        self.purges.load(Ordering::SeqCst)
+    }
+
+    /// Takes note that these are about to be removed. No pin keeps them.
+    pub fn note_purged(&self, fragments: Vec<Fragment>) {
+        let (mut state, purge) = (self.lock(), self.purges() + 1);
+        state.purged.extend(fragments.into_iter().map(|fragment| (fragment, purge)));
+        self.purges.store(purge, Ordering::SeqCst);
+    }
+
+    pub fn is_purged_since(&self, purges: u64, fragment: Fragment) -> bool {
+        self.purges() > purges && self.lock().purged.get(&fragment).is_some_and(|&purge| purge > purges)
     }
 
     /// `None` if it is too late.

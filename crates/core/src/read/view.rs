@@ -26,6 +26,8 @@ pub struct View {
     pub(crate) retention: Arc<Retention>,
     pub(crate) time: NetworkTime,
     pub(crate) requests_ended: u64,
+    /// See [`Readers::purges`].
+    pub(crate) purges: u64,
 }
 
 /// Identifies all that a node has of the schema at one moment. It changes whenever any part of that does.
@@ -98,6 +100,12 @@ impl View {
     pub(crate) fn hears_late_of(&self, fragment: Fragment) -> bool {
         let is_written_upstream = self.context.holding(fragment).is_some_and(|it| !it.marked_writers.is_empty());
         is_written_upstream && !self.frontier.has_late_lane()
+    }
+
+    /// Whether the site has given up its copy of `fragment` since this view was made, so that the store may have lost the
+    /// rows. It must be asked after they have been read.
+    pub(crate) fn has_lost(&self, fragment: Fragment) -> bool {
+        self.readers.is_purged_since(self.purges, fragment)
     }
 
     pub(crate) fn copy_state(&self, now: Moment, fragment: Fragment) -> Option<CopyState> {

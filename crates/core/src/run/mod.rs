@@ -259,6 +259,7 @@ impl<'a> Run<'a> {
             _ => read(),
         };
         let version = version.map_err(|error| self.fail(error))?;
+        self.check_still_held(fragment)?;
         let row = version.and_then(|version| self.note_version(key, version));
         self.spend(units_to_read(row.as_ref().map_or(0, |row| row.value.len())))?;
         if summary.is_none() {
@@ -317,7 +318,13 @@ impl<'a> Run<'a> {
             Some(memo) if !scan.span.fragment().is_schema() => memo.scan(scan, read),
             _ => read(),
         };
-        page.map_err(|error| self.fail(error))
+        let page = page.map_err(|error| self.fail(error))?;
+        self.check_still_held(scan.span.fragment()).map(|()| page)
+    }
+
+    /// A long reader's view may be from before a change of placement that has dropped the copy.
+    fn check_still_held(&self, fragment: Fragment) -> Result<(), Stop> {
+        if self.view.has_lost(fragment) { Err(Stop::NotHeld(fragment)) } else { Ok(()) }
     }
 
     fn find_unstored_changes(&mut self, fragment: Fragment) -> Result<UnstoredChanges, Stop> {
@@ -467,7 +474,7 @@ impl Access for Run<'_> {
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {
         let (holding, span) = (self.readable(fragment)?, fragment.span());
         self.note_read(holding, Read::whole(Keys::Span(&span.start, &span.end)))?;
-        let (store, writers) = (self.rows.store, self.rows.placement.writers(fragment.owner));
+        let (store, writers) = (self.rows.store, self.rows.placement.authors(fragment.owner));
         if self.discipline != Discipline::Snapshot {
             writers.iter().for_each(|&writer| self.reads.push_feed(fragment, writer, &self.view.frontier));
             self.memo.iter_mut().for_each(Memo::note_gap);
@@ -493,6 +500,7 @@ impl Access for Run<'_> {
         // A page of the feed is found by a seek, and is decoded as well as copied.
         let changes = read_feed(store, &request, &mut |bytes| self.spend(2 * GET_UNITS + 4 * units_to_read(bytes)));
         let changes = changes.map_err(|error| self.fail(error))??;
+        self.check_still_held(fragment)?;
         if let Changes::Found(page) = &changes
             && let Some(last) = page.rows.last()
         {

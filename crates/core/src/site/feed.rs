@@ -15,8 +15,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
 use tidemark_base::{Fragment, Lane, LayoutId, Placement, Position, SiteId, Span};
-use tidemark_wire::event::GarbageCollection;
-use tidemark_wire::stream::{FeedEnd, Update, Write};
+use tidemark_wire::event::{Event, GarbageCollection};
+use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
 use crate::RecordWrite;
 use crate::codec::encode;
@@ -77,7 +77,55 @@ impl<W> Page<W> {
 }
 
 impl Feed {
-    pub fn append<'a>(
+    /// Counts and keeps the changes in one entry of the log of `site`. Rows that come outside a stream are no changes, and
+    /// the feed skips to where their writer says that it stands before it counts what follows.
+    pub fn apply(&mut self, placement: &Placement, site: SiteId, events: &[Event], writes: &mut Vec<RecordWrite>) {
+        let mut updates = Vec::new();
+        let mut skip = |this: &mut Self, updates: &mut Vec<&Update>, strand: Strand, end| {
+            this.append(placement, updates.drain(..), writes);
+            // A new copy may have counted a large update of which it lacks pieces.
+            if this
+                .ends
+                .get(&strand)
+                .is_none_or(|&known| known < end || known == end && placement.is_new_copy(site, strand.0))
+            {
+                this.ends.insert(strand, end);
+                this.trim(strand, end, writes);
+            }
+        };
+        for event in events {
+            match event {
+                Event::Reseed { writer, chunk, .. } => {
+                    for &(fragment, lane, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
+                        skip(self, &mut updates, (fragment, *writer, lane), end);
+                    }
+                }
+                Event::Fill { chunk, .. } => {
+                    for &(strand, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
+                        skip(self, &mut updates, strand, end);
+                    }
+                }
+                Event::Receive { writer, items, .. } => {
+                    for item in items {
+                        match item {
+                            Item::Update(update) => updates.push(update),
+                            Item::Notice { notice: Notice::FeedEnds(ends), .. } => {
+                                for &(fragment, lane, end) in ends.iter().filter(|it| placement.is_new_copy(site, it.0))
+                                {
+                                    skip(self, &mut updates, (fragment, *writer, lane), end);
+                                }
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+                _ => updates.extend(event.updates()),
+            }
+        }
+        self.append(placement, updates.into_iter(), writes);
+    }
+
+    fn append<'a>(
         &mut self,
         placement: &Placement,
         updates: impl Iterator<Item = &'a Update>,
@@ -115,12 +163,9 @@ impl Feed {
         self.ends.iter().filter(move |(strand, _)| strand.1 == writer).map(|(strand, end)| (strand.0, strand.2, *end))
     }
 
-    /// After a reseed, a strand goes on from `end`, and the changes before it cannot be had here.
-    pub fn skip_to(&mut self, strand: Strand, end: FeedEnd, writes: &mut Vec<RecordWrite>) {
-        if self.ends.get(&strand).is_none_or(|current| *current < end) {
-            self.ends.insert(strand, end);
-            self.trim(strand, end, writes);
-        }
+    /// Where every strand stands.
+    pub fn ends(&self) -> impl Iterator<Item = ((Fragment, SiteId, Lane), FeedEnd)> {
+        self.ends.iter().map(|(&strand, &end)| (strand, end))
     }
 
     /// `age` is how long the site has been running in all.
@@ -149,6 +194,7 @@ impl Feed {
     }
 
     pub fn forget_fragments(&mut self, is_gone: impl Fn(Fragment) -> bool, writes: &mut Vec<RecordWrite>) {
+        self.reserved.retain(|&(_, fragment), _| !is_gone(fragment));
         for (strand, _) in self.ends.extract_if(.., |strand, _| is_gone(strand.0)) {
             self.gone.remove(&strand);
             for Span { start, end } in [pages(strand), Span::prefix(&gone_key(strand))] {

@@ -11,13 +11,16 @@ use minicbor::{Decode, Encode};
 use tidemark_base::{
     Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, TableId, Tick, adapter,
 };
+use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
 use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, Update};
 use tidemark_wire::traffic::LaneChoice;
 
 use super::inboxes::{Inbox, Inboxes};
+use super::new_copies::NewCopies;
 use super::notices::{Holder, take_grant, take_own_notice};
+use super::placing::{is_purged, starts_joining};
 use crate::rules::{Obstacle, Read, read_rule};
 use crate::{Refusal, Version};
 
@@ -45,6 +48,8 @@ pub(crate) struct Frontier {
     deleted: Arc<BTreeMap<Fragment, u64>>,
     #[n(8)]
     site: SiteId,
+    #[cbor(n(9), with = "adapter")]
+    pub new_copies: Arc<NewCopies>,
     /// Every version of every row of the schema, oldest first. The store has them too.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -78,6 +83,7 @@ impl Frontier {
             inboxes: Inboxes::default(),
             fencing_schema: Vec::new(),
             deleted: Arc::default(),
+            new_copies: Arc::default(),
             schema: Arc::default(),
             newest_schema_change: Position::MIN,
         }
@@ -144,23 +150,33 @@ impl Frontier {
         at: Position,
     ) -> impl Iterator<Item = Limit> {
         let fragment = read.keys.fragment();
-        let writers = if fragment.is_schema() { &self.fencing_schema } else { placement.writers(fragment.owner) };
+        let writers = if fragment.is_schema() { &self.fencing_schema } else { placement.authors(fragment.owner) };
         // To the early lane, the site's late lane is another writer. Up to the present, the site has all of its own.
         let is_ahead = self.late.is_some_and(|late| at.tick > late.tick);
         #[cfg(debug_assertions)]
         let is_ahead = is_ahead && !crate::Mistake::EarlyLaneIgnoresLate.is_planted();
-        writers.iter().filter(move |&&writer| is_ahead || writer != self.site()).flat_map(move |&writer| {
-            // The schema's history is never collected, so a reseed brings all of it.
-            let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at && !fragment.is_schema());
-            let gap = gap.map(|through| Obstacle { through, fence: None, lane: Lane::Early });
-            let summary = read.summary.filter(|_| self.may_rely_on_summaries_of(writer, writers));
-            let read = Read { summary, ..read };
-            let obstacle = read_rule(self.promises(writer), holding.marked_writers.contains(&writer), read, at);
-            #[cfg(debug_assertions)]
-            let obstacle = obstacle.filter(|it| it.fence.is_none() || !crate::Mistake::IgnoreFence.is_planted());
-            let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
-            gap.into_iter().chain(obstacle).map(limit)
-        })
+        let before_fill = self.new_copies.is_newer_than(at, fragment) && at > Position::MIN;
+        let before_fill = before_fill.then(|| Limit {
+            through: Position::MIN,
+            writer: writers[0],
+            fence: None,
+            lane: Lane::Early,
+            fragment,
+        });
+        let of_writers =
+            writers.iter().filter(move |&&writer| is_ahead || writer != self.site()).flat_map(move |&writer| {
+                // The schema's history is never collected, so a reseed brings all of it.
+                let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at && !fragment.is_schema());
+                let gap = gap.map(|through| Obstacle { through, fence: None, lane: Lane::Early });
+                let summary = read.summary.filter(|_| self.may_rely_on_summaries_of(writer, writers));
+                let read = Read { summary, ..read };
+                let obstacle = read_rule(self.promises(writer), holding.marked_writers.contains(&writer), read, at);
+                #[cfg(debug_assertions)]
+                let obstacle = obstacle.filter(|it| it.fence.is_none() || !crate::Mistake::IgnoreFence.is_planted());
+                let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
+                gap.into_iter().chain(obstacle).map(limit)
+            });
+        of_writers.chain(before_fill)
     }
 
     /// Whether each row that `writer` has updated is here in that version, or in the one that the update replaced. A read of
@@ -184,24 +200,31 @@ impl Frontier {
 
     /// Whether `table` is known to have been dropped, at any position.
     pub fn is_dropped(&self, table: TableId) -> bool {
-        self.schema.contains_key(&Fragment::DROPPED.key(&Fragment { table, owner: OwnerId(0) }.prefix()))
+        self.is_dropped_by(table, Position::MAX)
     }
 
-    /// Whether a reseed has left a gap at `at` in any copy.
+    /// Whether `table` was dropped at or before `position`.
+    pub fn is_dropped_by(&self, table: TableId, position: Position) -> bool {
+        let versions = self.schema.get(&Fragment::DROPPED.key(&Fragment { table, owner: OwnerId(0) }.prefix()));
+        versions.is_some_and(|versions| versions[0].position <= position)
+    }
+
+    /// Whether a reseed or a fill has left a gap at `at` in any copy.
     pub fn has_gap_at(&self, at: Position) -> bool {
-        self.inboxes.iter().any(|inbox| inbox.exact_before(at).is_some())
+        self.new_copies.any_is_newer_than(at) || self.inboxes.iter().any(|inbox| inbox.exact_before(at).is_some())
     }
 
     /// Takes in an event. The grants that it makes are added to `grants`.
     pub fn apply(&mut self, placement: &Placement, event: &Event, grants: &mut Vec<Item>) {
         match event {
             Event::Found(stream_id) => self.stream_id = self.stream_id.or(Some(*stream_id)),
-            Event::Advance(tick) => self.advance(*tick),
-            Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary),
+            Event::BeginWith(_) => self.early.rank = placement.rank(self.site),
+            Event::Advance(tick) => self.advance(*tick, placement.rank(self.site)),
+            Event::AdvanceLate { clock, summary } => self.advance_late(*clock, *summary, placement.rank(self.site)),
             Event::SplitLanes(tick) => {
                 assert!(self.late.is_none(), "a site has two lanes at most");
                 self.late = Some(Position::start_of_lane(self.early.tick, self.early.rank, Lane::Late));
-                self.advance(*tick);
+                self.advance(*tick, placement.rank(self.site));
             }
             Event::JoinLanes => {
                 assert!(self.own.late.is_empty() && self.own.fences.is_empty(), "the late lane ends only when unused");
@@ -209,8 +232,8 @@ impl Frontier {
             }
             Event::Choose(choice) => self.choice = choice.clone(),
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
-            Event::Publish(Item::Notice { notice, .. }) => {
-                take_own_notice(self.early.rank, &mut self.own, notice);
+            Event::Publish(Item::Notice { notice, rank, .. }) => {
+                take_own_notice(*rank, &mut self.own, notice);
                 self.note_fences_changed(self.site());
             }
             Event::Receive { writer, stream_id, items, through, marks } => {
@@ -226,9 +249,44 @@ impl Frontier {
                 inbox.promises.marks = inbox.promises.marks.raised_to(*marks);
             }
             Event::Reseed { writer, chunk, is_marked } => self.reseed(placement, *writer, chunk, *is_marked, grants),
+            Event::Fill { source, chunk } => {
+                Arc::make_mut(&mut self.new_copies).note_chunk(*source, chunk);
+                for &(fragment, number) in chunk.end.iter().flat_map(|end| &end.deleted) {
+                    let highest = Arc::make_mut(&mut self.deleted).entry(fragment).or_default();
+                    *highest = number.max(*highest);
+                }
+            }
+            // A writer that has yet to hear that a copy is dropped goes on telling of its lanes, and may need the grants.
+            Event::CollectGarbage(_) => {
+                let site = self.site;
+                self.forget_late_terms(|fragment| !placement.receives(site, fragment));
+            }
             _ => {}
         }
         event.updates().for_each(|update| self.note_writes(update));
+    }
+
+    /// The site adopts `step`, with which its placement becomes `next`.
+    pub fn adopt(&mut self, next: &Placement, step: Step) {
+        let site = self.site;
+        let is_gone = |fragment| is_purged(next, step.stage, site, fragment);
+        self.forget_fragments(is_gone);
+        self.forget_late_terms(is_gone);
+        Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
+        self.inboxes.retain(|writer| next.has_site(writer));
+        if starts_joining(next, step.stage, site) {
+            self.inboxes.iter_mut().for_each(|inbox| inbox.promises.fences = Arc::default());
+        }
+        // A site that no longer holds a fragment would not hear the request for its grant again. One that is only no longer an
+        // eager peer may have granted a late start already, and reads as if nothing were written before that.
+        for (&fragment, late) in Arc::make_mut(&mut self.own.late) {
+            late.missing.retain(|&mut peer| next.has_site(peer) && next.receives(peer, fragment));
+        }
+    }
+
+    /// The highest `_version` that a deletion has had, for each fragment that has had any.
+    pub fn deletions(&self) -> impl Iterator<Item = (Fragment, u64)> {
+        self.deleted.iter().map(|(&fragment, &number)| (fragment, number))
     }
 
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
@@ -246,20 +304,27 @@ impl Frontier {
         Arc::make_mut(&mut self.deleted).retain(|&fragment, _| !is_gone(fragment));
     }
 
-    /// A site may still commit in its clock's tick, so its mark is the tick before.
-    fn advance(&mut self, tick: Tick) {
+    fn forget_late_terms(&mut self, is_gone: impl Fn(Fragment) -> bool) {
+        for inbox in self.inboxes.iter_mut().filter(|inbox| inbox.promises.late.keys().copied().any(&is_gone)) {
+            Arc::make_mut(&mut inbox.promises.late).retain(|&fragment, _| !is_gone(fragment));
+        }
+    }
+
+    /// A site may still commit in its clock's tick, so its mark is the tick before. A lane takes a new rank only with a new
+    /// tick, since the rank may be a lower one.
+    fn advance(&mut self, tick: Tick, rank: Rank) {
         assert!(tick > self.early.tick, "a site's clock never goes back");
-        self.early = Position::start_of(tick, self.early.rank);
+        self.early = Position::start_of(tick, rank);
         let mark = tick.previous();
         self.own.marks = if self.late.is_some() { Marks { early: mark, ..self.own.marks } } else { Marks::all(mark) };
     }
 
-    fn advance_late(&mut self, clock: Tick, summary: Tick) {
+    fn advance_late(&mut self, clock: Tick, summary: Tick, rank: Rank) {
         let (late, marks) = (self.late.as_mut().expect("only a late lane has a late clock"), &mut self.own.marks);
         assert!(clock >= late.tick && summary >= marks.summary, "neither a clock nor a mark ever goes back");
         assert!(clock <= marks.early && summary <= marks.early, "the late lane stays below the early one");
         if clock > late.tick {
-            *late = Position::start_of_lane(clock, late.rank, Lane::Late);
+            *late = Position::start_of_lane(clock, rank, Lane::Late);
         }
         (marks.late, marks.summary) = (clock.previous(), summary.max(clock.previous()));
     }
@@ -277,9 +342,9 @@ impl Frontier {
             Item::Notice { notice: Notice::Grant { fence, start }, .. } => {
                 take_grant(&mut self.own, writer, *fence, start.tick);
             }
-            Item::Notice { notice, .. } => {
+            Item::Notice { notice, rank, .. } => {
                 Holder { site: self.site, placement, position: self.early, grants }.take_notice(
-                    writer,
+                    (writer, *rank),
                     &mut inbox.promises,
                     notice,
                 );
@@ -331,6 +396,9 @@ impl Frontier {
             &current,
             stop,
         );
+        if placement.sources(self.site).contains(&writer) {
+            Arc::make_mut(&mut self.new_copies).note_reseed(writer, end.exact_from);
+        }
         self.note_fences_changed(writer);
     }
 

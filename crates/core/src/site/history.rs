@@ -85,8 +85,7 @@ impl History {
 
 /// Every position at which a mark or a fence now stops some read. All that can still arrive is after the lowest.
 fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
-    let holdings = placement.holdings(frontier.site());
-    let marked: BTreeSet<_> = holdings.flat_map(|(_, _, holding)| &holding.marked_writers).copied().collect();
+    let marked = placement.marked_writers(frontier.site());
     // A lazy writer that has never been heard from has no inbox, and stops every read.
     let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
     writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer))).collect()

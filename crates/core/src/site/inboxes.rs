@@ -79,6 +79,10 @@ impl Inboxes {
         self.used.values_mut()
     }
 
+    pub(super) fn retain(&mut self, is_kept: impl Fn(SiteId) -> bool) {
+        self.used.retain(|&writer, _| is_kept(writer));
+    }
+
     pub fn by_writer(&self) -> impl Iterator<Item = (SiteId, &Inbox)> {
         self.used.iter().map(|(&writer, inbox)| (writer, inbox))
     }

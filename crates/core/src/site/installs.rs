@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Placement, Position};
+use tidemark_base::{Fragment, Placement, Position, SiteId};
 
 use super::feed::Feed;
 use super::stages::{PieceRecords, StageChange};
@@ -83,7 +83,7 @@ impl Installs {
     }
 
     /// Writes sections of the earliest updates: one at least, and more as long as they weigh no more than `bytes_max`.
-    pub fn step(&mut self, placement: &Placement, bytes_max: usize, feed: &mut Feed, batch: &mut Batch) {
+    pub fn step(&mut self, placement: &Placement, site: SiteId, bytes_max: usize, feed: &mut Feed, batch: &mut Batch) {
         let mut bytes = 0;
         while let Some((install, update)) = self.queue.front_mut().zip(self.updates.front()) {
             if install.sections_written == update.section_count() {
@@ -101,8 +101,11 @@ impl Installs {
             if bytes > 0 && bytes + weight > bytes_max {
                 break;
             }
-            let writes = update.section_writes(install.sections_written);
-            if update.is_in_feed {
+            let mut writes = update.section_writes(install.sections_written);
+            // A section is of one fragment, whose copy may have been dropped since the commit.
+            if writes.first().is_some_and(|write| !placement.receives(site, Fragment::of(&write.key))) {
+                writes.clear();
+            } else if update.is_in_feed {
                 feed.fill(placement.committer(update.position), update.position, &writes, &mut batch.records);
             }
             batch.versions.extend(writes.into_iter().map(|write| write.into_version(update.position)));

@@ -9,8 +9,10 @@ mod frontier;
 mod history;
 mod inboxes;
 mod installs;
+mod new_copies;
 mod notices;
 mod outbox;
+mod placing;
 mod stages;
 
 use std::collections::BTreeSet;
@@ -18,9 +20,10 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, TableId};
+use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
+use tidemark_wire::change::Adoption;
 use tidemark_wire::event::{Event, GarbageCollection};
-use tidemark_wire::stream::Record;
+use tidemark_wire::stream::{Item, Notice, Record};
 
 use self::feed::Feed;
 pub(crate) use self::feed_reader::{FeedRequest, UnstoredChanges, read_feed};
@@ -28,6 +31,8 @@ pub(crate) use self::frontier::{Frontier, Limit};
 use self::history::History;
 use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
+use self::placing::Placing;
+pub(crate) use self::placing::{is_purged, starts_joining};
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
@@ -53,9 +58,8 @@ pub(crate) struct SiteState {
     /// The dropped tables whose rows have been removed.
     #[n(7)]
     reclaimed: BTreeSet<TableId>,
-    /// The placement that is in force as of `applied`.
-    #[n(8)]
-    placement_number: u32,
+    #[n(9)]
+    pub placing: Placing,
 }
 
 impl SiteState {
@@ -63,7 +67,7 @@ impl SiteState {
         let mut state = Self::saved_in(store)?.unwrap_or_else(|| Self {
             applied: EntryId::default(),
             frontier: Frontier::new(site, placement.rank(site)),
-            placement_number: placement.spec().number,
+            placing: Placing::default(),
             outbox: Outbox::default(),
             feed: Feed::default(),
             history: History::default(),
@@ -71,12 +75,6 @@ impl SiteState {
             installs: Installs::default(),
             reclaimed: BTreeSet::new(),
         });
-        let (stored, given) = (state.placement_number, placement.spec().number);
-        if stored != given {
-            return Err(DiskError::Failed(format!(
-                "the store has placement {stored}, but the cluster file has placement {given}"
-            )));
-        }
         state.stages.load_pieces(store)?;
         state.installs.load_updates(store)?;
         let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::DROPPED.span().end };
@@ -112,17 +110,7 @@ impl SiteState {
                 .versions
                 .extend(update.writes.iter().map(|write| (write.key.clone(), write.version(update.position))));
         }
-        // The feed must skip to the end of a reseed before it counts what follows.
-        for run in events.split_inclusive(|event| matches!(event, Event::Reseed { .. })) {
-            let streamed = run.iter().filter(|event| !matches!(event, Event::Reseed { .. }));
-            self.feed.append(placement, streamed.flat_map(Event::updates), &mut batch.records);
-            if let Some(Event::Reseed { writer, chunk, .. }) = run.last() {
-                for &(fragment, lane, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
-                    self.feed.skip_to((fragment, *writer, lane), end, &mut batch.records);
-                }
-            }
-        }
-
+        self.feed.apply(placement, site, &events, &mut batch.records);
         let (mut items, mut collection, mut is_founded_now) = (Vec::new(), None, false);
         for event in events {
             self.frontier.apply(placement, &event, &mut items);
@@ -130,16 +118,18 @@ impl SiteState {
             self.stages.apply(site, &event, &mut changes);
             changes.into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
             match event {
-                Event::Install { bytes } => self.installs.step(placement, bytes, &mut self.feed, batch),
+                Event::Install { bytes } => self.installs.step(placement, site, bytes, &mut self.feed, batch),
                 Event::Publish(item) => items.push(item),
                 Event::KeepCopy(fragment, kept) => self.history.keep_copy(fragment, kept),
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
+                Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
+                Event::EndChange => self.placing.has_ended = true,
                 Event::Found(_) => is_founded_now = true,
                 Event::CollectGarbage(limits) => collection = Some(limits),
                 _ => {}
             }
         }
-        let record = self.outbox.append(placement, since, items, self.frontier.own.marks, &mut batch.records);
+        let record = self.outbox.append(placement, site, since, items, self.frontier.own.marks, &mut batch.records);
         (self.applied, batch.applied) = (id, id.index);
         if let Some(collection) = collection {
             self.collect_garbage(placement, &collection, batch);
@@ -150,9 +140,60 @@ impl SiteState {
         record
     }
 
+    /// Applies an entry with which the placement goes from `old` to `next`. Returns the record that it adds to the stream,
+    /// and the fragments whose rows it removes.
+    pub fn adopt(
+        &mut self,
+        old: &Placement,
+        next: &Placement,
+        id: EntryId,
+        adoption: &Adoption,
+        batch: &mut Batch,
+    ) -> (Option<Record>, Vec<Fragment>) {
+        let (site, stage) = (self.frontier.site(), adoption.step.stage);
+        let is_gone = |fragment| is_purged(next, stage, site, fragment);
+        let with_rows =
+            adoption.tables.iter().flat_map(|&table| old.owners().map(move |owner| Fragment { table, owner }));
+        let mut purged: Vec<_> = with_rows.filter(|&it| old.receives(site, it) && is_gone(it)).collect();
+        batch.dropped.extend(purged.iter().map(|fragment| fragment.span()));
+        purged.extend(self.feed.ends().map(|((fragment, ..), _)| fragment).filter(|&fragment| is_gone(fragment)));
+
+        self.frontier.adopt(next, adoption.step);
+        self.feed.forget_fragments(is_gone, &mut batch.records);
+        self.history.kept_copies.retain(|&fragment, kept| !is_gone(fragment) && next.has_site(kept.writer));
+        self.stages.adopt(is_gone).into_iter().for_each(|change| self.installs.note(change, &mut batch.records));
+        self.outbox.holders.retain(|&holder, _| next.has_site(holder) && !starts_joining(next, stage, site));
+
+        let filled = next.filled_by(site).filter(|_| stage == Stage::Fill);
+        let items = filled.flat_map(|holder| self.introduce_copies(next, holder)).collect();
+        let (since, marks) = (self.frontier.present(), self.frontier.own.marks);
+        let record = self.outbox.append(next, site, since, items, marks, &mut batch.records);
+        self.placing.adopt(adoption, self.outbox.last, &mut batch.records);
+        (self.applied, batch.applied) = (id, id.index);
+        (record, purged)
+    }
+
+    /// What `holder` must know of its new copies to go on from this point of the stream: where their feeds stand, and
+    /// which of them this site writes in its late lane.
+    fn introduce_copies(&self, placement: &Placement, holder: SiteId) -> Vec<Item> {
+        let site = self.frontier.site();
+        let is_new = |fragment| placement.fills(site, holder, fragment);
+        let feeds = Notice::FeedEnds(self.feed.ends_of(site).filter(|&(fragment, ..)| is_new(fragment)).collect());
+        let late = self.frontier.own.late.iter().filter(|&(&fragment, _)| is_new(fragment));
+        #[cfg(debug_assertions)]
+        let late = late.filter(|_| !crate::Mistake::NewCopyMissesLateTerms.is_planted());
+        let late = late.map(|(&fragment, late)| Notice::MoveToLate { fragment, late: late.clone() });
+        let item = |notice| Item::Notice { to: [holder].into_iter().collect(), notice, rank: placement.rank(site) };
+        late.chain([feeds]).map(item).collect()
+    }
+
     fn collect_garbage(&mut self, placement: &Placement, collection: &GarbageCollection, batch: &mut Batch) {
         self.outbox.collect_garbage(collection, &mut batch.records);
-        let unsettled_from = self.outbox.unsettled_from().min(self.installs.oldest());
+        // A fill may bring a version long after the deletion that hides it, and must tell of every deletion since the clearing.
+        let site = self.frontier.site();
+        let is_filling = placement.new_copies(site).next().is_some() || placement.filled_by(site).next().is_some();
+        let unsettled_from =
+            if is_filling { Position::MIN } else { self.outbox.unsettled_from().min(self.installs.oldest()) };
         self.history.collect_garbage(collection, placement, &mut self.frontier, unsettled_from);
         self.feed.collect_garbage(collection, self.history.age, &mut batch.records);
         batch.retention = Some(self.history.retention.clone());

@@ -19,10 +19,9 @@ pub(super) struct Holder<'a> {
 }
 
 impl Holder<'_> {
-    pub fn take_notice(&mut self, writer: SiteId, promises: &mut Promises, notice: &Notice) {
+    pub fn take_notice(&mut self, (writer, rank): (SiteId, Rank), promises: &mut Promises, notice: &Notice) {
         match notice {
             Notice::Ask { fence, spans, wanted, kind } => {
-                let rank = self.placement.rank(writer);
                 // The start is above every position that this site has used, or can still use in this tick.
                 let soonest = if rank > self.position.rank { self.position.tick } else { self.position.tick.next() };
                 let start = Position::start_of(soonest.max(*wanted), rank);
@@ -36,7 +35,7 @@ impl Holder<'_> {
                 });
             }
             Notice::MoveToLate { fragment, late } => self.take_late(writer, promises, *fragment, late),
-            _ => apply(self.placement.rank(writer), promises, notice),
+            _ => apply(rank, promises, notice),
         }
     }
 
@@ -76,7 +75,8 @@ impl Holder<'_> {
     }
 
     fn grant(&mut self, writer: SiteId, fence: FenceId, start: Position) {
-        self.grants.push(Item::Notice { to: [writer].into_iter().collect(), notice: Notice::Grant { fence, start } });
+        let (to, rank) = ([writer].into_iter().collect(), self.placement.rank(self.site));
+        self.grants.push(Item::Notice { to, notice: Notice::Grant { fence, start }, rank });
     }
 }
 
@@ -141,7 +141,7 @@ fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
             drop(Arc::make_mut(&mut promises.late).insert(*fragment, late.clone()))
         }
         Notice::MoveToEarly(fragment) => drop(Arc::make_mut(&mut promises.late).remove(fragment)),
-        Notice::Ask { .. } | Notice::Grant { .. } => {}
+        Notice::Ask { .. } | Notice::Grant { .. } | Notice::FeedEnds(_) => {}
     }
 }
 

@@ -40,7 +40,7 @@ pub(crate) struct Holder {
     pub confirmed: StreamNumber,
     /// It needs nothing up to here. Past `confirmed` when the records in between were not for it.
     #[n(2)]
-    needless: StreamNumber,
+    pub needless: StreamNumber,
     /// Whether it may hold fences for this site.
     #[n(3)]
     pub has_fences: bool,
@@ -86,13 +86,14 @@ impl Outbox {
     pub fn append(
         &mut self,
         placement: &Placement,
+        site: SiteId,
         since: Position,
         mut items: Vec<Item>,
         marks: Marks,
         writes: &mut Vec<RecordWrite>,
     ) -> Option<Record> {
         let number = StreamNumber(self.last.0 + 1);
-        items.retain_mut(|item| self.address(placement, placement.committer(since), item, number));
+        items.retain_mut(|item| self.address(placement, site, item, number));
         if items.is_empty() {
             return None;
         }
@@ -159,7 +160,7 @@ impl Outbox {
     /// Notes who `item` is for, drops the writes that are for nobody, and says whether anything is left.
     fn address(&mut self, placement: &Placement, site: SiteId, item: &mut Item, number: StreamNumber) -> bool {
         match item {
-            Item::Notice { to, notice } => {
+            Item::Notice { to, notice, .. } => {
                 for &site in to.iter() {
                     let holder = self.owe(site, number);
                     match notice {

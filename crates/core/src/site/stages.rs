@@ -42,6 +42,9 @@ pub(crate) struct Stages {
     reseeded: BTreeMap<SiteId, (StreamNumber, Open)>,
     #[n(2)]
     last_slot: Slot,
+    /// Those that came with a fill, by its source. Each is one long value.
+    #[n(3)]
+    filled: BTreeMap<SiteId, Open>,
 }
 
 /// One writer's stages.
@@ -69,6 +72,15 @@ pub(crate) struct PieceRecords {
 #[cbor(transparent)]
 struct Slot(u64);
 
+/// What has brought an item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Carrier {
+    Stream,
+    /// With its base.
+    Reseed(StreamNumber),
+    Fill,
+}
+
 /// What an event has done to a stage.
 pub(crate) enum StageChange<'a> {
     /// The piece is now the last of these records.
@@ -84,7 +96,11 @@ pub(crate) enum StageChange<'a> {
 impl Stages {
     /// Reads back the pieces, which the saved state only counts.
     pub fn load_pieces(&mut self, store: &dyn Store) -> Result<(), DiskError> {
-        let open = self.streamed.values_mut().chain(self.reseeded.values_mut().map(|(_, open)| open));
+        let open = self
+            .streamed
+            .values_mut()
+            .chain(self.reseeded.values_mut().map(|(_, open)| open))
+            .chain(self.filled.values_mut());
         for stage in open.flat_map(BTreeMap::values_mut) {
             stage.pieces = stage.records.read(store)?;
         }
@@ -92,7 +108,12 @@ impl Stages {
     }
 
     pub fn count(&self) -> usize {
-        self.streamed.values().chain(self.reseeded.values().map(|(_, open)| open)).map(BTreeMap::len).sum()
+        self.streamed
+            .values()
+            .chain(self.filled.values())
+            .chain(self.reseeded.values().map(|(_, open)| open))
+            .map(BTreeMap::len)
+            .sum()
     }
 
     /// The stages that the stream of `writer` has open.
@@ -104,9 +125,9 @@ impl Stages {
     pub fn apply<'a>(&mut self, site: SiteId, event: &'a Event, changes: &mut Vec<StageChange<'a>>) {
         let discard = |open: Open| open.into_values().map(StageChange::Discarded);
         match event {
-            Event::Publish(item) => self.apply_item(site, None, item, changes),
+            Event::Publish(item) => self.apply_item(site, Carrier::Stream, item, changes),
             Event::Receive { writer, items, through, .. } => {
-                items.iter().for_each(|item| self.apply_item(*writer, None, item, changes));
+                items.iter().for_each(|item| self.apply_item(*writer, Carrier::Stream, item, changes));
                 if self.reseeded.get(writer).is_some_and(|(base, _)| base <= through) {
                     changes.extend(self.reseeded.remove(writer).into_iter().flat_map(|(_, open)| discard(open)));
                 }
@@ -115,28 +136,41 @@ impl Stages {
                 if chunk.progress.chunk == 0 {
                     changes.extend(self.reseeded.remove(writer).into_iter().flat_map(|(_, open)| discard(open)));
                 }
-                chunk.items.iter().for_each(|item| self.apply_item(*writer, Some(chunk.progress.base), item, changes));
+                chunk
+                    .items
+                    .iter()
+                    .for_each(|item| self.apply_item(*writer, Carrier::Reseed(chunk.progress.base), item, changes));
                 if chunk.end.is_some() {
                     let (_, open) = self.reseeded.remove(writer).unwrap_or_default();
                     changes.extend(self.streamed.insert(*writer, open).into_iter().flat_map(discard));
                 }
             }
+            Event::Fill { source, chunk } => {
+                if chunk.progress.chunk == 0 {
+                    changes.extend(self.filled.remove(source).into_iter().flat_map(discard));
+                }
+                chunk.items.iter().for_each(|item| self.apply_item(*source, Carrier::Fill, item, changes));
+            }
             _ => {}
         }
     }
 
-    /// `reseed_base` is that of the reseed that brought the item, if one did.
-    fn apply_item<'a>(
-        &mut self,
-        writer: SiteId,
-        reseed_base: Option<StreamNumber>,
-        item: &'a Item,
-        changes: &mut Vec<StageChange<'a>>,
-    ) {
+    /// The site adopts a step of a change of placement. That ends its fills, and it will not hear what becomes of a stage
+    /// whose pieces are all of copies that are gone.
+    pub fn adopt(&mut self, is_gone: impl Fn(Fragment) -> bool) -> Vec<StageChange<'static>> {
+        let mut ended: Vec<_> = std::mem::take(&mut self.filled).into_values().flatten().collect();
+        for open in self.streamed.values_mut().chain(self.reseeded.values_mut().map(|(_, open)| open)) {
+            ended.extend(open.extract_if(.., |_, stage| stage.fragments().into_iter().all(&is_gone)));
+        }
+        ended.into_iter().map(|(_, stage)| StageChange::Discarded(stage)).collect()
+    }
+
+    fn apply_item<'a>(&mut self, writer: SiteId, carrier: Carrier, item: &'a Item, changes: &mut Vec<StageChange<'a>>) {
         let Some(id) = item.stage() else { return };
-        let open = match reseed_base {
-            Some(base) => &mut self.reseeded.entry(writer).or_insert((base, Open::new())).1,
-            None => self.streamed.entry(writer).or_default(),
+        let open = match carrier {
+            Carrier::Fill => self.filled.entry(writer).or_default(),
+            Carrier::Reseed(base) => &mut self.reseeded.entry(writer).or_insert((base, Open::new())).1,
+            Carrier::Stream => self.streamed.entry(writer).or_default(),
         };
         changes.extend(match item {
             Item::Piece { piece, .. } => {
@@ -149,7 +183,7 @@ impl Stages {
                 Some(StageChange::Added(stage.records, piece))
             }
             &Item::Update(Update { position, .. }) => {
-                let is_reseeded = reseed_base.is_some();
+                let is_reseeded = carrier != Carrier::Stream;
                 open.remove(&id).map(|stage| StageChange::Committed { stage, position, is_reseeded })
             }
             _ => open.remove(&id).map(StageChange::Discarded),

@@ -61,7 +61,7 @@ impl Display for Picture<'_> {
             )?;
         }
         for site in plan.placement.sites() {
-            if let Some(parent) = explanation.tree[self.planned.plan.placement.rank(site).index()] {
+            if let Some(parent) = explanation.tree[self.planned.plan.placement.index(site)] {
                 self.edge(out, "tree", parent, site, "lazy, down the tree")?;
             }
         }
@@ -74,10 +74,8 @@ impl Display for Picture<'_> {
 impl Picture<'_> {
     fn edge(&self, out: &mut Formatter<'_>, kind: &str, from: SiteId, to: SiteId, remark: &str) -> Result {
         let plan = &self.planned.plan;
-        let (start, end) = (
-            self.points[self.planned.plan.placement.rank(from).index()],
-            self.points[self.planned.plan.placement.rank(to).index()],
-        );
+        let (start, end) =
+            (self.points[self.planned.plan.placement.index(from)], self.points[self.planned.plan.placement.index(to)]);
         let bend = self.bend(from, to, if kind == "tree" { 0.0 } else { 26.0 });
         let (start, end) = (start + (bend - start).unit() * RADIUS, end + (bend - end).unit() * (RADIUS + 8.0));
         let path = format!("M{:.0} {:.0}Q{:.0} {:.0} {:.0} {:.0}", start.x, start.y, bend.x, bend.y, end.x, end.y);
@@ -90,10 +88,8 @@ impl Picture<'_> {
     /// The control point of the curve that passes through the fewest other sites, and else bends by about `usual`.
     /// Bending to the right keeps an edge and its reverse apart.
     fn bend(&self, from: SiteId, to: SiteId, usual: f64) -> Point {
-        let (start, end) = (
-            self.points[self.planned.plan.placement.rank(from).index()],
-            self.points[self.planned.plan.placement.rank(to).index()],
-        );
+        let (start, end) =
+            (self.points[self.planned.plan.placement.index(from)], self.points[self.planned.plan.placement.index(to)]);
         let along = (end - start).unit();
         let control = |offset: f64| (start + end) * 0.5 + Point { x: -along.y, y: along.x } * offset;
         let cost = |offset: f64| {
@@ -102,8 +98,7 @@ impl Picture<'_> {
                 samples.map(|t| start * (1.0 - t).powi(2) + control(offset) * (2.0 * t * (1.0 - t)) + end * t * t);
             let trouble = |at: Point| {
                 let others = self.points.iter().enumerate().filter(|it| {
-                    ![self.planned.plan.placement.rank(from).index(), self.planned.plan.placement.rank(to).index()]
-                        .contains(&it.0)
+                    ![self.planned.plan.placement.index(from), self.planned.plan.placement.index(to)].contains(&it.0)
                 });
                 let overlap: f64 = others.map(|(_, site)| (RADIUS + 14.0 - (*site - at).length()).max(0.0)).sum();
                 let is_inside = (8.0..self.size.x - 8.0).contains(&at.x) && (8.0..self.size.y - 8.0).contains(&at.y);
@@ -118,12 +113,11 @@ impl Picture<'_> {
 
     fn site(&self, out: &mut Formatter<'_>, site: SiteId) -> Result {
         let placement = &self.planned.plan.placement;
-        let (name, Point { x, y }) =
-            (placement.site_name(site), self.points[self.planned.plan.placement.rank(site).index()]);
+        let (name, Point { x, y }) = (placement.site_name(site), self.points[self.planned.plan.placement.index(site)]);
         writeln!(out, r#"<g class="site" data-site="{name}" transform="translate({x:.0} {y:.0})">"#)?;
         let squeeze = if name.len() > 6 { r#" textLength="54" lengthAdjust="spacingAndGlyphs""# } else { "" };
         write!(out, r#"<circle class="disc" r="{RADIUS}"/><text class="name" y="4"{squeeze}>{name}</text>"#)?;
-        writeln!(out, r#"<text class="rank" y="-13">{}</text>"#, self.planned.plan.placement.rank(site).index() + 1)?;
+        writeln!(out, r#"<text class="rank" y="-13">{}</text>"#, self.planned.plan.placement.index(site) + 1)?;
         let count = placement.nodes(site).len() as f64;
         for node in placement.nodes(site) {
             let x = (f64::from(node.member) - (count - 1.0) / 2.0) * (36.0 / count).min(11.0);

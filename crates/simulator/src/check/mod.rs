@@ -88,14 +88,15 @@ macro_rules! ensure {
 }
 pub(crate) use ensure;
 
-/// Judges a whole run. `clock_error` is the most that two nodes' clocks have disagreed.
+/// Judges a whole run, in which the cluster has had any of `placements`. The first has every name.
+/// `clock_error` is the most that two nodes' clocks have disagreed.
 pub(crate) fn history(
     history: &History,
-    placement: &Placement,
+    placements: &[&Placement],
     clock_error: Duration,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     effects::check(history, coverage)?;
-    replay::check(history, placement, coverage)?;
-    freshness::check(history, placement, clock_error)
+    replay::check(history, placements, coverage)?;
+    freshness::check(history, placements[0], clock_error)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::NodeId;
+use tidemark_base::{Fragment, NodeId, Placement, SiteId};
 use tidemark_core::{Outcome, Queueing};
 
 use super::{Violation, ensure};
@@ -40,8 +40,8 @@ impl Simulation {
         {
             let transcript: Transcript = decode(&finished.answer);
             let puts = transcript.iter().filter(|observation| matches!(observation, crate::Observation::Put { .. }));
-            let holdings = puts.filter_map(|put| self.placement().holding(node.site, put.fragment()));
-            for &peer in holdings.flat_map(|holding| &holding.eager_peers).filter(|_| only_puts(submission)) {
+            let peers = puts.flat_map(|put| self.constant_eager_peers(node.site, put.fragment()));
+            for peer in peers.filter(|_| only_puts(submission)) {
                 ensure!(
                     !was_cut(&members, &self.placement().nodes(peer).collect::<Vec<_>>()),
                     Availability,
@@ -51,6 +51,15 @@ impl Simulation {
             }
         }
         self.check_punctuality(submission, outcome)
+    }
+
+    /// The sites that a write of `fragment` at `site` needs under every placement of the run.
+    fn constant_eager_peers(&self, site: SiteId, fragment: Fragment) -> Vec<SiteId> {
+        let is_eager = |placement: &Placement, peer| {
+            placement.has_site(site)
+                && placement.holding(site, fragment).is_some_and(|it| it.eager_peers.contains(&peer))
+        };
+        self.placement().sites().filter(|&peer| self.mix.plans().all(|plan| is_eager(&plan.placement, peer))).collect()
     }
 
     /// Nothing is promised while a site depends on a node that is paused or has a slow disk, or for time spent computing.

@@ -19,7 +19,8 @@ struct Turn<'a> {
     transcript: &'a [Observation],
 }
 
-pub fn check(history: &History, placement: &Placement, coverage: &mut Coverage) -> Result<(), Violation> {
+pub fn check(history: &History, placements: &[&Placement], coverage: &mut Coverage) -> Result<(), Violation> {
+    let placement = placements[0];
     let writeless = history.finished().filter(|(submission, ..)| !submission.writes());
     let writeless: Vec<(_, _, Transcript)> =
         writeless.map(|(submission, _, finished)| (submission, finished.position, decode(&finished.answer))).collect();
@@ -47,7 +48,7 @@ pub fn check(history: &History, placement: &Placement, coverage: &mut Coverage) 
             let who = turn.id.map_or("a read".into(), |id| format!("T{id}"));
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
-        check_ownership(turn, placement, &model, coverage).map_err(blame)?;
+        check_ownership(turn, placements, &model, coverage).map_err(blame)?;
         let writes = model.run(turn.transcript).map_err(blame)?;
         if turn.commits {
             let position = turn.position;
@@ -61,21 +62,24 @@ pub fn check(history: &History, placement: &Placement, coverage: &mut Coverage) 
 
 fn check_ownership(
     turn: &Turn,
-    placement: &Placement,
+    placements: &[&Placement],
     model: &Model,
     coverage: &mut Coverage,
 ) -> Result<(), Violation> {
     for observation in turn.transcript {
         let fragment = observation.fragment();
-        let mode = placement.holding(turn.node.site, fragment).map(|holding| holding.mode);
-        let is_allowed = match mode {
+        let of_site = placements.iter().filter(|placement| placement.has_site(turn.node.site));
+        let mut modes =
+            of_site.map(|placement| placement.holding(turn.node.site, fragment).map(|holding| holding.mode));
+        let allows = |mode: &Option<Mode>| match mode {
             None => false,
             Some(Mode::Own | Mode::Group) => true,
             Some(Mode::Lazy | Mode::Eager) => !observation.is_write(),
             Some(Mode::Report) => !turn.can_write,
         };
+        let mode = modes.clone().find(allows).or(modes.next()).flatten();
         ensure!(
-            is_allowed,
+            allows(&mode),
             Ownership,
             "used {}, which its site holds as {mode:?}: {observation:?}",
             model.name(fragment)

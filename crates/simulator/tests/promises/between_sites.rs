@@ -247,6 +247,7 @@ fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> S
         let mut mix = mix();
         let spec = PlacementSpec { copies: Default::default(), ..mix.plan.placement.spec().clone() };
         mix.plan = Arc::new(Plan {
+            addresses: Default::default(),
             placement: Placement::new(spec),
             round_trips: mix.plan.round_trips.clone(),
             relays: Default::default(),

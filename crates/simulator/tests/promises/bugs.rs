@@ -249,6 +249,7 @@ fn a_late_version_of_a_group_row_does_not_outlive_the_deletion_that_hides_it() -
         ..PlacementSpec::default()
     };
     let mut mix = Mix::quiet(Plan {
+        addresses: Default::default(),
         placement: Placement::new(spec),
         round_trips: [[0, 20, 20], [20, 0, 20], [20, 20, 0]].map(|row| row.map(millis).into()).into(),
         relays: [].into(),
@@ -307,6 +308,7 @@ fn star(order: &[&str]) -> Result<Simulation, Violation> {
     };
     let sites = || 0..order.len();
     let mut mix = Mix::quiet(Plan {
+        addresses: Default::default(),
         placement: Placement::new(spec),
         round_trips: sites().map(|from| sites().map(|to| millis(if from == to { 0 } else { 20 })).collect()).collect(),
         relays: [].into(),

@@ -37,6 +37,7 @@ pub fn plan() -> Plan {
         ..PlacementSpec::default()
     };
     Plan {
+        addresses: Default::default(),
         placement: Placement::new(spec),
         round_trips: [[0, 80, 150], [80, 0, 80], [150, 80, 0]].map(|row| row.map(millis).into()).into(),
         relays: [((TOP, LOW), vec![MIDDLE])].into(),

@@ -15,6 +15,7 @@ fn start_with_size(size: u8) -> Result<(Simulation, Vec<NodeId>), Violation> {
     spec.sites[0].1 = size;
     let Plan { round_trips, relays, lags, settings, .. } = &*mix.plan;
     mix.plan = Arc::new(Plan {
+        addresses: Default::default(),
         placement: Placement::new(spec),
         round_trips: round_trips.clone(),
         relays: relays.clone(),

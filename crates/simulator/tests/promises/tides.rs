@@ -333,6 +333,7 @@ fn single_nodes(order: &[&str], copies: &[(&str, &str, &str)]) -> Mix {
     }
     let (placement, sites) = (Placement::new(spec), || 0..order.len());
     Mix::quiet(Plan {
+        addresses: Default::default(),
         round_trips: sites().map(|from| sites().map(|to| millis(if from == to { 0 } else { 100 })).collect()).collect(),
         relays: BTreeMap::new(),
         lags: placement.sites().map(|site| millis(if placement.upstream(site).is_empty() { 0 } else { 55 })).collect(),

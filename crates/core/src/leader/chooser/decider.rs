@@ -55,6 +55,10 @@ impl Decider {
         }
     }
 
+    pub fn replan(&mut self, context: Arc<Context>) {
+        self.context = context;
+    }
+
     pub fn hear(&mut self, Traffic { shapes, needs, changes, .. }: Traffic) {
         let Workload { shapes: all_shapes, candidates, changes: all_changes } = &mut self.workload;
         for (shape, count) in shapes.into_iter().take(LISTED_MAX) {

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use tidemark_base::{Moment, NodeId, SiteId, Tick};
+use tidemark_wire::change::PlacementReport;
 use tidemark_wire::message::{Acquaintance, Body, Ping, Progress, Reply, TimetableNews};
+use tidemark_wire::promises::Sites;
 
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
@@ -55,19 +57,29 @@ impl Contacts {
     }
 
     /// `pending` is the frontier with all that this leader has accepted.
-    pub fn ping(&mut self, host: &mut Host, pending: &Frontier, timetable: &TimetableNews, is_beat: bool) {
+    pub fn ping(
+        &mut self,
+        host: &mut Host,
+        pending: &Frontier,
+        timetable: &TimetableNews,
+        placement: impl Fn(&Self, SiteId) -> PlacementReport,
+        is_beat: bool,
+    ) {
         let (now, heartbeat) = (host.now, self.context.tuning.heartbeat);
         // A stream id that is not committed yet could still be replaced by another.
         let Some(stream_id) = host.replica.view.frontier.stream_id else { return };
+        let mut due = Sites::new();
         for (&site, contact) in &mut self.sites {
             let has_fences =
                 !pending.inbox(site).promises.fences.is_empty() || !pending.inbox(site).promises.late.is_empty();
-            let is_due = std::mem::take(&mut contact.is_ping_due)
-                || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat);
-            if !is_due {
-                continue;
+            if std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat)
+            {
+                contact.pinged_at = now;
+                due.push(site);
             }
-            contact.pinged_at = now;
+        }
+        for site in due {
+            let contact = &self.sites[&site];
             let state = &host.replica.state;
             let acquaintance = Acquaintance {
                 stream_id: state.frontier.inbox(site).stream_id,
@@ -85,12 +97,13 @@ impl Contacts {
                 interest: self.interest.in_writer(&self.context, site),
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(host, site, pending),
+                placement: placement(self, site),
             };
             // A site that has gone quiet may have a new leader.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);
             let nodes =
                 self.context.placement().nodes(site).filter(|&node| current.is_none_or(|heard| heard.leader == node));
-            host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(ping.clone()))));
+            host.outputs.extend(nodes.map(|node| Output::send(node, Body::Ping(Box::new(ping.clone())))));
         }
     }
 }

@@ -70,6 +70,12 @@ impl LateClock {
         }
     }
 
+    pub fn replan(&mut self, context: Arc<Context>, now: Moment, frontier: &Frontier) {
+        let old = std::mem::replace(self, Self::new(context, now, frontier, false));
+        self.writers.inherit(old.writers, now);
+        (self.floor, self.awaited) = (old.floor, old.awaited);
+    }
+
     pub fn excuse_silence(&mut self, now: Moment, away: Duration) {
         self.writers.excuse_silence(now, away);
         self.floor = Tick::MAX;

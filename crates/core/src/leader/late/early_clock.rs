@@ -26,6 +26,10 @@ impl EarlyClock {
         Self { phases: Phases::new(context), hold_max: context.tuning.hold_max, floor: Tick::MAX }
     }
 
+    pub fn replan(&mut self, context: &Context) {
+        self.phases = Phases::new(context);
+    }
+
     /// The stop that a clock at `clock` should move to at `early_time`, if it should move.
     pub fn next_stop(&mut self, early_time: Tick, clock: Tick, turns: &Turns) -> Option<Tick> {
         let target = self.phases.last_stop(self.phases.keeping_time(early_time));

@@ -36,6 +36,11 @@ impl Lead {
         }
     }
 
+    pub fn replan(&mut self, context: &Context, now: Moment) {
+        let Self { planned, most, .. } = Self::new(context, now, None);
+        (self.planned, self.most) = (planned, most.max(self.current));
+    }
+
     pub fn current(&self) -> Duration {
         self.current
     }

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Rank, Tick};
+use tidemark_base::Tick;
 
 use crate::context::Context;
 
@@ -26,7 +26,7 @@ const GRAIN: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(in crate::leader) struct Phases {
-    rank: Rank,
+    index: usize,
     site_count: u64,
     /// In microseconds. A phase is a whole number of steps, and a step a whole number of grains.
     length: u64,
@@ -43,10 +43,15 @@ pub(in crate::leader) enum Order {
 
 impl Phases {
     pub fn new(context: &Context) -> Self {
-        let least = (context.plan.longest_link() + context.tuning.late_slack).as_micros() as u64;
+        let least = (context.base_plan.longest_link() + context.tuning.late_slack).as_micros() as u64;
         let steps = least.div_ceil(context.tuning.late_mark_interval.as_micros() as u64);
         let step = least.div_ceil(steps).next_multiple_of(GRAIN);
-        Self { rank: context.rank(), site_count: context.placement().site_count() as u64, length: steps * step, step }
+        Self {
+            index: context.placement().index(context.site),
+            site_count: context.placement().site_count() as u64,
+            length: steps * step,
+            step,
+        }
     }
 
     pub fn length(self) -> Duration {
@@ -75,8 +80,8 @@ impl Phases {
     /// This site's last stop at or before `tick`.
     pub fn last_stop(self, tick: Tick) -> Tick {
         let phase = tick.0 / self.length;
-        let stop = self.stop(self.rank, phase);
-        if stop <= tick { stop } else { self.stop(self.rank, phase.saturating_sub(1)) }
+        let stop = self.stop(self.index, phase);
+        if stop <= tick { stop } else { self.stop(self.index, phase.saturating_sub(1)) }
     }
 
     /// The last stop of any site in the phase that `tick` is in.
@@ -85,10 +90,10 @@ impl Phases {
     }
 
     /// The order for a transaction that reads the rows of `partners`.
-    pub fn order_for(self, partners: impl Iterator<Item = Rank>) -> Order {
-        match partners.filter(|&rank| rank != self.rank).max() {
+    pub fn order_for(self, partners: impl Iterator<Item = usize>) -> Order {
+        match partners.filter(|&index| index != self.index).max() {
             None => Order::Either,
-            Some(last) if last < self.rank => Order::Up,
+            Some(last) if last < self.index => Order::Up,
             Some(_) => Order::Down,
         }
     }
@@ -101,13 +106,13 @@ impl Phases {
     pub fn stop_for(self, from: Tick, order: Order, stride: u64) -> Tick {
         let first = from.0 / self.length;
         let phases = (first..=first.saturating_add(2 * stride + 1)).filter(|phase| (phase / 2).is_multiple_of(stride));
-        let mut stops = phases.map(|phase| self.stop(self.rank, phase));
+        let mut stops = phases.map(|phase| self.stop(self.index, phase));
         stops.find(|&stop| stop >= from && self.suits(stop, order)).unwrap_or(Tick::MAX)
     }
 
-    fn stop(self, rank: Rank, phase: u64) -> Tick {
-        let rank = u64::from(rank.0);
-        let place = if phase.is_multiple_of(2) { rank } else { self.site_count - 1 - rank };
+    fn stop(self, index: usize, phase: u64) -> Tick {
+        let index = index as u64;
+        let place = if phase.is_multiple_of(2) { index } else { self.site_count - 1 - index };
         Tick(phase.saturating_mul(self.length).saturating_add(1 + place))
     }
 }
@@ -116,13 +121,12 @@ impl Phases {
 mod tests {
     use super::*;
 
-    const MIDDLE: Phases = Phases { rank: Rank(1), site_count: 3, length: 100_000, step: 20_000 };
+    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000 };
 
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
-        let stop = |from, partners: &[u16]| {
-            MIDDLE.stop_for(Tick(from), MIDDLE.order_for(partners.iter().map(|&rank| Rank(rank))), 1).0
-        };
+        let stop =
+            |from, partners: &[usize]| MIDDLE.stop_for(Tick(from), MIDDLE.order_for(partners.iter().copied()), 1).0;
         assert_eq!([stop(250_000, &[0]), stop(250_000, &[2])], [300_002, 400_002]);
         assert_eq!([stop(300_002, &[0]), stop(300_002, &[2])], [300_002, 400_002], "it may join the present stop");
         assert_eq!([stop(250_000, &[0, 2]), stop(400_002, &[0, 2])], [400_002; 2], "a chain runs down the order");

@@ -75,7 +75,8 @@ impl Terms {
     /// If `fragment` should be late, the summary that it should have. Rows that no other site holds need none.
     fn chosen(&self, frontier: &Frontier, fragment: Fragment) -> Option<Option<Summary>> {
         let summary = frontier.choice.late.get(&fragment.table).filter(|_| self.wants_late_lane(frontier))?;
-        let has_readers = self.context.holding(fragment).is_some_and(|holding| !holding.audience.is_empty());
+        // A site that is leaving a group no longer writes its rows in any lane.
+        let has_readers = !self.context.holding(fragment).filter(|holding| holding.is_writable())?.audience.is_empty();
         Some(summary.as_ref().filter(|_| has_readers).cloned())
     }
 

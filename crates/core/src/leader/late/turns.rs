@@ -62,7 +62,7 @@ impl Turns {
             return stop;
         }
         self.leave(turn);
-        let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().rank(site)));
+        let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().index(site)));
         // A clock that has fallen behind skips the phases that are over.
         let fresh = self.phases.stop_for(from.max(self.phases.last_stop(time)), order, self.stride(time, clock));
         let mut shared = self.due.range(from.max(clock.next())..).map(|(&stop, _)| stop);

@@ -1,4 +1,5 @@
-//! Finds in the store, a bounded step at a time, the versions that this site wrote while a holder was away.
+//! Finds in the store, a bounded step at a time, the versions that a holder lacks: those that this site wrote
+//! while it was away, or all those of a new copy.
 //!
 //! Deletions are included: the site keeps them for this. A step may end between two versions of one row, since a hot
 //! row can have gigabytes of them.
@@ -6,19 +7,28 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use tidemark_base::{Fragment, Operation, Position, SiteId, Span};
+use tidemark_base::{Fragment, Operation, Placement, Position, SiteId, Span};
 use tidemark_wire::stream::Write;
 
-use crate::context::Context;
 use crate::{DiskError, Store, Version};
 
 /// A row's versions that are not wanted are stepped over up to this many, and then a seek is cheaper.
 const SKIPPED_MAX: usize = 8;
 
-pub(super) struct Scan {
-    holder: SiteId,
+/// How much one step may read, or has read.
+#[derive(Clone, Copy)]
+pub(in crate::leader) struct StepSize {
+    pub versions: usize,
+    pub bytes: usize,
+}
+
+pub(in crate::leader) struct Scan {
+    /// Whose versions are wanted, unless everyone's are.
+    committer: Option<SiteId>,
     since: Position,
     next: Next,
+    /// How much the last step read.
+    pub read: StepSize,
 }
 
 enum Next {
@@ -31,7 +41,10 @@ enum Next {
 
 /// What one step has found, and how much it has read to find that.
 struct Step<'a> {
-    context: &'a Context,
+    placement: &'a Placement,
+    is_wanted: &'a dyn Fn(Fragment) -> bool,
+    size: StepSize,
+    committer: Option<SiteId>,
     since: Position,
     horizon: Position,
     found: Vec<(Position, Write)>,
@@ -40,8 +53,13 @@ struct Step<'a> {
 }
 
 impl Scan {
-    pub fn new(holder: SiteId, since: Position) -> Self {
-        Self { holder, since, next: Next::Rows(Fragment::SCHEMA.span().start) }
+    pub fn new(committer: Option<SiteId>, since: Position) -> Self {
+        Self {
+            committer,
+            since,
+            read: StepSize { versions: 0, bytes: 0 },
+            next: Next::Rows(Fragment::SCHEMA.span().start),
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -52,11 +70,23 @@ impl Scan {
     /// version that was already hidden by then is left out, whether or not the store has collected it yet.
     pub fn step(
         &mut self,
-        context: &Context,
+        placement: &Placement,
         store: &dyn Store,
         horizon: Position,
+        size: StepSize,
+        is_wanted: &dyn Fn(Fragment) -> bool,
     ) -> Result<Vec<(Position, Write)>, DiskError> {
-        let mut step = Step { context, since: self.since, horizon, found: Vec::new(), versions_read: 0, bytes_read: 0 };
+        let mut step = Step {
+            placement,
+            is_wanted,
+            size,
+            committer: self.committer,
+            since: self.since,
+            horizon,
+            found: Vec::new(),
+            versions_read: 0,
+            bytes_read: 0,
+        };
         while !step.is_spent() {
             self.next = match &self.next {
                 Next::Rows(start) => self.read_rows(store, start.clone(), &mut step)?,
@@ -67,6 +97,7 @@ impl Scan {
                 Next::Finished => break,
             };
         }
+        self.read = StepSize { versions: step.versions_read, bytes: step.bytes_read };
         Ok(step.found)
     }
 
@@ -79,7 +110,7 @@ impl Scan {
             &mut |key, version| {
                 if key != row {
                     let fragment = Fragment::of(key);
-                    if !step.context.holding(fragment).is_some_and(|held| held.audience.contains(&self.holder)) {
+                    if !(step.is_wanted)(fragment) {
                         step.count(key, &version);
                         next = Next::Rows(fragment.span().end);
                         return ControlFlow::Break(());
@@ -110,8 +141,7 @@ impl Scan {
 
 impl Step<'_> {
     fn is_spent(&self) -> bool {
-        let tuning = &self.context.tuning;
-        self.versions_read >= tuning.step_versions_max || self.bytes_read >= 4 * tuning.packet_bytes
+        self.versions_read >= self.size.versions || self.bytes_read >= self.size.bytes
     }
 
     fn count(&mut self, key: &[u8], version: &Version) {
@@ -123,7 +153,7 @@ impl Step<'_> {
     fn take(&mut self, key: &[u8], version: Version) -> Option<Position> {
         self.count(key, &version);
         let Version { position, number, value } = version;
-        if self.context.placement().is_committer(self.context.site, position) && position >= self.since {
+        if self.committer.is_none_or(|site| self.placement.is_committer(site, position)) && position >= self.since {
             let operation = if value.is_some() { Operation::Update } else { Operation::Delete };
             let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
             self.found.push((position, write));

@@ -1,21 +1,20 @@
-//! The chunks of a reseed that the holder has yet to confirm.
+//! The chunks of a reseed or of a fill that the holder has yet to confirm.
 //!
 //! The holder takes chunks only in order. If it confirms nothing for a while, all of them are sent again (go-back-N).
 
 use std::collections::VecDeque;
 
 use tidemark_base::Moment;
-use tidemark_wire::stream::{ReseedChunk, ReseedProgress};
+use tidemark_wire::stream::ReseedProgress;
 
 use crate::Tuning;
 
 /// Keeps a repeat of the whole window from holding up the node's thread.
 const CHUNKS_AT_ONCE_MAX: usize = 4;
 
-#[derive(Default)]
-pub(super) struct Window {
+pub(in crate::leader) struct Window<Chunk> {
     /// Consecutive, each with its size.
-    chunks: VecDeque<(ReseedChunk, usize)>,
+    chunks: VecDeque<(ReseedProgress, Chunk, usize)>,
     bytes: usize,
     /// How many from the front are on their way.
     sent_count: usize,
@@ -23,31 +22,37 @@ pub(super) struct Window {
     resend_at: Option<Moment>,
 }
 
-impl Window {
+impl<Chunk> Default for Window<Chunk> {
+    fn default() -> Self {
+        Self { chunks: VecDeque::new(), bytes: 0, sent_count: 0, resend_at: None }
+    }
+}
+
+impl<Chunk: Clone> Window<Chunk> {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     /// The pieces of one large update may be far more than can be on their way at once.
     pub fn can_send(&self, tuning: &Tuning) -> bool {
-        let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(_, bytes)| bytes).sum();
+        let sent_bytes: usize = self.chunks.range(..self.sent_count).map(|(.., bytes)| bytes).sum();
         self.sent_count < self.chunks.len() && sent_bytes < tuning.in_flight_bytes_max
     }
 
-    pub fn push(&mut self, chunk: ReseedChunk, bytes: usize) {
+    pub fn push(&mut self, progress: ReseedProgress, chunk: Chunk, bytes: usize) {
         self.bytes += bytes;
-        self.chunks.push_back((chunk, bytes));
+        self.chunks.push_back((progress, chunk, bytes));
     }
 
     /// The holder has stored every chunk up to `progress`, which may belong to another reseed.
     pub fn confirm(&mut self, progress: ReseedProgress) {
-        let Some(last) = self.chunks.iter().position(|(chunk, _)| chunk.progress == progress) else { return };
-        self.bytes -= self.chunks.drain(..=last).map(|(_, bytes)| bytes).sum::<usize>();
+        let Some(last) = self.chunks.iter().position(|(sent, ..)| *sent == progress) else { return };
+        self.bytes -= self.chunks.drain(..=last).map(|(.., bytes)| bytes).sum::<usize>();
         (self.sent_count, self.resend_at) = (self.sent_count.saturating_sub(last + 1), None);
     }
 
     /// The chunks to send now.
-    pub fn take_due(&mut self, now: Moment, tuning: &Tuning) -> Vec<ReseedChunk> {
+    pub fn take_due(&mut self, now: Moment, tuning: &Tuning) -> Vec<Chunk> {
         if self.resend_at.take_if(|at| now >= *at).is_some() {
             self.sent_count = 0;
         }
@@ -56,7 +61,7 @@ impl Window {
         }
         let mut due = Vec::new();
         while due.len() < CHUNKS_AT_ONCE_MAX && self.can_send(tuning) {
-            due.push(self.chunks[self.sent_count].0.clone());
+            due.push(self.chunks[self.sent_count].1.clone());
             self.sent_count += 1;
         }
         due

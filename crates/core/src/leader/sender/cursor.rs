@@ -39,15 +39,13 @@ pub(super) struct Cursor {
 
 impl Cursor {
     pub fn new(context: &Context, now: Moment, holder: SiteId) -> Self {
-        let needs_marks =
-            context.placement().holdings(holder).any(|(.., holding)| holding.marked_writers.contains(&context.site));
         Self {
             confirmed: StreamNumber(0),
             accepted: StreamNumber(0),
             sent: StreamNumber(0),
             after: StreamNumber(0),
             marks: Marks::default(),
-            needs_marks,
+            needs_marks: context.placement().marked_writers(holder).contains(&context.site),
             holds_late: false,
             urgent: StreamNumber(0),
             sent_at: Moment(0),
@@ -57,6 +55,13 @@ impl Cursor {
             route: Route::new(context, now, holder),
             reseed: None,
             complete_before: Position::MIN,
+        }
+    }
+
+    pub fn replan(&mut self, context: &Context, now: Moment, holder: SiteId, outbox: &Outbox) {
+        self.needs_marks = context.placement().marked_writers(holder).contains(&context.site);
+        if self.route.replan(context, now, holder, self.holds_late) && self.reseed.is_none() {
+            self.rewind(now, outbox);
         }
     }
 

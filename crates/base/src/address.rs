@@ -3,20 +3,27 @@
 use std::fmt;
 use std::str::FromStr;
 
+use minicbor::{Decode, Encode};
+
 /// A host, by name or number, and a port. Written `host:port`, or `[host]:port` for IPv6.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Address {
+    #[n(0)]
     pub host: String,
+    #[n(1)]
     pub port: u16,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NodeAddresses {
     /// For the PostgreSQL protocol.
+    #[n(0)]
     pub client: Address,
     /// For other nodes.
+    #[n(1)]
     pub peer: Address,
     /// For status and faults, over HTTP.
+    #[n(2)]
     pub admin: Address,
 }
 

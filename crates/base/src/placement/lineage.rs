@@ -1,0 +1,77 @@
+//! What a placement must remember of the earlier ones, because rows and change feeds from their time are still kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use minicbor::{Decode, Encode};
+
+use super::{Placement, PlacementSpec};
+use crate::{OwnerId, Rank, SiteId};
+
+/// The default is that of a new cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Lineage {
+    /// By rank: the site that it has been given to. It only grows.
+    #[n(0)]
+    ranks: Vec<SiteId>,
+    /// For each group, the sites that were its members in earlier placements.
+    #[n(1)]
+    earlier_members: BTreeMap<OwnerId, BTreeSet<SiteId>>,
+}
+
+impl Lineage {
+    pub(super) fn site_with(&self, rank: Rank) -> Option<SiteId> {
+        self.ranks.get(usize::from(rank.0)).copied()
+    }
+
+    /// Rising ranks for the sites in `order`. Each site takes the lowest of its own that will do, or else a new one. For
+    /// example, the ranks of A, B, C are 0, 1, 2. If the order becomes A, C, B, they are 0, 2, 3, and B has both 1 and 3.
+    pub(super) fn ranks_for(&mut self, order: &[SiteId]) -> Vec<Rank> {
+        let mut next = 0;
+        let take = |&site: &SiteId| {
+            next += self.ranks[next..].iter().take_while(|&&other| other != site).count() + 1;
+            if next > self.ranks.len() {
+                self.ranks.push(site);
+            }
+            Rank(u16::try_from(next - 1).expect("a change that would use up the ranks is refused"))
+        };
+        order.iter().map(take).collect()
+    }
+
+    pub(super) fn authors(&self, owner: OwnerId, writers: &[SiteId]) -> Vec<SiteId> {
+        let former = self.earlier_members.get(&owner).into_iter().flatten().filter(|site| !writers.contains(site));
+        writers.iter().chain(former).copied().collect()
+    }
+
+    /// Whether it names only the sites in `known`, and has room for a new rank for each of them.
+    pub(crate) fn fits(&self, known: &BTreeSet<SiteId>) -> bool {
+        let mut named = self.ranks.iter().chain(self.earlier_members.values().flatten());
+        self.ranks.len() + known.len() < usize::from(u16::MAX) && named.all(|site| known.contains(site))
+    }
+}
+
+impl Placement {
+    /// The placement that `spec` describes, as the next after this one.
+    pub fn followed_by(&self, spec: PlacementSpec) -> Self {
+        let mut lineage = self.lineage.clone();
+        for group in self.owners().filter(|&owner| !self.has_site(SiteId(owner.0))) {
+            lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
+        }
+        Self::with_lineage(spec, lineage)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rank_stays_with_its_site_and_an_earlier_order_gets_its_ranks_back() {
+        let mut lineage = Lineage::default();
+        let mut ranks = |order: [u16; 3]| Vec::from_iter(lineage.ranks_for(&order.map(SiteId)).iter().map(|it| it.0));
+        assert_eq!(ranks([7, 8, 9]), [0, 1, 2]);
+        assert_eq!(ranks([7, 9, 8]), [0, 2, 3]);
+        assert_eq!(ranks([9, 8, 7]), [2, 3, 4]);
+        assert_eq!(ranks([7, 8, 9]), [0, 1, 2]);
+        assert_eq!([1, 3].map(|rank| lineage.site_with(Rank(rank))), [Some(SiteId(8)); 2]);
+    }
+}

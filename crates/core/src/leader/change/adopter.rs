@@ -1,0 +1,121 @@
+//! Decides which step of a change of placement a site adopts next, and when.
+
+use std::sync::Arc;
+
+use tidemark_base::{PlacementSpec, Plan, PlanSpec, Position, SiteId, Stage, Tick};
+use tidemark_wire::change::{Change, ChangeId, Step};
+
+use crate::context::Context;
+use crate::site::{Frontier, SiteState};
+
+/// Every method takes the context of the last step that the leader has proposed to adopt.
+#[derive(Default)]
+pub(in crate::leader) struct Adopter {
+    /// A later step, with its change if that is new to the site.
+    offer: Option<(Step, Option<Arc<Change>>)>,
+}
+
+impl Adopter {
+    /// Begins a change to `plan`, with this site as its coordinator, or says why not.
+    pub fn begin(&mut self, context: &Context, plan: &Plan) -> Result<(), String> {
+        let (old, site, name) = (&context.base_plan, context.site, context.name(context.site));
+        let id = ChangeId { number: plan.placement.spec().number, coordinator: site };
+        let latest = self.latest(context);
+        if latest.is_some_and(|step| step.change == id) {
+            return Ok(());
+        }
+        let number = latest.map_or(old.placement.spec().number, |step| step.change.number);
+        if id.number <= number {
+            return Err(format!("change {number} has been begun meanwhile"));
+        }
+        if context.placement().is_joining(site) {
+            return Err(format!("{name} is only joining the cluster"));
+        }
+        if let Some(step) = context.step().filter(|step| may_have_switched(step, site)) {
+            let coordinator = context.name(step.change.coordinator);
+            return Err(format!(
+                "change {number}, which {coordinator} coordinates, is too far along to be replaced here"
+            ));
+        }
+        old.placement.spec().check_change_to(plan.placement.spec())?;
+        if !old.may_administer(site) || !plan.may_administer(site) {
+            return Err(format!("{name} must be among the admin_sites both before and after the change"));
+        }
+        let placement = old.placement.followed_by(plan.placement.spec().clone());
+        let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
+        let (stage, new) =
+            if new.is_same_as(&old) { (Stage::Settled, old.numbered(id.number)) } else { (Stage::Announce, new) };
+        let change = Change { old, new };
+        if !change.is_well_formed() {
+            return Err("the plan is not one that a node can run by".into());
+        }
+        // Some site may have yet to adopt the last step of the change before, and must wait for its tick all the same.
+        let after = latest.map_or(Tick(0), |step| step.after);
+        self.offer = Some((Step { change: id, serial: 0, stage, after }, Some(Arc::new(change))));
+        Ok(())
+    }
+
+    /// `from` tells of a change. A site that has never served takes its word for the placement in force.
+    pub fn hear_change(&mut self, context: &Context, from: SiteId, step: Step, change: Arc<Change>, is_new_site: bool) {
+        let is_news = self.latest(context).is_none_or(|latest| latest.change < step.change);
+        if !is_news || from != step.change.coordinator || !context.base_plan.may_administer(from) {
+            return;
+        }
+        let is_first_step = step.stage == if change.is_undoing() { Stage::Settled } else { Stage::Announce };
+        // It may have missed a change that only undid another, and so gave the placement a new number.
+        let in_force =
+            PlacementSpec { number: change.old.placement.number, ..context.base_plan.placement.spec().clone() };
+        let follows_on = is_new_site || change.old.placement == in_force;
+        let has_this_site = || change.new.to_plan().placement.has_site(context.site);
+        if is_first_step && follows_on && change.is_well_formed() && has_this_site() {
+            self.offer = Some((step, Some(change)));
+        }
+    }
+
+    /// `from` has adopted `step`, or is this site and has just issued it.
+    ///
+    /// Two sites on either side of the switch may each hold their clock for the other. So the switch is taken from any site,
+    /// and they do not depend on the coordinator to get out of that.
+    pub fn hear_step(&mut self, context: &Context, from: SiteId, step: Step) {
+        let Some(own) = context.step().filter(|own| own.change == step.change) else { return };
+        let is_next = Some(step.stage) == own.stage.next();
+        let is_fall_back = step.stage == Stage::Fill && matches!(own.stage, Stage::Fill | Stage::Fence);
+        let may_tell = from == step.change.coordinator || step.stage == Stage::Switch && step.after == own.after;
+        if may_tell && (is_next || is_fall_back) && self.latest(context) < Some(step) {
+            self.offer = Some((step, None));
+        }
+    }
+
+    /// The step that the site should adopt now. `pending` has all that the leader has proposed.
+    pub fn take_due(
+        &mut self,
+        context: &Context,
+        pending: &Frontier,
+        state: &SiteState,
+    ) -> Option<(Step, Option<Arc<Change>>)> {
+        self.offer.take_if(|(step, change)| {
+            let change = change.as_ref().or(context.change.as_ref().map(|(change, _)| change));
+            let name = context.name(context.site);
+            let is_joining = change.is_some_and(|it| it.old.placement.sites.iter().all(|(site, _)| site != name));
+            // A joining site's clock may not have started, and the site has no say in any row before the fence.
+            let is_past = pending.own.marks.late >= step.after || is_joining && step.stage < Stage::Fence;
+            #[cfg(debug_assertions)]
+            let is_past = is_past || step.stage == Stage::Settled && crate::Mistake::SettleAtOnce.is_planted();
+            // A large update from before the change would put its rows back after they had been cleared.
+            is_past && (step.stage != Stage::Clear || state.installs.oldest() > Position::end_of(step.after))
+        })
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.offer.is_some()
+    }
+
+    fn latest(&self, context: &Context) -> Option<Step> {
+        self.offer.as_ref().map(|&(step, _)| step).or(context.step())
+    }
+}
+
+/// Whether, for all that a site at `step` knows, some sites may be on either side of the switch.
+fn may_have_switched(step: &Step, site: SiteId) -> bool {
+    step.stage == Stage::Switch || step.stage == Stage::Fence && step.change.coordinator != site
+}

@@ -1,0 +1,92 @@
+//! Issues the steps of a change of placement that was begun at this site.
+//!
+//! A step is issued by this site's adopting it, and the others learn of it from its pings. So all that must last is in the
+//! site's log, and a new leader carries on as soon as the others have reported to it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{Moment, SiteId, Stage, Tick};
+use tidemark_wire::change::{PlacementReport, Step};
+use tidemark_wire::message::Body;
+
+use crate::Output;
+use crate::context::Context;
+use crate::leader::contacts::Contacts;
+use crate::leader::host::Host;
+
+/// Plans can be large, so they are not sent again at every heartbeat.
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(in crate::leader) struct Coordinator {
+    reports: BTreeMap<SiteId, PlacementReport>,
+    /// The step whose change was last sent to each site, and when.
+    sent: BTreeMap<SiteId, (Step, Moment)>,
+}
+
+pub(in crate::leader) enum Verdict {
+    Issue(Step),
+    /// Every site has adopted the last step.
+    End,
+}
+
+impl Coordinator {
+    /// The step that this site has issued last, unless it coordinates no unfinished change.
+    pub fn own_step(context: &Context, has_ended: bool) -> Option<Step> {
+        context.step().filter(|step| step.change.coordinator == context.site && !has_ended)
+    }
+
+    /// `site` may be this one.
+    pub fn hear(&mut self, site: SiteId, report: PlacementReport) {
+        self.reports.insert(site, report);
+    }
+
+    /// The sites that are not ready for the step after `step`.
+    pub fn awaited<'a>(&'a self, context: &Context, step: Step) -> impl Iterator<Item = SiteId> + use<'a> {
+        context.placement().sites().filter(move |&site| self.ready_at(site, step).is_none())
+    }
+
+    /// Keeps in touch with the other sites, and decides what follows `step`.
+    pub fn poll(&mut self, step: Step, host: &mut Host, contacts: &mut Contacts) -> Option<Verdict> {
+        let (context, now) = (&host.replica.context, host.now);
+        let mut is_hindered = false;
+        for site in context.placement().sites() {
+            let report = self.reports.get(&site);
+            is_hindered |= report.is_some_and(|report| report.is_hindered);
+            if site == context.site || step.stage == Stage::Settled && self.ready_at(site, step).is_some() {
+                continue;
+            }
+            contacts.need(now, site);
+            is_hindered |= contacts.is_silent(now, site);
+            let lacks_change = report.is_some_and(|report| report.step.is_none_or(|it| it.change < step.change));
+            let is_due =
+                self.sent.get(&site).is_none_or(|&(sent, at)| sent != step || now.since(at) >= RESEND_INTERVAL);
+            if let Some((leader, (change, _))) = contacts.leader(site).zip(context.change.as_ref())
+                && lacks_change
+                && is_due
+            {
+                self.sent.insert(site, (step, now));
+                host.outputs.push(Output::send(leader, Body::Change(step, change.clone())));
+            }
+        }
+        // A tick from far in the future would keep every site from ever adopting another step.
+        let limit = host.time.at(now) + context.tuning.window + context.tuning.lead_max;
+        let clocks: Option<Vec<_>> =
+            context.placement().sites().map(|site| self.ready_at(site, step).filter(|&clock| clock <= limit)).collect();
+        let issue = |stage, after| Some(Verdict::Issue(Step { serial: step.serial + 1, stage, after, ..step }));
+        match (clocks.and_then(|clocks| clocks.into_iter().max()), step.stage.next()) {
+            (Some(_), None) => Some(Verdict::End),
+            (Some(_), Some(Stage::Fence)) if is_hindered => None,
+            // Neither needs a later tick. Across the switch no site may wait for one, since clocks then wait for each other.
+            (Some(_), Some(next @ (Stage::Fill | Stage::Switch))) => issue(next, step.after),
+            (Some(latest), Some(next)) => issue(next, step.after.max(latest)),
+            (None, Some(Stage::Switch)) if is_hindered => issue(Stage::Fill, step.after),
+            (None, _) => None,
+        }
+    }
+
+    fn ready_at(&self, site: SiteId, step: Step) -> Option<Tick> {
+        self.reports.get(&site).filter(|report| report.step == Some(step))?.ready_at
+    }
+}

@@ -1,0 +1,32 @@
+//! Changes the placement while transactions run.
+//!
+//! A change goes through six [stages](tidemark_base::Stage). The site at which an operator begins it is its
+//! [`coordinator`]. That site issues a step for each stage, every site adopts it by an entry in its own log ([`adopter`]),
+//! and the next step comes only when all of them are ready ([`readiness`]). Meanwhile the new copies are [`fill`]ed.
+//!
+//! # Why it is safe
+//!
+//! The two rules in [`crate::rules`] hold between one writer and one holder, whatever the order of the sites. A holder may
+//! always go by the writer's marks, and a writer may always ask for fences. Only two moves need care.
+//!
+//! - **A holder stops going by a mark**, at `Switch`. The writer has asked it for fences since `Fence`, and was not ready
+//!   for the switch until the holder had confirmed its stream up to there. So the holder has every unfenced write. In the
+//!   same way it has every write of a site that leaves a group.
+//! - **A writer stops asking for fences**, at `Settled`. Every holder has gone by its marks since `Switch`, and has told the
+//!   coordinator its clock. The writer adopts the step only once its own marks are past all those clocks. So no holder has
+//!   read, without a mark, at a position that the writer can still use. In the same way a new writer begins only there.
+//!
+//! No tick is agreed, and no clock waits for a decision, so a change that is cut short holds nothing up. While it stands at
+//! `Fence` or `Switch`, a write needs the eager peers of both placements. That is why the coordinator goes back from `Fence`
+//! to `Fill` when a site stops answering.
+//!
+//! # Undoing
+//!
+//! A change with a greater id replaces an unfinished one, and a change to the plan in force just undoes it. A site begins
+//! one only if it knows that the unfinished change has not reached `Switch`. That then never can, because it would need
+//! this site to be ready. So no other site has to answer for a change to be undone.
+
+pub(super) mod adopter;
+pub(super) mod coordinator;
+pub(super) mod fill;
+pub(super) mod readiness;

@@ -1,0 +1,104 @@
+//! Tells whether a site has done all that its step of a change of placement asks of it.
+//!
+//! It looks only at what is committed, here and at the holders. So a site that has been ready stays ready, whoever leads it.
+
+use std::collections::BTreeSet;
+
+use tidemark_base::{Lane, Moment, SiteId, Stage};
+use tidemark_wire::change::PlacementReport;
+
+use crate::context::Context;
+use crate::leader::contacts::Contacts;
+use crate::leader::sender::Sender;
+use crate::replica::Replica;
+
+/// A site takes the rows of its new copies from this many sources at a time, which bounds the work that they make for it.
+const SOURCES_AT_ONCE: usize = 2;
+
+/// The sites that this one deals with for the step that it has committed.
+#[derive(Default)]
+pub(in crate::leader) struct Readiness {
+    holders: BTreeSet<SiteId>,
+    sources: BTreeSet<SiteId>,
+}
+
+/// What keeps a site from being ready.
+enum Wait {
+    /// This holder has yet to confirm the stream up to the adoption of the step.
+    Stream(SiteId),
+    Fill(SiteId),
+    /// It has stopped writing a group's rows, and has yet to take them out of its late lane.
+    Lane,
+}
+
+impl Readiness {
+    pub fn new(context: &Context) -> Self {
+        if context.stage() == Stage::Settled {
+            return Self::default();
+        }
+        let (placement, site) = (context.placement(), context.site);
+        let holders = placement.audience(site).into_iter().chain(placement.filled_by(site)).collect();
+        Self { holders, sources: placement.sources(site) }
+    }
+
+    /// What to tell `site`, which may be this one. A step is told of only once the store has it, so that this node's own
+    /// readers go by it too.
+    pub fn report(
+        &self,
+        now: Moment,
+        site: SiteId,
+        replica: &Replica,
+        sender: &Sender,
+        contacts: &Contacts,
+    ) -> PlacementReport {
+        let (context, stored) = (&replica.view.context, &replica.view.frontier);
+        let (number, step) = (context.placement().spec().number, context.step());
+        if step.is_none() || step != replica.context.step() {
+            return PlacementReport { number, step, ..PlacementReport::default() };
+        }
+        let is_silent = |site: &SiteId| contacts.is_silent(now, *site);
+        let unfinished =
+            self.sources.iter().filter(|&source| !stored.new_copies.fill_from(*source).is_done && !is_silent(source));
+        let wants_fill = context.stage() == Stage::Fill && unfinished.take(SOURCES_AT_ONCE).any(|&it| it == site);
+        PlacementReport {
+            number,
+            step,
+            ready_at: self.waits(replica, sender).is_empty().then(|| stored.clock(Lane::Early)),
+            is_hindered: self.holders.iter().chain(&self.sources).any(is_silent),
+            wants_fill,
+            filled: stored.new_copies.fill_from(site).last_chunk.filter(|_| wants_fill),
+        }
+    }
+
+    pub fn describe(&self, replica: &Replica, sender: &Sender) -> Vec<String> {
+        let name = |site| replica.context.name(site);
+        let words = |wait| match wait {
+            Wait::Stream(holder) => format!("{} to confirm its stream", name(holder)),
+            Wait::Fill(source) => format!("rows from {}", name(source)),
+            Wait::Lane => "its late lane to let go of a group's rows".to_owned(),
+        };
+        self.waits(replica, sender).into_iter().map(words).collect()
+    }
+
+    fn waits(&self, replica: &Replica, sender: &Sender) -> Vec<Wait> {
+        let Replica { context, state, .. } = replica;
+        if context.stage() == Stage::Settled {
+            return Vec::new();
+        }
+        let adopted_at = state.placing.adopted_at;
+        // A holder confirms past records that were not for it too, so that no packet from before can still be news to it.
+        let of_holders = self.holders.iter().map(|&holder| (holder, adopted_at));
+        let owed = state.outbox.holders.iter().filter(|(_, holder)| holder.addressed > holder.confirmed);
+        let due = of_holders.chain(owed.map(|(&site, holder)| (site, holder.addressed.min(adopted_at))));
+        let behind: BTreeSet<_> =
+            due.filter(|&(site, due)| sender.confirmed_by(site) < Some(due)).map(|(site, _)| site).collect();
+        #[cfg(debug_assertions)]
+        let behind = if crate::Mistake::StepAheadOfStream.is_planted() { BTreeSet::new() } else { behind };
+
+        let is_filled = |source| state.frontier.new_copies.fill_from(source).is_done;
+        let sources = self.sources.iter().filter(|&&source| context.stage() == Stage::Fill && !is_filled(source));
+        let is_written = |&fragment| context.holding(fragment).is_some_and(|holding| holding.is_writable());
+        let lane = (!state.frontier.own.late.keys().all(is_written)).then_some(Wait::Lane);
+        behind.into_iter().map(Wait::Stream).chain(sources.copied().map(Wait::Fill)).chain(lane).collect()
+    }
+}

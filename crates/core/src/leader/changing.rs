@@ -1,0 +1,146 @@
+//! Joins [`super::change`] to the rest of the leader.
+//!
+//! A step changes what every part of the leader goes by, and does so in three moves:
+//!
+//! 1. When the leader proposes the step, it takes back all that its open transactions hold, and gives them to a scheduler
+//!    for the new context. From here on it runs nothing, and moves no clock.
+//! 2. When the step is committed, the parts that deal with other sites get the new context. They tell only of what is committed.
+//! 3. When the store has the step, transactions run again. That is about one commit after the first move.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, Moment, OwnerId, Plan, SiteId, Span, Stage, TableId};
+use tidemark_wire::change::{Adoption, Change, FillChunk, PlacementReport, Step};
+use tidemark_wire::event::Event;
+use tidemark_wire::stream::ReseedProgress;
+
+use super::change::coordinator::{Coordinator, Verdict};
+use super::change::fill::Fills;
+use super::change::readiness::Readiness;
+use super::{Host, Leader};
+use crate::replica::Replica;
+use crate::{DiskError, PlacementStatus, Store};
+
+impl Leader {
+    pub fn begin_change(&mut self, plan: &Plan) {
+        let begun = match self.recognition.advice().filter(|_| self.recognition.is_waiting()) {
+            Some(advice) => Err(advice),
+            None => self.adopter.begin(&self.context, plan),
+        };
+        self.refused_change = begun.err().map(|reason| (plan.placement.spec().number, reason));
+    }
+
+    pub fn handle_change(&mut self, from: SiteId, step: Step, change: Arc<Change>) {
+        let is_joining = self.context.placement().is_joining(self.context.site) && self.context.stage() < Stage::Switch;
+        let is_new_site = is_joining || self.recognition.is_waiting() && self.context.step().is_none();
+        self.adopter.hear_change(&self.context, from, step, change, is_new_site);
+    }
+
+    pub fn handle_fill(&mut self, host: &Host, source: SiteId, chunk: FillChunk) {
+        let (fill, progress) = (self.pending.frontier.new_copies.fill_from(source), chunk.progress);
+        let follows_on = match progress.chunk.checked_sub(1) {
+            Some(chunk) => fill.last_chunk == Some(ReseedProgress { chunk, ..progress }),
+            None => fill.last_chunk < Some(progress),
+        };
+        let is_due = self.context.step().is_some_and(|step| step.change == chunk.change && step.stage == Stage::Fill);
+        let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
+        if is_due && follows_on && !fill.is_done && is_genuine() && !self.must_drop(host, &chunk.items) {
+            self.pending.record(Event::Fill { source, chunk });
+        }
+    }
+
+    /// The second move. `replica` has just applied the step.
+    pub fn note_step_committed(&mut self, now: Moment, replica: &Replica) {
+        let context = &replica.context;
+        self.contacts.replan(context.clone(), now);
+        self.sender.replan(context.clone(), now, &replica.state.outbox);
+        self.recognition.replan(context.clone());
+        (self.readiness, self.fills) = (Readiness::new(context), Fills::default());
+    }
+
+    pub(super) fn hear_placement(&mut self, host: &Host, from: SiteId, report: &PlacementReport) {
+        if self.context.step().is_none() {
+            return;
+        }
+        report.step.into_iter().for_each(|step| self.adopter.hear_step(&self.context, from, step));
+        self.coordinator.hear(from, report.clone());
+        self.fills.hear(self.term, from, report, host.replica);
+    }
+
+    /// Whether a step has been proposed that the store does not have yet.
+    pub(super) fn is_adopting(&mut self, host: &Host) -> bool {
+        if self.is_adopting && self.context.step() == host.replica.view.context.step() {
+            self.is_adopting = false;
+            self.contacts.ping_all_soon(host.now);
+        }
+        self.is_adopting
+    }
+
+    /// The first move, if a step is due.
+    pub(super) fn adopt_if_due(&mut self, host: &Host) -> Result<(), DiskError> {
+        let due = self.adopter.take_due(&self.context, &self.pending.frontier, &host.replica.state);
+        let Some((step, change)) = due else { return Ok(()) };
+        tracing::info!(
+            change = step.change.number,
+            stage = step.stage.as_str(),
+            "adopting a step of a change of placement"
+        );
+        let next = self.context.at_step(step, change.clone());
+        let mut tables = BTreeSet::new();
+        if matches!(step.stage, Stage::Announce | Stage::Clear | Stage::Settled) {
+            tables = tables_in(&*host.replica.view.store)?;
+            tables.extend(self.pending.overlay.keys().map(|key| Fragment::of(key).table));
+        }
+        self.scheduler.replan(next.clone(), self.term, host.now, &mut self.pending);
+        self.pending.adopt(next.clone(), Adoption { step, change, tables: tables.into_iter().collect() });
+        self.scheduler.restate_fences(&mut self.pending);
+        self.clocks.replan(next.clone(), host.now, &self.pending.frontier);
+        self.decider.replan(next.clone());
+        (self.context, self.is_adopting) = (next, true);
+        Ok(())
+    }
+
+    /// What the coordinator does at each heartbeat.
+    pub(super) fn coordinate(&mut self, host: &mut Host) {
+        let (replica, site) = (host.replica, self.context.site);
+        let step = Coordinator::own_step(&replica.context, replica.state.placing.has_ended);
+        let Some(step) = step.filter(|_| !self.is_adopting && !self.adopter.is_waiting()) else { return };
+        self.coordinator.hear(site, self.readiness.report(host.now, site, replica, &self.sender, &self.contacts));
+        match self.coordinator.poll(step, host, &mut self.contacts) {
+            Some(Verdict::Issue(next)) => self.adopter.hear_step(&self.context, site, next),
+            Some(Verdict::End) => self.pending.record(Event::EndChange),
+            None => {}
+        }
+    }
+
+    pub(super) fn describe_change(&self, replica: &Replica, status: &mut PlacementStatus) {
+        status.refused.clone_from(&self.refused_change);
+        let (Some(change), context) = (&mut status.change, &replica.context) else { return };
+        change.waiting_for = self.readiness.describe(replica, &self.sender);
+        change
+            .waiting_for
+            .extend(self.adopter.is_waiting().then(|| "its clock to pass the other sites' clocks".to_owned()));
+        if let Some(step) = Coordinator::own_step(context, replica.state.placing.has_ended) {
+            let awaited = self.coordinator.awaited(context, step);
+            change.sites_awaited = awaited.map(|site| context.name(site).to_owned()).collect();
+        }
+    }
+}
+
+/// The tables of which `store` has any version. It takes one seek for each.
+fn tables_in(store: &dyn Store) -> Result<BTreeSet<TableId>, DiskError> {
+    let (mut tables, end) = (BTreeSet::new(), Bytes::from_static(&[u8::MAX; Fragment::BYTES]));
+    let mut next = Some(Fragment::SCHEMA.span().start);
+    while let Some(start) = next.take() {
+        store.versions(&Span { start, end: end.clone() }, &mut |key, _| {
+            let table = Fragment::of(key).table;
+            tables.insert(table);
+            next = Some(Fragment { table, owner: OwnerId(u16::MAX) }.span().end);
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(tables)
+}

@@ -1,0 +1,91 @@
+//! The copies that changes of placement bring to a site: how far they have been filled, and from when they can be read.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, LayoutId, OwnerId, Placement, Position, SiteId, Stage, Tick};
+use tidemark_wire::change::{FillChunk, Step};
+use tidemark_wire::stream::{Item, ReseedProgress};
+
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(crate) struct NewCopies {
+    /// By source, for the present change.
+    #[n(0)]
+    fills: BTreeMap<SiteId, Fill>,
+    /// A fill brings rows without their history, so no read may run before these ticks.
+    #[n(1)]
+    exact_from: BTreeMap<(LayoutId, OwnerId), Tick>,
+    /// The latest of them.
+    #[n(2)]
+    all_exact_from: Tick,
+}
+
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub(crate) struct Fill {
+    #[n(0)]
+    pub last_chunk: Option<ReseedProgress>,
+    #[n(1)]
+    pub is_done: bool,
+    /// For the operator.
+    #[n(2)]
+    pub rows: u64,
+    #[n(3)]
+    exact_from: Tick,
+}
+
+impl NewCopies {
+    pub fn fill_from(&self, source: SiteId) -> Fill {
+        self.fills.get(&source).copied().unwrap_or_default()
+    }
+
+    pub fn rows_filled(&self) -> u64 {
+        self.fills.values().map(|fill| fill.rows).sum()
+    }
+
+    /// Whether some copy cannot be read at `at`, because it came to the site later.
+    pub fn any_is_newer_than(&self, at: Position) -> bool {
+        at.tick < self.all_exact_from
+    }
+
+    /// The same for one copy. A new member of a group has got its rows of every table, whichever the file has named since.
+    pub fn is_newer_than(&self, at: Position, fragment: Fragment) -> bool {
+        let is_newer = |layout| self.exact_from.get(&(layout, fragment.owner)).is_some_and(|&from| at.tick < from);
+        self.any_is_newer_than(at)
+            && fragment.table.layout >= LayoutId::PRIVATE
+            && [fragment.table.layout, LayoutId::PRIVATE].into_iter().any(is_newer)
+    }
+
+    pub(super) fn note_chunk(&mut self, source: SiteId, chunk: &FillChunk) {
+        let fill = self.fills.entry(source).or_default();
+        let earlier_rows = if chunk.progress.chunk == 0 { 0 } else { fill.rows };
+        let rows = chunk.items.iter().filter(|item| matches!(item, Item::Update(_))).count() as u64;
+        let exact_from = chunk.end.as_ref().map_or(Tick(0), |end| end.exact_from).max(fill.exact_from);
+        *fill = Fill {
+            exact_from,
+            last_chunk: Some(chunk.progress),
+            is_done: chunk.end.is_some(),
+            rows: earlier_rows + rows,
+        };
+    }
+
+    /// A reseed by a source leaves out history too, and a copy that nobody reads yet has kept no snapshot from before it.
+    pub(super) fn note_reseed(&mut self, source: SiteId, exact_from: Position) {
+        let fill = self.fills.entry(source).or_default();
+        fill.exact_from = fill.exact_from.max(exact_from.tick.next());
+    }
+
+    pub(super) fn adopt(&mut self, next: &Placement, step: Step, site: SiteId) {
+        if step.stage < Stage::Fill {
+            self.fills.clear();
+        }
+        #[cfg(debug_assertions)]
+        if crate::Mistake::ReadNewCopyInThePast.is_planted() {
+            return;
+        }
+        let exact_from = self.fills.values().map(|fill| fill.exact_from).max().unwrap_or_default();
+        for copy in next.new_copies(site).filter(|_| step.stage == Stage::Switch) {
+            self.exact_from.insert(copy, exact_from);
+            self.all_exact_from = self.all_exact_from.max(exact_from);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Which placement a site goes by. That is a matter of its log, and not of the cluster file that a node was started with.
+//!
+//! Plans can be large, and the site's state is saved every second. So the state only names the step that the site has
+//! adopted, and each plan is stored once, in a record that never changes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, LayoutId, Placement, PlacementSpec, SiteId, Stage};
+use tidemark_wire::change::{Adoption, ChangeId, Step};
+use tidemark_wire::stream::StreamNumber;
+
+use crate::codec::{decode, encode};
+use crate::context::Context;
+use crate::{DiskError, RecordWrite, Store};
+
+const FIRST_PLACEMENT_KEY: &[u8] = b"L";
+
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(crate) struct Placing {
+    #[n(0)]
+    step: Option<Step>,
+    /// Where the site's stream stood when it adopted the step.
+    #[n(1)]
+    pub adopted_at: StreamNumber,
+    /// At the change's coordinator: whether every site has adopted its last step.
+    #[n(2)]
+    pub has_ended: bool,
+}
+
+impl Placing {
+    pub fn load_context(&self, store: &dyn Store, configured: &Context) -> Result<Arc<Context>, DiskError> {
+        let Some(step) = self.step else {
+            let first = store.record(FIRST_PLACEMENT_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
+            return Ok(configured.beginning_with(first.as_ref()));
+        };
+        let lacking = || DiskError::Corrupt(format!("the store lacks the plans of {:?}", step.change));
+        let change = decode(&store.record(&change_key(step.change))?.ok_or_else(lacking)?)?;
+        Ok(configured.at_step(step, Some(Arc::new(change))))
+    }
+
+    pub(super) fn begin_with(placement: &PlacementSpec) -> RecordWrite {
+        RecordWrite::Put { key: Bytes::from_static(FIRST_PLACEMENT_KEY), value: encode(placement) }
+    }
+
+    pub(super) fn adopt(&mut self, adoption: &Adoption, stream_end: StreamNumber, writes: &mut Vec<RecordWrite>) {
+        let Adoption { step, change, .. } = adoption;
+        assert!(self.step < Some(*step), "a site never goes back to an earlier step");
+        writes.extend(change.iter().map(|it| RecordWrite::Put { key: change_key(step.change), value: encode(&**it) }));
+        *self = Self { step: Some(*step), adopted_at: stream_end, has_ended: false };
+    }
+}
+
+/// Whether `site` removes what it has of `fragment` when it adopts `stage`, with which its placement becomes `next`.
+///
+/// Before it is filled, a new copy may have rows from an earlier time at this site, or from updates that it has had only
+/// some of. The deletions that have hidden those since may be long forgotten, so nothing else would remove them.
+pub(crate) fn is_purged(next: &Placement, stage: Stage, site: SiteId, fragment: Fragment) -> bool {
+    #[cfg(debug_assertions)]
+    if crate::Mistake::KeepDroppedCopy.is_planted() {
+        return false;
+    }
+    fragment.table.layout >= LayoutId::PRIVATE
+        && (!next.receives(site, fragment) || stage == Stage::Clear && next.is_new_copy(site, fragment))
+}
+
+/// Whether `site` begins to join the cluster with `stage`. An earlier change may have tried to add it and been undone, which
+/// makes the other sites forget it. So it forgets their fences, and how much of its stream they have confirmed.
+pub(crate) fn starts_joining(next: &Placement, stage: Stage, site: SiteId) -> bool {
+    stage == Stage::Announce && next.is_joining(site)
+}
+
+fn change_key(ChangeId { number, coordinator }: ChangeId) -> Bytes {
+    [FIRST_PLACEMENT_KEY, &number.to_be_bytes(), &coordinator.0.to_be_bytes()].concat().into()
+}

@@ -1,0 +1,153 @@
+//! A change of placement, its steps, and the rows that fill its new copies.
+//!
+//! [`tidemark_base::Stage`] says what each stage means, and `core/src/leader/change` how the sites go through them.
+
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, Lane, Placement, PlanSpec, SiteId, Stage, TableId, Tick, adapter};
+
+use crate::piece::COUNT_MAX;
+use crate::stream::{FeedEnd, Item, ReseedProgress};
+
+/// Of two changes, the one with the greater id replaces the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct ChangeId {
+    #[n(0)]
+    pub number: u32,
+    /// The site at which it was begun. Only that one issues its steps.
+    #[n(1)]
+    pub coordinator: SiteId,
+}
+
+/// If the two plans differ only in their numbers, it only undoes an unfinished change, and has the one step [`Stage::Settled`].
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Change {
+    #[n(0)]
+    pub old: PlanSpec,
+    #[n(1)]
+    pub new: PlanSpec,
+}
+
+/// One stage of one change, as its coordinator has issued it. Later steps are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Step {
+    #[n(0)]
+    pub change: ChangeId,
+    /// Counts the change's steps. A stage may come again, if the change has had to go back to it.
+    #[n(1)]
+    pub serial: u32,
+    #[n(2)]
+    pub stage: Stage,
+    /// A site adopts the step only once it can commit nothing more at or before this tick.
+    #[n(3)]
+    pub after: Tick,
+}
+
+/// A site goes by `step` from the next log entry on.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Adoption {
+    #[n(0)]
+    pub step: Step,
+    /// With the first step of a change that the site adopts.
+    #[cbor(n(1), with = "adapter")]
+    pub change: Option<Arc<Change>>,
+    /// Every table of which the site has rows, if the step removes any. Applying an entry reads no disk.
+    #[n(2)]
+    pub tables: Vec<TableId>,
+}
+
+/// What a ping says of its sender's placement. All of it is committed there.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct PlacementReport {
+    /// Of the placement that the sender's transactions go by.
+    #[n(0)]
+    pub number: u32,
+    /// The last that it has adopted. `None` if the placement has never been changed.
+    #[n(1)]
+    pub step: Option<Step>,
+    /// Its early clock, once it has done all that the step asks of it.
+    #[n(2)]
+    pub ready_at: Option<Tick>,
+    /// Whether a site that it needs for the step does not answer.
+    #[n(3)]
+    pub is_hindered: bool,
+    /// Whether it wants the receiver to fill its new copies now.
+    #[n(4)]
+    pub wants_fill: bool,
+    /// The last chunk of that fill which it has stored.
+    #[n(5)]
+    pub filled: Option<ReseedProgress>,
+}
+
+/// Part of the rows that one writer has of another site's new copies.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct FillChunk {
+    #[n(0)]
+    pub change: ChangeId,
+    #[n(1)]
+    pub progress: ReseedProgress,
+    /// Versions by any site, each as an update or as pieces and an update.
+    #[n(2)]
+    pub items: Vec<Item>,
+    #[n(3)]
+    pub end: Option<FillEnd>,
+}
+
+/// What a copy needs beside its rows.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct FillEnd {
+    /// Where the changes by the former members of a group end. Each present writer tells of its own in its stream.
+    #[n(0)]
+    pub feeds: Vec<((Fragment, SiteId, Lane), FeedEnd)>,
+    /// The highest `_version` that a deletion in each fragment has had.
+    #[n(1)]
+    pub deleted: Vec<(Fragment, u64)>,
+    /// The versions that only a read before this tick would need have been left out.
+    #[n(2)]
+    pub exact_from: Tick,
+}
+
+impl Change {
+    /// Whether a coordinator could have made this.
+    pub fn is_well_formed(&self) -> bool {
+        self.old.is_well_formed()
+            && self.new.is_well_formed()
+            && self.old.placement.check_change_to(&self.new.placement).is_ok()
+            && (self.is_undoing() || self.has_right_lineage())
+    }
+
+    pub fn is_undoing(&self) -> bool {
+        self.new == self.old.numbered(self.new.placement.number)
+    }
+
+    fn has_right_lineage(&self) -> bool {
+        let expected = self.old.to_plan().placement.followed_by(self.new.placement.clone());
+        expected.lineage() == self.new.to_plan().placement.lineage()
+    }
+}
+
+impl FillChunk {
+    /// Whether `source` could have sent this to `holder`.
+    pub fn is_from(&self, source: SiteId, holder: SiteId, placement: &Placement) -> bool {
+        let is_due = |fragment| placement.fills(source, holder, fragment);
+        let is_possible = |item: &Item| match item {
+            Item::Update(update) => {
+                placement.sites().any(|site| placement.is_committer(site, update.position))
+                    && update.writes.iter().all(|write| {
+                        write.number <= COUNT_MAX
+                            && write.key.len() >= Fragment::BYTES
+                            && is_due(Fragment::of(&write.key))
+                    })
+                    && update.staged().iter().all(|it| it.deleted <= COUNT_MAX && is_due(it.fragment))
+            }
+            Item::Piece { piece, .. } => !piece.fragment().is_schema() && is_due(piece.fragment()),
+            Item::Notice { .. } | Item::Discard { .. } => false,
+        };
+        self.items.iter().all(is_possible)
+            && self.end.iter().all(|end| {
+                end.feeds.iter().all(|&((fragment, ..), end)| is_due(fragment) && end.count <= COUNT_MAX)
+                    && end.deleted.iter().all(|&(fragment, number)| is_due(fragment) && number <= COUNT_MAX)
+            })
+    }
+}
