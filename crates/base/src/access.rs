@@ -76,6 +76,17 @@ pub trait Access {
     /// What the transaction remembers between its statements, besides its writes.
     fn scratch(&mut self) -> &mut Scratch;
 
+    /// False only if the scratch is empty. Most transactions never use it, and need not pay for one.
+    fn has_scratch(&self) -> bool {
+        true
+    }
+
+    /// For a transaction that changes the schema: keeps all others from `fragment`, which this site must be able to write,
+    /// until they have the change. What it has read there then still holds when the change is in force.
+    fn hold_fragment(&mut self, _fragment: Fragment) -> Result<(), Stop> {
+        Ok(())
+    }
+
     /// The writes that follow belong to this step, and can be undone. Steps must rise. With `None` they cannot be undone,
     /// and no earlier ones can any more.
     fn begin_step(&mut self, _step: Option<usize>) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{LayoutId, OwnerId, adapter};
+use crate::{LayoutId, OwnerId, SiteId, adapter};
 
 /// A table. The layout is part of the id, so that the protocol can place a row without knowing the schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -50,6 +50,11 @@ impl Fragment {
     /// Where a site, named as an owner, remembers request ids.
     pub fn requests(owner: OwnerId) -> Self {
         Self { table: TableId { layout: LayoutId::REQUESTS, serial: 0 }, owner }
+    }
+
+    /// A key of the catalog that says that this site is, or has been, the home of a table in [`LayoutId::HOME`].
+    pub fn home_marker(site: SiteId) -> Bytes {
+        Self::SCHEMA.key(&[&b"h"[..], &site.0.to_be_bytes()].concat())
     }
 
     pub fn is_schema(self) -> bool {

@@ -49,6 +49,13 @@ impl LayoutId {
     pub const REQUESTS: Self = Self(1);
     /// Tables that the cluster file does not name: only their writers hold them.
     pub const PRIVATE: Self = Self(2);
+    /// Tables with a home site that the cluster file does not name: every other site holds a report copy.
+    pub const HOME: Self = Self(0xE000);
+
+    /// The layout that a table with this one is placed like, for as long as the cluster file does not name it.
+    pub fn unless_named(self) -> Self {
+        if self >= Self::HOME { Self::HOME } else { Self::PRIVATE }
+    }
 }
 
 /// The ids that a cluster has given out. A name stays here when it leaves the cluster, so that its id is not reused.

@@ -31,6 +31,10 @@ pub struct PlacementSpec {
     /// Counts the placements that the cluster has had before this one.
     #[n(5)]
     pub number: u32,
+    /// The home site of each table that is listed under `[home_copies]`.
+    #[n(6)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub homes: Option<BTreeMap<String, String>>,
 }
 
 /// How a site holds a fragment.
@@ -157,6 +161,7 @@ impl Placement {
             indexes.iter().map(|(&name, &index)| (name, [index].into())).collect();
         writers_by_name.extend(spec.groups.iter().map(|(name, members)| (name, indexed(Some(members)))));
 
+        let everywhere: BTreeSet<String> = spec.sites.iter().map(|(name, _)| name.clone()).collect();
         let (mut owners, mut owners_by_name) = (Vec::new(), Vec::new());
         let mut holdings = vec![Holdings::new(); ids.len()];
         for (&name, writers) in &writers_by_name {
@@ -170,6 +175,7 @@ impl Placement {
             place(LayoutId::PRIVATE, None, None);
             if mode == Mode::Own {
                 place(LayoutId::REQUESTS, None, None);
+                place(LayoutId::HOME, None, Some(&everywhere));
             }
             for (table, &layout) in &tables {
                 let [copies, reports] = [&spec.copies, &spec.report_copies].map(|copies| copies.get(table)?.get(name));
@@ -312,6 +318,16 @@ impl Placement {
         self.tables.get(table).copied().unwrap_or(LayoutId::PRIVATE)
     }
 
+    /// The home that the cluster file gives the table with this name.
+    pub fn home_of(&self, table: &str) -> Option<&str> {
+        self.spec.homes.as_ref()?.get(table).map(String::as_str)
+    }
+
+    /// Whether the cluster file lists owners for the table with this name.
+    pub fn lists_owners_of(&self, table: &str) -> bool {
+        self.tables.contains_key(table) && self.home_of(table).is_none()
+    }
+
     /// The table that has this layout, if the cluster file names one.
     pub fn layout_name(&self, layout: LayoutId) -> Option<&str> {
         self.tables.iter().find(|(_, id)| **id == layout).map(|(name, _)| name.as_str())
@@ -321,7 +337,8 @@ impl Placement {
         self.site(site).holdings.get(&self.key_of(fragment))
     }
 
-    /// All that `site` holds of users' tables, by layout and then by owner.
+    /// All that `site` holds of users' tables, by layout and then by owner. It leaves out [`LayoutId::HOME`], which
+    /// matters only for the sites that have a [`Fragment::home_marker`].
     pub fn holdings(&self, site: SiteId) -> impl Iterator<Item = (LayoutId, OwnerId, &Holding)> {
         of_users(&self.site(site).holdings)
     }
@@ -341,16 +358,17 @@ impl Placement {
         &self.sites[self.index(site)]
     }
 
-    /// Where [`Holdings`] have `fragment`. A table that the file does not name is placed as [`LayoutId::PRIVATE`] is.
+    /// Where [`Holdings`] have `fragment`.
     fn key_of(&self, fragment: Fragment) -> (LayoutId, OwnerId) {
         let layout = fragment.table.layout;
         let is_listed = layout <= LayoutId::PRIVATE || self.layouts.binary_search(&layout).is_ok();
-        (if is_listed { layout } else { LayoutId::PRIVATE }, fragment.owner)
+        (if is_listed { layout } else { layout.unless_named() }, fragment.owner)
     }
 }
 
 fn of_users(holdings: &Holdings) -> impl Iterator<Item = (LayoutId, OwnerId, &Holding)> {
-    holdings.range((LayoutId::PRIVATE, OwnerId(0))..).map(|(&(layout, owner), holding)| (layout, owner, holding))
+    let of_users = holdings.range((LayoutId::PRIVATE, OwnerId(0))..).filter(|(key, _)| key.0 != LayoutId::HOME);
+    of_users.map(|(&(layout, owner), holding)| (layout, owner, holding))
 }
 
 /// How each holder holds one fragment. An edge that points up the order is a backedge, unless it is to a report copy.

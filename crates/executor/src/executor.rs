@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use tidemark_base::{Access, Executor, Stop, Summary, TableId, Verdict, encoding};
 use tidemark_sql::{Engine, Error, Rights, RowVersion};
+use tidemark_value::Context;
 
 use crate::program::encode;
-use crate::{End, Program, Read, Report, Run, errors, rights_of};
+use crate::{End, Input, Program, Read, Report, Run, errors, rights_of};
 
 /// Answers travel in the site's log.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -38,7 +39,7 @@ impl SqlExecutor {
     /// For running the programs of a role with these `rights`, on any [`Access`].
     pub fn runs(&self, rights: Rights, answer_bytes_max: usize) -> Run<'_> {
         let has_stopwatch = !self.is_without_stopwatch;
-        Run { engine: &self.engine, rights, answer_bytes_max, keep_notes: false, has_stopwatch }
+        Run { engine: &self.engine, rights, answer_bytes_max, is_on_snapshot: false, has_stopwatch }
     }
 
     fn run_once(&self, program: &Program, access: &mut dyn Access) -> Result<Report, Stop> {
@@ -49,6 +50,12 @@ impl SqlExecutor {
             Ok(rights) => rights,
             Err(error) => return Ok(Report::failed(error)),
         };
+        if let [call] = &program.calls[..]
+            && let Input::Reservation(demands) = &call.input
+        {
+            let reserved = Error::apart(demands.iter().map(|demand| demand.reserve(access)).collect())?;
+            return Ok(Report { answers: Vec::new(), end: reserved.map_or_else(End::Failed, End::Reserved) });
+        }
         let run = self.runs(rights, ANSWER_BYTES_MAX);
         let Some(request_id) = &program.request_id else { return replay(run, program, access) };
         let key = request_id.key(program.identity.as_deref(), access);
@@ -72,7 +79,10 @@ impl Executor for SqlExecutor {
             return Ok(Verdict { commit: false, answer: encode(&report) });
         };
         let report = self.run_once(&program, access)?;
-        Ok(Verdict { commit: program.commit && matches!(report.end, End::Done), answer: encode(&report) })
+        Ok(Verdict {
+            commit: program.commit && matches!(report.end, End::Done | End::Reserved(_)),
+            answer: encode(&report),
+        })
     }
 
     fn summarize(&self, value: &Bytes, summary: &Summary) -> Bytes {
@@ -100,5 +110,10 @@ fn replay(run: Run, program: &Program, access: &mut dyn Access) -> Result<Report
             });
         }
     }
-    run.program(program, 0, access)
+    let mut report = run.program(program, 0, access)?;
+    if program.commit && matches!(report.end, End::Done) {
+        let check = || run.engine.check_deferred(&mut Context::new(program.now, program.seed), access);
+        report.end = Error::apart(crate::catch_panic(check))?.map_or_else(End::Failed, |()| End::Done);
+    }
+    Ok(report)
 }

@@ -189,6 +189,10 @@ impl Access for Guard<'_> {
         self.inner.scratch()
     }
 
+    fn has_scratch(&self) -> bool {
+        self.inner.has_scratch()
+    }
+
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
         in_storage(|| self.writable(true)?.drop_table(table))
     }

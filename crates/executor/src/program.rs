@@ -10,7 +10,10 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Encodable};
 use tidemark_base::{Position, adapter};
-use tidemark_sql::{Column, CopyOptions, Notice, RowVersion, Tag, Validation, ValidationStep};
+use tidemark_sql::{
+    Column, CopyOptions, Demand, LastValues, Notice, Reserved, RowVersion, Shortfall, Supply, Tag, Validation,
+    ValidationStep,
+};
 use tidemark_value::{ChangedSettings, SqlError, Timestamp, Type, Value};
 
 use crate::guard::{Notes, Read};
@@ -67,6 +70,9 @@ pub struct Call {
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
+    /// The values of sequences that it has been given.
+    #[n(9)]
+    pub supply: Option<Box<Supply>>,
 }
 
 /// How a call stands to the savepoints before it.
@@ -99,6 +105,9 @@ pub enum Input {
     /// A step in the validation of a new unique index, instead of a statement. Only the node itself makes such a call.
     #[n(2)]
     Validation(#[n(0)] Box<(Validation, ValidationStep)>),
+    /// Reserves values of sequences, instead of a statement. Only the node itself makes such a call.
+    #[n(3)]
+    Reservation(#[n(0)] Vec<Demand>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -152,6 +161,12 @@ pub enum End {
         #[n(1)]
         indexes: Vec<Validation>,
     },
+    /// These calls need more from sequences than they were given. The run had no effect, and has no answers.
+    #[n(6)]
+    NeedsValues(#[n(0)] Vec<(usize, Shortfall)>),
+    /// The answer to an [`Input::Reservation`], which commits.
+    #[n(7)]
+    Reserved(#[n(0)] Vec<Reserved>),
 }
 
 #[derive(Debug, Encode, Decode)]
@@ -164,6 +179,9 @@ pub struct Answer {
     pub tag: Tag,
     #[n(3)]
     pub notices: Vec<Notice>,
+    /// What it has drawn from sequences, for its session's `currval`.
+    #[n(4)]
+    pub last_values: Option<Box<LastValues>>,
     // The rest is not sent: only the session, which runs on snapshots itself, has any use for it.
     #[cbor(skip)]
     pub locks_rows: bool,
@@ -211,7 +229,7 @@ impl Statement {
     }
 
     pub fn changes_schema(&self) -> bool {
-        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE"]).is_some()
+        self.starts_with(&["CREATE", "DROP", "ALTER", "GRANT", "REVOKE", "TRUNCATE", "COMMENT"]).is_some()
     }
 
     /// Whether its first word shows that it writes. If not it still may, through a function or `FOR UPDATE`.
@@ -238,6 +256,7 @@ impl Call {
             won: None,
             settings: None,
             nesting: None,
+            supply: None,
         }
     }
 
@@ -253,7 +272,7 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
-                Input::Validation(_) => 0,
+                Input::Validation(_) | Input::Reservation(_) => 0,
             }
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a program's calls in order, on any [`Access`].
 
 use tidemark_base::{Access, Stop};
-use tidemark_sql::{Engine, Error, Rights, Tag};
+use tidemark_sql::{Caller, Draws, Engine, Error, Rights, Tag};
 use tidemark_value::{Context, SessionFacts, SqlError, Timestamp};
 
 use super::guard::{Guard, Notes};
@@ -18,8 +18,8 @@ pub struct Run<'a> {
     /// Those of the program's role, from [`crate::rights_of`].
     pub rights: Rights,
     pub answer_bytes_max: usize,
-    /// Whether new answers should say which rows they came from.
-    pub keep_notes: bool,
+    /// Whether it runs on the snapshot of an open block. New answers then say which rows they came from.
+    pub is_on_snapshot: bool,
     pub has_stopwatch: bool,
 }
 
@@ -27,9 +27,15 @@ impl Run<'_> {
     /// Runs the calls from number `from` on, up to the first that fails or no longer gives the answer that was seen.
     pub fn program(self, program: &Program, from: usize, access: &mut dyn Access) -> Result<Report, Stop> {
         let (mut answers, mut answer_bytes) = (Vec::new(), 0);
+        let (mut draws, mut shortfalls) = (Draws::default(), Vec::new());
         for (index, call) in program.calls.iter().enumerate().skip(from) {
             roll_back_after(&program.calls[..index], access);
-            access.begin_step(call.nesting.map(|_| index));
+            if index == from && call.nesting.is_none() {
+                access.begin_step(None);
+            }
+            // A snapshot keeps its writes from one run to the next, so those of a run that lacks values must be taken back.
+            access.begin_step((call.nesting.is_some() || self.is_on_snapshot && call.seen.is_none()).then_some(index));
+            draws.begin_statement(call.supply.as_deref());
             // Each call has its own random numbers, so that it draws the same whether or not the run began with it.
             let mut context = Context::new(program.now, program.seed.wrapping_add(index as u64));
             context.statement_began = Timestamp(program.now.0.saturating_add_unsigned(call.delay_micros));
@@ -39,10 +45,15 @@ impl Run<'_> {
                 settings: call.settings.clone(),
             };
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
-            if self.keep_notes || call.seen.is_some() {
+            if self.is_on_snapshot || call.seen.is_some() {
                 guard.keep_notes();
             }
-            let result = match catch_panic(|| self.call(call, &mut context, &mut guard)) {
+            let result = catch_panic(|| self.call(call, &mut draws, &mut context, &mut guard));
+            shortfalls.extend(draws.take_shortfall().map(|shortfall| (index, shortfall)));
+            let result = match result {
+                // From here on the run only counts the values that it needs.
+                Ok(_) if !shortfalls.is_empty() => continue,
+                Err(Error::Sql(_) | Error::Stop(Stop::ReadOnly)) if !shortfalls.is_empty() => break,
                 Err(Error::Stop(Stop::ReadOnly)) if let Some(objection) = guard.objection() => Err(objection),
                 Err(Error::Stop(stop)) if call.seen.is_some() && is_about_ownership(&stop, &guard) => {
                     return Ok(Report { answers, end: End::Changed { call: index, reads: guard.into_notes().reads } });
@@ -70,21 +81,33 @@ impl Run<'_> {
             };
             return Ok(Report { answers, end });
         }
+        if !shortfalls.is_empty() {
+            access.undo_from(from);
+            return Ok(Report { answers: Vec::new(), end: End::NeedsValues(shortfalls) });
+        }
         roll_back_after(&program.calls, access);
         Ok(Report { answers, end: End::Done })
     }
 
-    fn call(self, call: &Call, context: &mut Context, access: &mut dyn Access) -> Result<Answer, Error> {
+    fn call(
+        self,
+        call: &Call,
+        draws: &mut Draws,
+        context: &mut Context,
+        access: &mut dyn Access,
+    ) -> Result<Answer, Error> {
         // PostgreSQL refuses these even if they would change no row.
         if call.read_only
-            && let Some(verb) = call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER"])
+            && let Some(verb) =
+                call.statement.starts_with(&["INSERT", "UPDATE", "DELETE", "CREATE", "DROP", "ALTER", "TRUNCATE"])
         {
             return Err(errors::read_only(verb).into());
         }
         rights::check(&call.statement, self.rights)?;
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
-            self.execute(call, context, access)?;
+            self.execute(call, Caller { rows_max: call.rows_max, draws: Some(draws) }, context, access)?;
+        let last_values = draws.end_statement(access).map(Box::new);
         let (columns, locks_rows) = (description.columns.clone(), description.locks_rows);
         if locks_rows && call.read_only {
             return Err(errors::read_only("SELECT FOR UPDATE").into());
@@ -95,27 +118,27 @@ impl Run<'_> {
         if !call.fits(columns.as_deref()) {
             return Err(errors::result_type_changed().into());
         }
-        Ok(Answer { columns, rows, tag, notices, locks_rows, notes: Notes::default(), won, unvalidated })
+        Ok(Answer { columns, rows, tag, notices, last_values, locks_rows, notes: Notes::default(), won, unvalidated })
     }
 
     fn execute(
         self,
         call: &Call,
+        caller: Caller,
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<tidemark_sql::Answer, Error> {
         let (text, types) = (&call.statement.text, &call.statement.parameters);
         match &call.input {
-            Input::Parameters(values) => {
-                self.engine.execute_portal(text, types, values, call.rows_max, context, access)
-            }
+            Input::Parameters(values) => self.engine.execute_portal(text, types, values, caller, context, access),
             Input::Copy(copy) => {
                 let mut bad_row = None;
                 let rows = CopyReader::new(&copy.table, &copy.options, types, &copy.data);
                 let rows = rows.map_while(|row| row.map_err(|error| bad_row = Some(error)).ok());
-                let answer = self.engine.execute_many(text, types, rows, context, access)?;
+                let answer = self.engine.execute_many(text, types, rows, caller, context, access)?;
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))
             }
+            Input::Reservation(_) => Err(errors::internal("a reservation must be a program of its own").into()),
             Input::Validation(validation) => {
                 let (index, step) = &**validation;
                 index.take(*step, access)?;

@@ -42,6 +42,7 @@ impl Front {
                 limits: config.limits.clone(),
                 memory,
                 forecast: Default::default(),
+                stocks: Default::default(),
             }),
             background_threads: PerWorkload { read: threads, write: threads }.map(Semaphore::new).map(Arc::new),
             reader_queue: Semaphore::new(READERS_RELEASED_AT_ONCE),

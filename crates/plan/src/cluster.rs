@@ -21,6 +21,8 @@ pub struct Cluster {
     pub groups: BTreeMap<String, BTreeSet<String>>,
     pub copies: Copies,
     pub report_copies: Copies,
+    /// The home of each table under `[home_copies]`. Its real copies are in `copies`, and all the others in `report_copies`.
+    pub homes: BTreeMap<String, String>,
     pub goal: Goal,
     /// An order that the file fixes, in place of the one that the planner would look for.
     pub order: Option<Vec<String>>,
@@ -95,6 +97,7 @@ impl Cluster {
             report_copies: self.report_copies.clone(),
             ids: self.ids_for_all(),
             number: self.placement_number,
+            homes: Some(self.homes.clone()).filter(|homes| !homes.is_empty()),
         }
     }
 }

@@ -49,6 +49,7 @@ struct File {
     groups: Section<Vec<Name>>,
     copies: Section<Section<Vec<Name>>>,
     report_copies: Section<Section<Vec<Name>>>,
+    home_copies: Section<Section<Vec<Name>>>,
     settings: Section<Value>,
     ids: IdSection,
 }
@@ -88,6 +89,7 @@ fn read(text: &str) -> Result<Cluster, Mistake> {
     cluster.groups = read_groups(&file, &sites)?;
     cluster.copies = read_copies(&file.copies, &sites, &cluster)?;
     cluster.report_copies = read_copies(&file.report_copies, &sites, &cluster)?;
+    read_home_copies(&file, &sites, &mut cluster)?;
     cluster.ids.owners = read_ids(&file.ids.owners, Ids::FIRST_OWNER)?;
     cluster.ids.tables = read_ids(&file.ids.tables, Ids::FIRST_TABLE)?;
     cluster.placement_number = file.ids.placement;
@@ -266,6 +268,33 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
         }
     }
     Ok(copies)
+}
+
+/// Each table has one line: its home, and the sites with a real copy. Every other site gets a report copy.
+fn read_home_copies(file: &File, sites: &SiteNames, cluster: &mut Cluster) -> Result<(), Mistake> {
+    check_count(&file.home_copies, TABLES_MAX, "tables")?;
+    for (table, lines) in in_file_order(&file.home_copies) {
+        let name = table.get_ref();
+        let [(home, holders)] = in_file_order(lines)[..] else {
+            return mistake(
+                table.span(),
+                format!("{table} has one home; give it one line, `HOME = [sites with a copy]`"),
+            );
+        };
+        if cluster.copies.contains_key(name) || cluster.report_copies.contains_key(name) {
+            return mistake(table.span(), format!("{table} is listed with owners too; remove one of the sections"));
+        }
+        sites.index(home)?;
+        let (home, copies) = (home.get_ref().clone(), sites.distinct(holders)?);
+        if copies.contains(&home) {
+            return mistake(table.span(), format!("{home} is the home of {table}; remove it from the list"));
+        }
+        let others = sites.0.keys().filter(|site| **site != home && !copies.contains(*site)).cloned().collect();
+        cluster.report_copies.insert(name.clone(), [(home.clone(), others)].into());
+        cluster.copies.insert(name.clone(), [(home.clone(), copies)].into());
+        cluster.homes.insert(name.clone(), home);
+    }
+    Ok(())
 }
 
 /// The names need not be in the cluster any more.

@@ -26,8 +26,14 @@ impl fmt::Display for AsToml<'_> {
         for (name, members) in &cluster.groups {
             writeln!(out, "{name} = {}", list(members))?;
         }
-        write_copies(out, "copies", &cluster.copies)?;
-        write_copies(out, "report_copies", &cluster.report_copies)?;
+        let part = |copies: &Copies, has_home| {
+            Copies::from_iter(
+                copies.clone().into_iter().filter(|(table, _)| cluster.homes.contains_key(table) == has_home),
+            )
+        };
+        write_copies(out, "copies", &part(&cluster.copies, false))?;
+        write_copies(out, "report_copies", &part(&cluster.report_copies, false))?;
+        write_copies(out, "home_copies", &part(&cluster.copies, true))?;
         write_ids(out, cluster)?;
         writeln!(out, "\n[settings]\nplan = {}", Value::try_from(cluster.goal).expect("a goal is a string"))?;
         if let Some(order) = &cluster.order {

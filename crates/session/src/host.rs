@@ -14,7 +14,7 @@ use tidemark_sql::Validation;
 use tidemark_value::{SqlState, Timestamp};
 
 use crate::protocol::{Frame, Hangup};
-use crate::{Forecast, Limits};
+use crate::{Forecast, Limits, Stocks};
 
 /// One client's connection, and the node that it is connected to.
 #[expect(async_fn_in_trait, reason = "the simulator's futures are not `Send`, and the server's are known to be")]
@@ -102,6 +102,7 @@ pub struct Shared {
     /// See [`crate::memory`].
     pub memory: PerWorkload<Arc<MemoryPool>>,
     pub forecast: Forecast,
+    pub stocks: Stocks,
 }
 
 /// Where a node stands in its cluster.

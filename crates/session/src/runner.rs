@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidemark_base::{Access, Moment, Position, Stop, Workload};
 use tidemark_core::{Budget, Freshness, LockerId, Outcome, Queueing, ReadRequest, Refusal, Request, RowClaim, View};
 use tidemark_executor::{Identity, Program, rights_of};
-use tidemark_sql::{Description, Error, Rights, Validation};
+use tidemark_sql::{Description, Error, LastValues, Rights, Validation};
 use tidemark_value::{Result, SqlError};
 
 use crate::describe::{Describe, Parts, Split, at_the_present};
@@ -34,6 +34,8 @@ pub struct Runner<H: Host> {
     pub location: Location,
     /// None is the founder.
     pub identity: Option<Arc<Identity>>,
+    /// What the connection has drawn from sequences.
+    pub last_values: LastValues,
     /// The open transaction's name in the leader's queues for rows, while it is in any.
     queue_id: Option<LockerId>,
     /// Whether the place is for the next transaction, as it is after the read of a compare-and-set.
@@ -47,8 +49,8 @@ pub struct Runner<H: Host> {
 
 impl<H: Host> Runner<H> {
     pub fn new(host: H, shared: Arc<Shared>, location: Location, identity: Option<Arc<Identity>>) -> Self {
-        let (queue_id, keeps_place, claim, retries, validations) = Default::default();
-        Self { host, shared, location, identity, queue_id, keeps_place, claim, retries, validations }
+        let (last_values, queue_id, keeps_place, claim, retries, validations) = Default::default();
+        Self { host, shared, location, identity, last_values, queue_id, keeps_place, claim, retries, validations }
     }
 
     /// Runs a transaction's unanswered calls, as [`Transaction::execute`]. Also says whether it was sent to the leader.
@@ -105,6 +107,10 @@ impl<H: Host> Runner<H> {
                         Err(Cancelled) => State::failed(errors::cancelled()),
                     }
                 }
+                State::Drawing(drawing) => match Box::pin(self.draw(&drawing.demands, limit)).await {
+                    Ok(values) => drawing.resume(values, &self.last_values),
+                    Err(error) => State::failed(error),
+                },
                 State::Validating(validating) => {
                     let validated = Box::pin(self.validate(validating.indexes(), &mut limit)).await;
                     validating.resume(validated)

@@ -107,6 +107,10 @@ impl Access for Rows {
         unreachable!("bookings and quotes defer nothing")
     }
 
+    fn has_scratch(&self) -> bool {
+        false
+    }
+
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         unreachable!("bookings and quotes read no feed")
     }

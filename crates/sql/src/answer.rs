@@ -21,6 +21,8 @@ pub struct Description {
     pub can_write: bool,
     /// Whether it, or any function that it may call, contains `FOR UPDATE`.
     pub locks_rows: bool,
+    /// Whether it, or any function that it may call, draws from a sequence.
+    pub draws: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -109,6 +111,26 @@ pub enum Tag {
     GrantRole,
     #[n(18)]
     RevokeRole,
+    #[n(50)]
+    CreateSequence,
+    #[n(52)]
+    DropSequence,
+    #[n(53)]
+    CreateView,
+    #[n(55)]
+    DropView,
+    #[n(56)]
+    AlterIndex,
+    #[n(57)]
+    CreateSchema,
+    #[n(58)]
+    DropSchema,
+    #[n(59)]
+    TruncateTable,
+    #[n(60)]
+    Comment,
+    #[n(61)]
+    SetConstraints,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -168,8 +190,6 @@ impl fmt::Display for Tag {
             Self::DropIndex => formatter.write_str("DROP INDEX"),
             Self::Vacuum => formatter.write_str("VACUUM"),
             Self::Analyze => formatter.write_str("ANALYZE"),
-            Self::AlterSequence => formatter.write_str("ALTER SEQUENCE"),
-            Self::AlterView => formatter.write_str("ALTER VIEW"),
             Self::AlterFunction => formatter.write_str("ALTER FUNCTION"),
             Self::AlterSchema => formatter.write_str("ALTER SCHEMA"),
             Self::Explain => formatter.write_str("EXPLAIN"),
@@ -179,6 +199,18 @@ impl fmt::Display for Tag {
             Self::DropRole => formatter.write_str("DROP ROLE"),
             Self::GrantRole => formatter.write_str("GRANT ROLE"),
             Self::RevokeRole => formatter.write_str("REVOKE ROLE"),
+            Self::CreateSequence => formatter.write_str("CREATE SEQUENCE"),
+            Self::AlterSequence => formatter.write_str("ALTER SEQUENCE"),
+            Self::DropSequence => formatter.write_str("DROP SEQUENCE"),
+            Self::CreateView => formatter.write_str("CREATE VIEW"),
+            Self::AlterView => formatter.write_str("ALTER VIEW"),
+            Self::DropView => formatter.write_str("DROP VIEW"),
+            Self::AlterIndex => formatter.write_str("ALTER INDEX"),
+            Self::CreateSchema => formatter.write_str("CREATE SCHEMA"),
+            Self::DropSchema => formatter.write_str("DROP SCHEMA"),
+            Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
+            Self::Comment => formatter.write_str("COMMENT"),
+            Self::SetConstraints => formatter.write_str("SET CONSTRAINTS"),
         }
     }
 }

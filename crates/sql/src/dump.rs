@@ -2,19 +2,24 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `table`, `index`, `function`, `role`: the statement.
-//! - `column`, `key`: a table's columns and its primary key's, in order and quoted.
+//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`: a statement. Those of one
+//!   kind are in an order in which they can be run.
+//! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
+//! - `home`: a table's home site.
+//! - `divided`: the last value of a sequence that has been divided among the sites.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidemark_base::Access;
 use tidemark_value::{Type, Value};
 
-use crate::catalog::{Catalog, Check, Function, Index, Language, Table, TableColumn, resolve_type};
+use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
+use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::role::Role;
 use crate::syntax::parse_statement;
-use crate::syntax::schema_tree::{IndexKind, Schema};
+use crate::syntax::schema_tree::{IndexKind, Schema, TableOptions};
 use crate::syntax::tree::Statement;
 use crate::system::{argument, quoted};
 
@@ -42,7 +47,7 @@ impl TableParts {
             column_types.push(of);
         }
         let label = |name: &str| format!("CONSTRAINT {} ", quoted(name));
-        for (name, columns) in &table.primary_keys {
+        for (name, columns) in &table.constraints.primary_keys {
             let columns: Vec<_> = columns.iter().map(|name| quoted(name)).collect();
             parts.push(format!(
                 "{}PRIMARY KEY ({})",
@@ -52,11 +57,22 @@ impl TableParts {
         }
         // Older versions made up names that were too long, and two of those may be the same once they are cut short.
         let mut names = BTreeSet::new();
-        for Check { name, source } in &table.checks {
+        for Check { name, source } in &table.constraints.checks {
             let label = if names.insert(name) { label(name) } else { String::new() };
             alterations.push(format!("ADD {label}CHECK ({source}) NOT VALID"));
         }
-        let create = format!("CREATE TABLE {} ({})", quoted(&table.name.name), parts.join(", "));
+        let mut options = table.options.clone();
+        let key = table.constraints.primary_keys.first().map_or(&[][..], |(_, columns)| columns);
+        if options.home.is_some() {
+            column_types.extend([Type::Text].into_iter().chain(key.is_empty().then_some(Type::Uuid)));
+        } else if !key.contains(options.owner_column.get_or_insert_with(|| key.first().cloned().unwrap_or_default()))
+            && options.accepts_ids.replace(true) != Some(true)
+        {
+            alterations.push("SET (tidemark.accepts_ids = off)".to_owned());
+        }
+        let name =
+            Vec::from_iter(table.name.qualifier.iter().chain([&table.name.name]).map(|part| quoted(part))).join(".");
+        let create = format!("CREATE TABLE {name} ({}){}", parts.join(", "), with_clause(&options));
         Ok(Self { create, alterations, column_types })
     }
 }
@@ -68,23 +84,57 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
     }
     let mut records = Vec::new();
     let mut add = |kind: &str, name: &str, text: String| records.push([kind.into(), name.into(), text.into()]);
-    let tables = Catalog::new(access).tables()?;
-    for table in &tables {
-        let name = quoted(&table.name);
-        add("table", &name, create_table(table));
-        table.columns.iter().for_each(|column| add("column", &name, quoted(&column.name)));
-        table.column_names(&table.key).into_iter().for_each(|column| add("key", &name, quoted(column)));
-        table
-            .indexes
-            .iter()
-            .filter(|index| !index.is_validating())
-            .for_each(|index| add("index", &index.name, create_index(table, index)));
+    let mut catalog = Catalog::new(access);
+    let (tables, mut comments) = (catalog.tables()?, Vec::new());
+    for schema in catalog.schemas()? {
+        add("schema", &schema.name, format!("CREATE SCHEMA {}", quoted(&schema.name)));
+        comments.push((format!("SCHEMA {}", quoted(&schema.name)), schema.comment));
     }
-    for function in Catalog::new(access).all_functions()? {
+    for table in &tables {
+        let name = shown_name(&table.name);
+        add("table", &name, create_table(table));
+        let internal = table.key.iter().copied().filter(|&at| table.columns[at].is_hidden);
+        let columns: Vec<_> = table.visible_columns().map(|(at, _)| at).chain(internal).collect();
+        table.column_names(&columns).into_iter().for_each(|column| add("column", &name, quoted(column)));
+        table.column_names(&table.key).into_iter().for_each(|column| add("key", &name, quoted(column)));
+        table.home.iter().for_each(|home| add("home", &name, home.clone()));
+        for index in table.indexes.iter().filter(|index| index.is_in_force()) {
+            add("index", &index.name, create_index(table, index));
+        }
+        for key in &table.foreign_keys {
+            let parent = catalog.named_table(&key.parent)?;
+            let statement =
+                format!("ALTER TABLE {name} ADD CONSTRAINT {} {}", quoted(&key.name), key.definition(table, &parent));
+            add("foreign key", &key.name, statement);
+        }
+        comments.extend(table.comments.iter().map(|(on, text)| (commented(table, on), Some(text.clone()))));
+    }
+    for sequence in catalog.sequences()? {
+        let name = written_name(&sequence.name);
+        add("sequence", &name, create_sequence(&sequence, &tables));
+        add("divided", &name, sequence.divided_through.to_string());
+        comments.push((format!("SEQUENCE {name}"), sequence.comment));
+    }
+    for function in catalog.all_functions()? {
         let head = function_head(&function);
         let language = if function.language == Language::Sql { "sql" } else { "plpgsql" };
         let body = literal(&function.body);
         add("function", &function.name, format!("CREATE OR REPLACE {head} LANGUAGE {language} AS {body}"));
+        let signature = crate::catalog::signature(&shown_name(&function.name), &function.input_types());
+        comments.push((format!("FUNCTION {signature}"), function.comment));
+    }
+    let mut views = catalog.views()?;
+    // A view uses all that the views which it reads use, and those views too.
+    views.sort_by_key(|view| view.uses.len());
+    for view in views {
+        let (name, columns) =
+            (written_name(&view.name), Vec::from_iter(view.columns.iter().map(|it| quoted(&it.name))));
+        let setting = view.search_path.map_or(String::new(), |path| format!("SET LOCAL search_path = {path}; "));
+        add("view", &view.name, format!("{setting}CREATE VIEW {name} ({}) AS {}", columns.join(", "), view.source));
+        comments.push((format!("VIEW {name}"), view.comment));
+    }
+    for (subject, text) in comments {
+        text.inspect(|text| add("comment", &subject, format!("COMMENT ON {subject} IS {}", literal(text))));
     }
     Role::all(access)?.iter().for_each(|role| add("role", &role.name, create_role(role)));
     Ok(records)
@@ -93,20 +143,34 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
 fn create_table(table: &Table) -> String {
     let column = |column: &TableColumn| {
         let not_null = if column.not_null { " NOT NULL" } else { "" };
-        let default = column.default.as_ref().map_or(String::new(), |source| format!(" DEFAULT {source}"));
+        let default = column.default.as_ref().filter(|_| column.identity.is_none());
+        let default = default.map_or(String::new(), |source| format!(" DEFAULT {source}"));
         format!("{} {}{not_null}{default}", quoted(&column.name), column.modifier.describe(column.of))
     };
-    let mut parts: Vec<_> = table.columns.iter().map(column).collect();
-    parts.push(format!("CONSTRAINT {} PRIMARY KEY ({})", quoted(&table.key_name), list(table, &table.key)));
+    let mut parts: Vec<_> = table.visible_columns().map(|(_, one)| column(one)).collect();
+    if let Some((name, columns)) = table.primary_key().filter(|_| !table.has_row_ids()) {
+        parts.push(format!("CONSTRAINT {} PRIMARY KEY ({})", quoted(name), list(table, columns)));
+    }
     parts.extend(
         table.checks.iter().map(|Check { name, source }| format!("CONSTRAINT {} CHECK ({source})", quoted(name))),
     );
-    format!("CREATE TABLE {} ({})", quoted(&table.name), parts.join(", "))
+    // The owner is the key's first column unless the statement says otherwise, as in the backups of older releases.
+    let is_declared = table.home.is_none() && table.declared_key.is_some();
+    let options = TableOptions {
+        owner_column: is_declared.then(|| table.columns[table.key[0]].name.clone()),
+        home: table.home.clone(),
+        accepts_ids: Some(table.accepts_ids),
+        search_path: table.search_path.clone(),
+    };
+    format!("CREATE TABLE {} ({}){}", shown_name(&table.name), parts.join(", "), with_clause(&options))
 }
 
 fn create_index(table: &Table, index: &Index) -> String {
-    let (name, on, columns) = (quoted(&index.name), quoted(&table.name), list(table, &index.columns));
+    let (name, on, columns) = (quoted(own_name(&index.name)), shown_name(&table.name), list(table, &index.columns));
     match index.kind {
+        _ if own_name(&index.name) == table.key_name => {
+            format!("ALTER TABLE {on} ADD CONSTRAINT {name} PRIMARY KEY ({columns})")
+        }
         IndexKind::Plain => format!("CREATE INDEX {name} ON {on} ({columns})"),
         IndexKind::Unique | IndexKind::Validating => format!("CREATE UNIQUE INDEX {name} ON {on} ({columns})"),
         IndexKind::Constraint => format!("ALTER TABLE {on} ADD CONSTRAINT {name} UNIQUE ({columns})"),
@@ -116,7 +180,7 @@ fn create_index(table: &Table, index: &Index) -> String {
 fn function_head(function: &Function) -> String {
     let arguments: Vec<_> = function.arguments.iter().map(argument).collect();
     let result = match (&function.returned_table, &function.results[..]) {
-        (Some(table), _) => quoted(table),
+        (Some(table), _) => shown_name(table),
         (None, [(_, only)]) => only.to_string(),
         (None, _) => "record".to_owned(),
     };
@@ -125,7 +189,7 @@ fn function_head(function: &Function) -> String {
     let strict = if function.strict { " STRICT" } else { "" };
     format!(
         "FUNCTION {}({}) RETURNS {set_of}{result} {volatility}{strict}",
-        quoted(&function.name),
+        shown_name(&function.name),
         arguments.join(", ")
     )
 }
@@ -144,6 +208,39 @@ fn list(table: &Table, columns: &[usize]) -> String {
     table.column_names(columns).into_iter().map(quoted).collect::<Vec<_>>().join(", ")
 }
 
-fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
+fn with_clause(TableOptions { owner_column, home, accepts_ids, search_path }: &TableOptions) -> String {
+    let accepts_ids = accepts_ids.filter(|&accepts| accepts).map(|_| "on".to_owned());
+    let options =
+        [("owner_column", owner_column), ("home", home), ("accepts_ids", &accepts_ids), ("search_path", search_path)];
+    let option =
+        |(name, value): (&str, &Option<String>)| Some(format!("tidemark.{name} = {}", literal(value.as_ref()?)));
+    let options: Vec<_> = options.into_iter().filter_map(option).collect();
+    if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) }
+}
+
+fn create_sequence(sequence: &Sequence, tables: &[Arc<Table>]) -> String {
+    let Sequence { of, start, increment, min, max, cache, .. } = sequence;
+    let options = format!("START {start} INCREMENT {increment} MINVALUE {min} MAXVALUE {max} CACHE {cache}");
+    let name = written_name(&sequence.name);
+    let owner =
+        sequence.owned_by.as_ref().and_then(|(name, at)| Some((tables.iter().find(|it| it.name == *name)?, *at)));
+    let Some((table, at)) = owner else { return format!("CREATE SEQUENCE {name} AS {of} {options}") };
+    let (table_name, column) = (written_name(&table.name), quoted(&table.columns[at].name));
+    let when = match table.columns[at].identity {
+        None => return format!("CREATE SEQUENCE {name} AS {of} {options} OWNED BY {table_name}.{column}"),
+        Some(Identity::Always) => "ALWAYS",
+        Some(Identity::ByDefault) => "BY DEFAULT",
+    };
+    format!("ALTER TABLE {table_name} ALTER {column} ADD GENERATED {when} AS IDENTITY (SEQUENCE NAME {name} {options})")
+}
+
+/// What a comment of `table` is on, in the words of `COMMENT ON`.
+fn commented(table: &Table, subject: &Commented) -> String {
+    let name = shown_name(&table.name);
+    match subject {
+        Commented::Table => format!("TABLE {name}"),
+        Commented::Column(at) => format!("COLUMN {name}.{}", quoted(&table.columns[*at].name)),
+        Commented::Constraint(constraint) => format!("CONSTRAINT {} ON {name}", quoted(constraint)),
+        Commented::Index(index) => format!("INDEX {}", shown_name(&name_beside(&table.name, index))),
+    }
 }

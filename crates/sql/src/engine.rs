@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, Dependency};
 use crate::compile::{Compiled, compile_function, compile_statement, failing_routine};
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::{Action, Callee, Plan, Routine};
-use crate::{Answer, Description, Error, run};
+use crate::{Answer, Description, Draws, Error, run};
 
 const CACHE_BYTES_MAX: u64 = 32 << 20;
 /// Few, because an entry that is larger than a shard is never kept.
@@ -31,6 +31,16 @@ pub struct Engine {
     /// Apart from the plans, so that a call with literals in it, which is new text each time, compiles only itself.
     routines: Cache<Callee, Arc<Routine>, Size>,
     founder: String,
+}
+
+/// What a session adds to a statement.
+#[derive(Default)]
+pub struct Caller<'run> {
+    /// Set for a client that fetches this many rows at first, and may never ask for the rest. All the rows are computed at
+    /// once, so a query that would write after the last of those gets `0A000`.
+    pub rows_max: Option<u32>,
+    /// Without it, `nextval` moves its counter as part of the transaction.
+    pub draws: Option<&'run mut Draws>,
 }
 
 type OwnedPlanKey = (Box<str>, Box<[Type]>);
@@ -68,22 +78,21 @@ impl Engine {
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
-        self.execute_portal(text, types, values, None, context, access)
+        self.execute_portal(text, types, values, Caller::default(), context, access)
     }
 
-    /// As [`Self::execute`], for a client that fetches `rows_max` rows at first and may never ask for the rest. All the
-    /// rows are computed now, so a query that would write after the last of those gets `0A000`.
+    /// As [`Self::execute`], for a session.
     pub fn execute_portal(
         &self,
         text: &str,
         types: &[Type],
         values: &[Value],
-        rows_max: Option<u32>,
+        caller: Caller,
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
         let plan = self.plan(text, types, access)?;
-        run::run(&plan, &self.founder, [values], rows_max, context, access)
+        run::run(&plan, self, [values], caller, context, access)
     }
 
     /// Runs the `insert` of a [`crate::Command::CopyIn`] for each of `rows`, whose values have the `types` that its
@@ -93,14 +102,28 @@ impl Engine {
         text: &str,
         types: &[Type],
         rows: impl IntoIterator<Item = impl AsRef<[Value]>>,
+        caller: Caller,
         context: &mut Context,
         access: &mut dyn Access,
     ) -> Result<Answer> {
         let plan = self.plan(text, types, access)?;
-        run::run(&plan, &self.founder, rows, None, context, access)
+        run::run(&plan, self, rows, caller, context, access)
     }
 
-    fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
+    /// Makes the checks that the transaction has deferred. It must not commit if this fails.
+    #[inline]
+    pub fn check_deferred(&self, context: &mut Context, access: &mut dyn Access) -> Result {
+        if !run::has_deferred_checks(access) {
+            return Ok(());
+        }
+        self.execute("SET CONSTRAINTS ALL IMMEDIATE", &[], &[], context, access).map(drop)
+    }
+
+    pub(crate) fn founder(&self) -> &str {
+        &self.founder
+    }
+
+    pub(crate) fn plan(&self, text: &str, types: &[Type], access: &mut dyn Access) -> Result<Arc<Plan>> {
         if let Some(plan) = self.plans.get(&PlanKey(text, types))
             && Dependency::all_hold(&plan.dependencies, access)?
         {
@@ -133,6 +156,7 @@ impl Engine {
             let routine = self.routine(callee, access)?;
             unit.dependencies.extend_from_slice(&routine.unit.dependencies);
             unit.writes |= routine.unit.writes;
+            unit.draws |= routine.unit.draws;
             unit.locks_rows |= routine.unit.locks_rows;
             let links = links_of(&routine.unit.callees, &mut reached);
             routines.push((routine, links));
@@ -142,6 +166,7 @@ impl Engine {
         dependencies.dedup();
         if !matches!(action, Action::Explain(_)) {
             (description.can_write, description.locks_rows) = (unit.writes || unit.locks_rows, unit.locks_rows);
+            description.draws = unit.draws;
         }
         let (description, frame_slots, bytes) =
             (Arc::new(description), unit.frame_slots, unit.bytes + bytes_of(&dependencies));

@@ -55,9 +55,12 @@ pub enum Stage {
 /// without which no member can write anyway. Validations come first, as a statement is waiting for them.
 pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>> {
     let (placement, site) = (access.placement(), access.site());
-    let owners: Vec<_> = placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
+    let built_here: Vec<_> =
+        placement.owners().filter(|&owner| placement.writers(owner).first() == Some(&site)).collect();
     let mut unbuilt = Vec::new();
     for table in Catalog::new(access).tables()? {
+        let mut owners = table.owners(access.placement());
+        owners.retain(|owner| built_here.contains(owner));
         for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
             if progress(index, owner, access)?.stage == Stage::Building {
                 let at = if index.is_validating() { 0 } else { unbuilt.len() };
@@ -82,10 +85,10 @@ pub fn looks_built(progress_key: &[u8], access: &mut dyn Access) -> Result<bool>
 }
 
 /// The progress key of a part of `index` that this site holds, and that does not look built.
-pub fn unbuilt_part(index: &Index, access: &mut dyn Access) -> Result<Option<Bytes>> {
+pub fn unbuilt_part(index: &Index, owners: &[OwnerId], access: &mut dyn Access) -> Result<Option<Bytes>> {
     let (placement, site) = (access.placement(), access.site());
     let is_held = |&owner: &OwnerId| placement.holding(site, Fragment { table: index.id, owner }).is_some();
-    let keys: Vec<_> = placement.owners().filter(is_held).map(|owner| index.progress_key(owner)).collect();
+    let keys: Vec<_> = owners.iter().copied().filter(is_held).map(|owner| index.progress_key(owner)).collect();
     for key in keys {
         if !looks_built(&key, access)? {
             return Ok(Some(key));

@@ -112,7 +112,7 @@ impl Validation {
     pub(crate) fn finding_in(&self, table: &Table, access: &mut dyn Access) -> Result<Finding> {
         let Some(index) = self.place_in(table).map(|at| &table.indexes[at]) else { return Ok(Finding::Absent) };
         let mut finding = Finding::Passed;
-        for owner in access.placement().owners() {
+        for owner in table.owners(access.placement()) {
             let stored = access.get(&verdict_key(&self.name, owner))?.map(|row| decode::<Verdict>(&row.value));
             match stored.transpose()?.filter(|verdict| verdict.index == index.id) {
                 Some(Verdict { duplicate: Some(values), .. }) if !self.compared.contains(&owner) => {

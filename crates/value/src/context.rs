@@ -29,11 +29,20 @@ pub struct Context {
     computed_nanoseconds: u64,
     seed: u64,
     draws: u64,
+    row_ids: u64,
 }
 
 impl Context {
     pub fn new(now: Timestamp, seed: u64) -> Self {
-        Self { now, statement_began: now, session: SessionFacts::default(), computed_nanoseconds: 0, seed, draws: 0 }
+        Self {
+            now,
+            statement_began: now,
+            session: SessionFacts::default(),
+            computed_nanoseconds: 0,
+            seed,
+            draws: 0,
+            row_ids: 0,
+        }
     }
 
     /// Moves `clock_timestamp()` on. The amount must be the same in every run that reads the same rows.
@@ -47,6 +56,14 @@ impl Context {
     pub(crate) fn read_clock(&mut self) -> Timestamp {
         self.advance_clock(1000);
         Timestamp(self.statement_began.0 + (self.computed_nanoseconds / 1000).cast_signed())
+    }
+
+    /// An id for a row of a table that has no key. Ids rise with time and within a statement, so such rows are read in the order
+    /// in which they were inserted. The statements of one transaction have consecutive seeds, which keep them in order too.
+    pub fn new_row_id(&mut self) -> [u8; 16] {
+        self.row_ids += 1;
+        let (time, seed) = (self.statement_began.0.cast_unsigned() & ((1 << 54) - 1), self.seed & ((1 << 46) - 1));
+        (u128::from(time) << 74 | u128::from(seed) << 28 | u128::from(self.row_ids & ((1 << 28) - 1))).to_be_bytes()
     }
 
     /// The next 128 random bits. They are a hash of the time as well as the seed, because 64-bit seeds alone would

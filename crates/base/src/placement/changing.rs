@@ -206,8 +206,8 @@ impl Placement {
         }
         let mut holdings = self.site(site).holdings.clone();
         for &layout in layouts.iter().filter(|layout| !self.layouts.contains(layout)) {
-            let private = self.holdings(site).filter(|&(layout, ..)| layout == LayoutId::PRIVATE);
-            holdings.extend(private.map(|(_, owner, holding)| ((layout, owner), holding.clone())));
+            let alike = self.site(site).holdings.iter().filter(|(key, _)| key.0 == layout.unless_named());
+            holdings.extend(alike.map(|(&(_, owner), holding)| ((layout, owner), holding.clone())));
         }
         holdings
     }

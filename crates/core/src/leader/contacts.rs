@@ -119,6 +119,11 @@ impl Contacts {
         for site in owed.map(|(&site, _)| site).chain(state.frontier.inboxes.fencing()) {
             self.need(now, site);
         }
+        // The packets that keep a stream alive carry marks, which is all that the report copies of a home's tables need.
+        if state.frontier.is_home(self.context.site) {
+            let own = self.context.site;
+            self.context.placement().sites().filter(|&site| site != own).for_each(|site| self.keep_pinging(now, site));
+        }
     }
 
     /// A transaction that can write has read from `fragment`.

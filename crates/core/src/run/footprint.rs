@@ -302,6 +302,10 @@ impl WriteSet {
         self.len() * PENDING_ROW_BYTES + self.bytes + revocable
     }
 
+    pub(super) fn has_scratch(&self) -> bool {
+        self.revocable.as_ref().is_some_and(|revocable| !revocable.scratch.is_empty())
+    }
+
     pub(super) fn scratch(&mut self) -> &mut Scratch {
         &mut self.revocable.get_or_insert_default().scratch
     }

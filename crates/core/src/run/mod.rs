@@ -461,6 +461,10 @@ impl Access for Run<'_> {
         self.writes.scratch()
     }
 
+    fn has_scratch(&self) -> bool {
+        self.writes.has_scratch()
+    }
+
     fn begin_step(&mut self, step: Option<usize>) {
         self.writes.begin_step(step);
     }

@@ -289,6 +289,11 @@ impl Frontier {
         self.deleted.iter().map(|(&fragment, &number)| (fragment, number))
     }
 
+    /// Whether every other site holds a report copy of some of this one's rows, and so goes by its marks.
+    pub fn is_home(&self, site: SiteId) -> bool {
+        self.schema.contains_key(&Fragment::home_marker(site))
+    }
+
     pub fn add_schema_version(&mut self, key: Bytes, version: Version) {
         // They are kept for good, and may be slices of a whole log entry.
         let (key, value) = (Bytes::copy_from_slice(&key), version.value.as_deref().map(Bytes::copy_from_slice));

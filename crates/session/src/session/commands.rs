@@ -164,10 +164,14 @@ impl<H: Host> Session<H> {
             Discard::All => {
                 self.settings.reset_all()?;
                 self.statements.remove_named();
+                self.runner.last_values = Default::default();
                 "DISCARD ALL"
             }
             Discard::Plans => "DISCARD PLANS",
-            Discard::Sequences => "DISCARD SEQUENCES",
+            Discard::Sequences => {
+                self.runner.last_values = Default::default();
+                "DISCARD SEQUENCES"
+            }
             Discard::Temp => "DISCARD TEMP",
         })
     }

@@ -376,6 +376,7 @@ impl<H: Host> Session<H> {
     async fn reply(&mut self, results: Option<Results>, error: Option<&mut SqlError>, ending: Ending) {
         let answers = results.map_or_else(Vec::new, |Results { answers, receipt, warning }| {
             self.history.note_seen(receipt.position);
+            answers.iter().flat_map(|answer| &answer.last_values).for_each(|it| self.runner.last_values.update(it));
             warning.inspect(|warning| self.replies.warn_before_answers(warning));
             answers
         });

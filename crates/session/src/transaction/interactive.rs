@@ -20,6 +20,8 @@ pub struct Interactive {
     snapshot: Snapshot,
     /// The snapshot has been emptied, so the answered calls must run again.
     must_replay: bool,
+    /// Its latest run began with the first call.
+    pub has_just_replayed: bool,
     /// Some run was too long for the session's own thread, so a replay would be too.
     pub is_long: bool,
     /// It has written or used FOR UPDATE.
@@ -50,6 +52,7 @@ impl Interactive {
                 None => Snapshot::new(demands.read, can_write),
             },
             must_replay: true,
+            has_just_replayed: false,
             is_long: false,
             has_written: false,
             queued_rows: Vec::new(),
@@ -118,7 +121,7 @@ impl Interactive {
         self.snapshot.hold_until(limit.began + limit.timeout.unwrap_or(attempt.shared.limits.wait_max) * 3 / 4);
         loop {
             let hint = calls.older_prefix.filter(|_| self.must_replay && !is_fixed);
-            let step = self.run_once(calls, hint, Run { keep_notes: true, ..run }, attempt);
+            let step = self.run_once(calls, hint, Run { is_on_snapshot: true, ..run }, attempt);
             self.must_replay = !is_fixed && !matches!(step, Step::Done(_));
             return match step {
                 Step::Done(report) => {
@@ -164,6 +167,7 @@ impl Interactive {
             }
         }
         let from = if self.must_replay { 0 } else { calls.answered };
+        self.has_just_replayed = self.must_replay;
         self.snapshot.run(view, now, budget, &mut |access| {
             read_role(calls.program, access)?;
             run.program(calls.program, from, access)

@@ -31,6 +31,8 @@ pub enum LocalResult {
         rights: Rights,
     },
     NeedsLeader,
+    /// The same, once it has these values of sequences.
+    NeedsValues(super::drawing::Shortfalls),
     /// A table, function, column or right is missing, and may only have been made a moment ago through another node.
     MayBeOutOfDate,
     Failed(Cause),
@@ -47,6 +49,8 @@ struct Classification {
     rights: Result<Rights, SqlError>,
     /// The error is that of the first statement that does not compile. None after it would run, so none is looked at.
     can_write: Result<bool, SqlError>,
+    /// Whether one of those that were looked at draws from a sequence.
+    draws: bool,
 }
 
 impl Transaction {
@@ -76,6 +80,12 @@ impl Transaction {
         };
         let has_written = may_leave && self.has_written();
         let result = match found.can_write.map(|can_write| can_write || has_written) {
+            Ok(true) if rights >= Rights::Writer && found.draws => {
+                let is_new = self.interactive.is_none() && self.program.calls.iter().all(|call| call.supply.is_none());
+                let is_short = self.unanswered_bytes <= INLINE_BYTES_MAX;
+                let shortfalls = (is_new && is_short).then(|| self.count_draws(rights, attempt)).flatten();
+                shortfalls.map_or(LocalResult::NeedsLeader, LocalResult::NeedsValues)
+            }
             Ok(true) if rights >= Rights::Writer => {
                 if let Some((known, receipt)) = known_write.zip(receipt) {
                     *known.lock() = attempt.view.schema_version(receipt.position);
@@ -199,7 +209,7 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     let has_plain_write = first_write.is_some();
     if identity.is_none() && to_compile().next().is_none() {
         return Progress::Done((
-            Classification { rights: Ok(Rights::Administrator), can_write: Ok(has_plain_write) },
+            Classification { rights: Ok(Rights::Administrator), can_write: Ok(has_plain_write), draws: false },
             None,
         ));
     }
@@ -207,15 +217,16 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     let engine = &attempt.shared.executor.engine;
     let answer = done!(attempt.read(Workload::Write, request, |access| {
         let rights = Error::apart(rights_of(identity, access))?;
-        let access = &mut Guard::reading(access);
+        let (access, mut draws) = (&mut Guard::reading(access), false);
         for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
             let description = Error::apart(catch_panic(|| engine.describe(text, parameters, access)))?;
+            draws |= description.as_ref().is_ok_and(|description| description.draws);
             let can_write = description.map(|description| description.can_write);
             if can_write != Ok(false) {
-                return Ok(Classification { rights, can_write });
+                return Ok(Classification { rights, can_write, draws });
             }
         }
-        Ok(Classification { rights, can_write: Ok(has_plain_write) })
+        Ok(Classification { rights, can_write: Ok(has_plain_write), draws })
     }));
     let receipt = Receipt::of_read(&answer);
     Progress::Done((answer.value, Some(receipt)))

@@ -11,8 +11,9 @@
 //!       │            │ │ ├─> CatchingUp   a name or right is missing  │
 //!       │            │ │ ├─> Queueing     FOR UPDATE, or a retry      │
 //!       │            │ │ ├─> Refreshing   it has read a group's rows  │
+//!       │            │ │ ├─> Drawing      values of sequences <───────┤
 //!       │            │ │ ├─> Validating   a new unique index  <───────┘
-//!       │            │ └─┘   (these four run it again)
+//!       │            │ └─┘   (these five run it again)
 //!       │            v
 //!       │          CheckingRequestId, if it has one
 //!       │            │
@@ -26,6 +27,7 @@
 //! memory, can be put to it. So a client is told that its transaction failed only if it had no effect.
 
 mod conclusion;
+mod drawing;
 mod interactive;
 mod local;
 mod nested;

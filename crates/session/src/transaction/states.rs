@@ -7,9 +7,10 @@ use bytes::Bytes;
 use tidemark_base::{Fragment, Moment, Position, encoding};
 use tidemark_core::{Outcome, ReadRequest, Refusal, Request};
 use tidemark_executor::{Answer, End, Program, Report, RequestId, Statement};
-use tidemark_sql::{Rights, Tag, Validation};
+use tidemark_sql::{Demand, LastValues, Rights, Series, Tag, Validation};
 use tidemark_value::{Result, SqlError};
 
+use super::drawing::Shortfalls;
 use super::interactive::Interactive;
 use super::local::{Classify, LocalResult};
 use super::refresh::{Refresh, Refreshed};
@@ -31,6 +32,7 @@ pub enum State {
     CheckingRequestId(Box<CheckingRequestId>, Box<Request>),
     Queueing(Box<Queueing>),
     Refreshing(Box<Refreshing>),
+    Drawing(Box<Drawing>),
     Validating(Box<Validating>),
     AtLeader(AtLeader, Request),
     Concluded(Conclusion),
@@ -63,6 +65,13 @@ pub struct Queueing {
 pub struct Refreshing {
     execution: Execution,
     run: FinishedRun,
+}
+
+/// It needs values of sequences, and runs again once it has them.
+pub struct Drawing {
+    execution: Execution,
+    shortfalls: Shortfalls,
+    pub demands: Vec<Demand>,
 }
 
 /// It adds a unique index, and waits for every site to validate its own rows. It then runs again.
@@ -148,6 +157,7 @@ impl Running {
                 self.0.check_request_id(FinishedRun { report, receipt }, rights)
             }
             LocalResult::NeedsLeader => self.0.send_to_leader(),
+            LocalResult::NeedsValues(shortfalls) => self.0.draw(shortfalls),
             LocalResult::MayBeOutOfDate => State::CatchingUp(CatchingUp(self.0)),
             LocalResult::Failed(cause) => State::Concluded(Conclusion::Failed(None, cause)),
         }
@@ -278,6 +288,14 @@ impl Refreshing {
     }
 }
 
+impl Drawing {
+    /// `values` are for each of the demands.
+    pub fn resume(mut self, values: Vec<Vec<Series>>, last_values: &LastValues) -> State {
+        self.execution.transaction.supply(&self.shortfalls, &self.demands, values, last_values);
+        if self.execution.was_sent { self.execution.send_to_leader() } else { State::Running(Running(self.execution)) }
+    }
+}
+
 impl Validating {
     pub fn indexes(&self) -> &[Validation] {
         &self.indexes
@@ -355,6 +373,11 @@ impl Execution {
         State::CheckingRequestId(Box::new(CheckingRequestId { execution: self, run }), Box::new(request_for(&program)))
     }
 
+    fn draw(self, shortfalls: Shortfalls) -> State {
+        let demands = self.transaction.demands(&shortfalls);
+        State::Drawing(Box::new(Drawing { execution: self, shortfalls, demands }))
+    }
+
     fn request_id(&self) -> Option<RequestId> {
         let Transaction { request_id, program, .. } = &*self.transaction;
         Some(RequestId::new(request_id.clone()?, &program.calls, self.repeats_answers))
@@ -419,6 +442,8 @@ impl Execution {
         let warning = receipt.warning(has_lag_limit, &transaction.location).filter(|_| transaction.has_unanswered());
         let cause = match end {
             End::Done => None,
+            End::NeedsValues(shortfalls) => return self.draw(shortfalls),
+            End::Reserved(_) => Some(Cause::Error(errors::internal("a statement was answered with a reservation"))),
             End::NeedsValidation { indexes, .. } => {
                 let run = FinishedRun { report: Report { answers, end: End::Done }, receipt };
                 return State::Validating(Box::new(Validating { execution: self, run, indexes }));

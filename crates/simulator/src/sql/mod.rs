@@ -344,7 +344,13 @@ impl Simulation {
         let memory = client_pools(limits.memory_bytes_max);
         sql.nodes.insert(
             node,
-            Arc::new(Shared { executor: executor.clone(), limits, memory, forecast: Default::default() }),
+            Arc::new(Shared {
+                executor: executor.clone(),
+                limits,
+                memory,
+                forecast: Default::default(),
+                stocks: Default::default(),
+            }),
         );
         executor
     }

@@ -17,6 +17,8 @@ pub enum Dependency {
     Entry { key: Bytes, value: Option<Bytes>, is_uncommitted: bool },
     /// The plan does without an index, because the part whose progress is at this key was not built.
     UnbuiltIndex { progress_key: Bytes },
+    /// The setting by which it resolved names without a schema.
+    SearchPath(Option<String>),
 }
 
 impl Dependency {
@@ -37,6 +39,7 @@ impl Dependency {
                     access.get(key)?.map(|row| row.value) == *value
                 }
                 Self::UnbuiltIndex { progress_key } => !indexing::looks_built(progress_key, access)?,
+                Self::SearchPath(setting) => super::names::search_path(access) == *setting,
             };
             if !holds {
                 return Ok(false);
@@ -55,6 +58,7 @@ impl Dependency {
         match self {
             Self::Entry { key, value, .. } => key.len() + value.as_ref().map_or(0, Bytes::len),
             Self::UnbuiltIndex { progress_key } => progress_key.len(),
+            Self::SearchPath(setting) => setting.as_ref().map_or(0, String::len),
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Function {
     pub volatile: bool,
     #[n(8)]
     pub body: String,
+    #[n(9)]
+    pub comment: Option<String>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -76,6 +76,15 @@ impl Index {
         self.kind == IndexKind::Validating
     }
 
+    /// Whether statements see it.
+    pub fn is_in_force(&self) -> bool {
+        !self.is_validating()
+    }
+
+    pub fn is_constraint(&self) -> bool {
+        self.kind == IndexKind::Constraint && self.is_in_force()
+    }
+
     pub fn entry(&self, owner: OwnerId, row: &[Value]) -> IndexEntry {
         let (declared, rest) = self.key.split_at(self.width);
         let mut key = Fragment { table: self.id, owner }.prefix().to_vec();

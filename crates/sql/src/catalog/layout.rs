@@ -18,13 +18,18 @@ impl Table {
     /// Appends the key of `row`, whose key columns are not NULL.
     pub fn encode_key(&self, row: &[Value], placement: &Placement, out: &mut Vec<u8>) -> Checked<()> {
         let name = row[self.key[0]].as_str().unwrap_or_default();
-        let Some(owner) = placement.owner_named(name) else {
+        let Some(owner) = placement.owner_named(name).filter(|_| self.home.as_ref().is_none_or(|home| home == name))
+        else {
             let column = &self.columns[self.key[0]].name;
             return Err(fail(
                 sqlstate::INSUFFICIENT_PRIVILEGE,
                 format!("\"{name:.63}\" is not a site or a group, so it cannot own a row"),
             )
-            .with_hint(format!("In table {}, column {column} names the row's owner.", self.name)));
+            .with_hint(format!(
+                "In table {}, column {column} names the row's owner. If it is only an id, make the table WITH (tidemark.home = 'local'), \
+                 or first set tidemark.text_keys_name_owners = off for the role or the database.",
+                self.name
+            )));
         };
         out.extend_from_slice(&Fragment { table: self.id, owner }.prefix());
         self.key[1..].iter().for_each(|&column| key::encode(&row[column], out));

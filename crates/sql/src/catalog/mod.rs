@@ -4,9 +4,13 @@
 //! valid exactly as long as each key that it looked up, found or not, is unchanged.
 
 mod dependency;
+mod foreign_key;
 mod function;
 mod index;
 mod layout;
+mod names;
+mod objects;
+mod sequence;
 mod table;
 
 use std::collections::BTreeSet;
@@ -14,11 +18,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use dependency::Dependency;
+pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
 pub use index::{Index, IndexEntry};
 pub use layout::summarize;
 use minicbor::{Decode, Encode};
-pub use table::{Check, Table, TableColumn, VERSION};
+pub use names::{
+    PUBLIC, full_name, identifiers, literal, name_beside, own_name, parse_name, quoted, search_path, set_search_path,
+    shown_name, split_name, written_name,
+};
+pub use objects::{Namespace, View};
+pub use sequence::{Block, Counter, Sequence, Series};
+pub use table::{Check, Commented, HOME_COLUMN, Identity, ROW_ID_COLUMN, Table, TableColumn, VERSION};
 use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, TableId, encoding};
 use tidemark_value::{Modifier, Type, row};
 
@@ -28,6 +39,9 @@ use crate::syntax::tree::{Name, TypeName};
 const TABLE: u8 = b't';
 const FUNCTIONS: u8 = b'f';
 const INDEX: u8 = b'i';
+const SEQUENCE: u8 = b'q';
+const VIEW: u8 = b'w';
+const SCHEMA: u8 = b'n';
 const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
@@ -40,6 +54,8 @@ pub const VERDICT: u8 = b'v';
 pub struct Catalog<'run> {
     pub access: &'run mut dyn Access,
     pub dependencies: BTreeSet<Dependency>,
+    /// While a stored text is compiled: the search path that it was written under, in place of the session's.
+    pub fixed_search_path: Option<Option<String>>,
 }
 
 /// What a row of the catalog holds.
@@ -61,11 +77,17 @@ enum Entry {
     /// The name of an index's table. Indexes and tables share one set of names.
     #[n(3)]
     Index(#[n(0)] String),
+    #[n(4)]
+    Sequence(#[n(0)] Box<Sequence>),
+    #[n(5)]
+    View(#[n(0)] Box<View>),
+    #[n(6)]
+    Schema(#[n(0)] Namespace),
 }
 
 impl<'run> Catalog<'run> {
     pub fn new(access: &'run mut dyn Access) -> Self {
-        Self { access, dependencies: BTreeSet::new() }
+        Self { access, dependencies: BTreeSet::new(), fixed_search_path: None }
     }
 
     pub fn table(&mut self, name: &str) -> Result<Option<Arc<Table>>> {
@@ -82,16 +104,39 @@ impl<'run> Catalog<'run> {
         }
     }
 
-    /// Whether a table or an index has this name.
+    /// Whether a table, an index, a view or a sequence has this name.
     pub fn is_taken(&mut self, name: &str) -> Result<bool> {
-        Ok(self.read(key(TABLE, name))?.is_some() || self.read(key(INDEX, name))?.is_some())
+        for kind in [TABLE, INDEX, VIEW, SEQUENCE] {
+            if self.read_row(key(kind, name))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The names of the tables, views, sequences and functions that have been looked up and found, in order.
+    pub fn objects_read(&self) -> Vec<String> {
+        let name = |dependency: &Dependency| match dependency {
+            Dependency::Entry { key, value: Some(_), .. } => match &key[Fragment::BYTES..] {
+                [TABLE | VIEW | SEQUENCE | FUNCTIONS, name @ .., 0] => String::from_utf8(name.to_vec()).ok(),
+                _ => None,
+            },
+            _ => None,
+        };
+        BTreeSet::from_iter(self.dependencies.iter().filter_map(name)).into_iter().collect()
     }
 
     pub fn existing_table(&mut self, name: &Name) -> Result<Arc<Table>> {
-        let found = if is_public(name) { self.table(&name.name)? } else { None };
+        let located = self.locate(name)?;
+        let found = located.as_ref().map(|name| self.table(name)).transpose()?.flatten();
         let system = matches!(name.qualifier.as_deref(), Some("pg_catalog" | "information_schema"));
         match found {
             Some(table) => Ok(table),
+            None if let Some(other) = located => Err(match self.view(&other)? {
+                Some(_) => unsupported(format!("changing the view {name}"), "Change its tables."),
+                None => fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table")),
+            }
+            .into()),
             None if crate::system::find_table(name).is_some() => {
                 Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for table {}", name.name)).into())
             }
@@ -158,6 +203,22 @@ impl<'run> Catalog<'run> {
         self.access.drop_table(table.id)
     }
 
+    /// Frees a table's name, and keeps its rows.
+    pub fn remove_table(&mut self, name: &str) -> Result<(), Stop> {
+        self.access.delete(key(TABLE, name))
+    }
+
+    /// The functions that `name` means, which are those of the first schema that has any.
+    pub fn functions_written_as(&mut self, name: &Name) -> Result<Vec<Function>> {
+        for candidate in self.candidates(name) {
+            let functions = self.functions(&candidate)?;
+            if !functions.is_empty() {
+                return Ok(functions);
+            }
+        }
+        Ok(vec![])
+    }
+
     pub fn put_functions(&mut self, name: &str, functions: Vec<Function>) -> Result<(), Stop> {
         match functions.is_empty() {
             true => self.access.delete(key(FUNCTIONS, name)),
@@ -211,11 +272,6 @@ impl Entry {
     }
 }
 
-/// Whether a name is in the one schema that users' objects live in.
-pub fn is_public(name: &Name) -> bool {
-    matches!(name.qualifier.as_deref(), None | Some("public"))
-}
-
 pub fn resolve_type(written: &TypeName) -> Checked<(Type, Modifier)> {
     let (of, modifier) = Type::from_name(&written.name, &written.modifiers)?;
     Ok((if written.array { of.array()? } else { of }, modifier))
@@ -227,6 +283,8 @@ pub fn describe_entry(rest: &[u8]) -> String {
         [TABLE, name @ .., 0] => format!("table {}", String::from_utf8_lossy(name)),
         [INDEX, name @ .., 0] => format!("index {}", String::from_utf8_lossy(name)),
         [FUNCTIONS, name @ .., 0] => format!("function {}", String::from_utf8_lossy(name)),
+        [SEQUENCE, name @ .., 0] => format!("sequence {}", String::from_utf8_lossy(name)),
+        [VIEW, name @ .., 0] => format!("view {}", String::from_utf8_lossy(name)),
         [ROLE, name @ .., 0] => format!("role {}", String::from_utf8_lossy(name)),
         _ => "the schema".to_owned(),
     }

@@ -1,13 +1,16 @@
 //! A table's definition. It is stored as it is, so its fields are a disk format.
 
 use minicbor::{Decode, Encode};
-use tidemark_base::TableId;
+use tidemark_base::{OwnerId, Placement, TableId};
 use tidemark_value::{Element, Modifier, Type, Value};
 
-use super::Index;
+use super::{ForeignKey, Index, own_name};
 
 /// The name of the hidden column.
 pub const VERSION: &str = "_version";
+/// The internal columns: the owner in a table that has a home, and the key of a table that has no primary key.
+pub const HOME_COLUMN: &str = "tidemark.home";
+pub const ROW_ID_COLUMN: &str = "tidemark.row";
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Table {
@@ -17,9 +20,10 @@ pub struct Table {
     pub id: TableId,
     #[n(2)]
     pub columns: Vec<TableColumn>,
-    /// The primary key, as indexes into `columns`. The first is the owner.
+    /// The key that rows are stored by, as indexes into `columns`. The first is the owner.
     #[n(3)]
     pub key: Vec<usize>,
+    /// The name of the primary key, which is either `key` or one of the `indexes`. Empty if there is none.
     #[n(4)]
     pub key_name: String,
     /// The columns that a row's value holds, in order: all that cannot be read back from its key.
@@ -37,6 +41,50 @@ pub struct Table {
     /// to the transaction that wrote it.
     #[n(8)]
     pub older_columns: usize,
+    /// The columns of `key` that were declared as the primary key, in that order, unless that is `key` itself.
+    #[n(9)]
+    pub declared_key: Option<Vec<usize>>,
+    /// The site that owns all the rows, if no column of the user's names their owners.
+    #[n(10)]
+    pub home: Option<String>,
+    /// With the owner outside the primary key: whether an administrator has vouched for ids that are given and not generated.
+    #[cbor(n(11), default)]
+    pub accepts_ids: bool,
+    #[cbor(n(12), default)]
+    pub foreign_keys: Vec<ForeignKey>,
+    /// The tables whose foreign keys refer to it.
+    #[cbor(n(13), default)]
+    pub referenced_by: Vec<String>,
+    /// The serial that it was made with, if TRUNCATE or a rewrite has since given it another `id`.
+    #[n(14)]
+    pub first_serial: Option<u32>,
+    /// What the names in its defaults and checks are resolved by, if not by the default.
+    #[n(15)]
+    pub search_path: Option<String>,
+    #[cbor(n(16), default)]
+    pub comments: Vec<(Commented, String)>,
+}
+
+/// The part of a table that a comment is on. Names are without their schema.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Commented {
+    #[n(0)]
+    Table,
+    #[n(1)]
+    Column(#[n(0)] usize),
+    #[n(2)]
+    Constraint(#[n(0)] String),
+    #[n(3)]
+    Index(#[n(0)] String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Identity {
+    #[n(0)]
+    Always,
+    #[n(1)]
+    ByDefault,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -51,6 +99,12 @@ pub struct TableColumn {
     pub not_null: bool,
     #[n(4)]
     pub default: Option<String>,
+    /// An identity column's `default` draws from its sequence.
+    #[n(5)]
+    pub identity: Option<Identity>,
+    /// Set if it is internal, or has been dropped. `*` leaves it out.
+    #[cbor(n(6), default)]
+    pub is_hidden: bool,
 }
 
 /// A `CHECK` constraint.
@@ -64,6 +118,23 @@ pub struct Check {
 }
 
 impl TableColumn {
+    pub fn new(name: String, of: Type, modifier: Modifier) -> Self {
+        Self { name, of, modifier, not_null: false, default: None, identity: None, is_hidden: false }
+    }
+
+    /// What keeps the place of the column with this attribute number, under the name that PostgreSQL gives it.
+    pub fn dropped(number: usize, of: Type) -> Self {
+        Self { is_hidden: true, ..Self::new(format!("........pg.dropped.{number}........"), of, Modifier::None) }
+    }
+
+    pub fn is_internal(&self) -> bool {
+        Self::is_internal_name(&self.name)
+    }
+
+    pub fn is_internal_name(name: &str) -> bool {
+        name.starts_with("tidemark.")
+    }
+
     /// Older releases had no type `varchar`, and stored such a column as text with a length.
     pub(super) fn upgrade(&mut self) {
         self.of = match (self.of, self.modifier) {
@@ -75,9 +146,117 @@ impl TableColumn {
 }
 
 impl Table {
+    /// One with no columns yet.
+    pub fn new(name: String, id: TableId, search_path: Option<String>) -> Self {
+        Self {
+            name,
+            id,
+            columns: vec![],
+            key: vec![],
+            key_name: String::new(),
+            stored: vec![],
+            checks: vec![],
+            indexes: vec![],
+            absent: vec![],
+            older_columns: 0,
+            declared_key: None,
+            home: None,
+            accepts_ids: false,
+            foreign_keys: vec![],
+            referenced_by: vec![],
+            first_serial: None,
+            search_path,
+            comments: vec![],
+        }
+    }
+
+    /// A number that it keeps for life.
+    pub fn oid_serial(&self) -> u32 {
+        self.first_serial.unwrap_or(self.id.serial)
+    }
+
+    /// Whether all its rows are from the transaction that has read this definition.
+    pub fn is_new(&self) -> bool {
+        self.older_columns == 0
+    }
+
+    /// Whether this transaction has added the column, and the rows that it has not written have NULL there.
+    pub fn is_null_in_older_rows(&self, column: usize) -> bool {
+        column >= self.older_columns && self.absent.get(column).is_none_or(Value::is_null)
+    }
+
+    /// The owners that its rows may have.
+    pub fn owners(&self, placement: &Placement) -> Vec<OwnerId> {
+        match &self.home {
+            Some(home) => placement.owner_named(home).into_iter().collect(),
+            None => placement.owners().collect(),
+        }
+    }
+
+    /// The name and the columns of the primary key, as the user has declared it.
+    pub fn primary_key(&self) -> Option<(&str, &[usize])> {
+        let index =
+            || self.indexes.iter().find(|index| index.is_constraint() && own_name(&index.name) == self.key_name);
+        let columns = match &self.declared_key {
+            Some(declared) if declared.is_empty() => &index()?.columns,
+            declared => declared.as_ref().unwrap_or(&self.key),
+        };
+        Some((&self.key_name, columns))
+    }
+
+    /// Those of the primary key, if there is one.
+    pub fn key_columns(&self) -> &[usize] {
+        self.primary_key().map_or(&[], |(_, columns)| columns)
+    }
+
+    /// Whether rows are stored by an internal row id. Any primary key is then an index.
+    pub fn has_row_ids(&self) -> bool {
+        self.declared_key.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub fn has_owner_outside_key(&self) -> bool {
+        self.home.is_none() && !self.key_columns().contains(&self.key[0])
+    }
+
+    /// Whether the primary key or a unique index has exactly these columns, in any order.
+    pub fn is_unique(&self, columns: &[usize]) -> bool {
+        let same = |key: &[usize]| key.len() == columns.len() && key.iter().all(|column| columns.contains(column));
+        same(self.key_columns())
+            || self.indexes.iter().any(|it| it.is_in_force() && it.is_unique() && same(&it.columns))
+    }
+
+    pub fn constraint_names(&self) -> impl Iterator<Item = &str> {
+        let uniques = self.indexes.iter().filter(|index| index.is_constraint()).map(|index| own_name(&index.name));
+        let others = self.checks.iter().map(|check| &check.name).chain(self.foreign_keys.iter().map(|key| &key.name));
+        others.chain([&self.key_name]).map(String::as_str).filter(|name| !name.is_empty()).chain(uniques)
+    }
+
+    /// Those that `*` stands for, each after its index.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &TableColumn)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden)
+    }
+
+    pub fn visible_column(&self, name: &str) -> Option<usize> {
+        self.column(name).filter(|&column| !self.columns[column].is_hidden)
+    }
+
+    /// Whether a column is visible, or is an internal one that the key has.
+    pub fn is_in_use(&self, column: usize) -> bool {
+        !self.columns[column].is_hidden || self.key.contains(&column)
+    }
+
+    pub fn is_home_column(&self, column: usize) -> bool {
+        self.home.is_some() && column == self.key[0]
+    }
+
+    /// A column's number in `pg_attribute`, which counts dropped columns but not internal ones.
+    pub fn attribute_number(&self, column: usize) -> usize {
+        self.columns[..=column].iter().filter(|column| !column.is_internal()).count()
+    }
+
     /// The [results](super::Function::results) of a function that returns its rows.
     pub fn as_results(&self) -> Vec<(Option<String>, Type)> {
-        self.columns.iter().map(|column| (Some(column.name.clone()), column.of)).collect()
+        self.visible_columns().map(|(_, column)| (Some(column.name.clone()), column.of)).collect()
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {

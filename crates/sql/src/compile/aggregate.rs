@@ -80,7 +80,11 @@ impl Compiler<'_> {
         for relation in self.scope().relations.clone() {
             let grouped = self.scope().grouped_columns.clone();
             let is_grouped = |column: &usize| grouped.contains(&(relation.first + column));
-            if relation.table.as_ref().is_some_and(|table| table.key.iter().all(is_grouped)) {
+            if relation
+                .table
+                .as_ref()
+                .is_some_and(|table| table.primary_key().is_some_and(|(_, key)| key.iter().all(is_grouped)))
+            {
                 for slot in relation.slots().filter(|slot| !grouped.contains(slot)) {
                     self.references.push(slot);
                     self.scope().grouped_columns.push(slot);

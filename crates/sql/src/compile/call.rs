@@ -8,7 +8,7 @@ use tidemark_value::{
 };
 
 use super::{Compiler, Typed, types_of};
-use crate::catalog::{self, is_public, signature};
+use crate::catalog::{self, signature};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Callee, Expr};
 use crate::syntax::parse_expression;
@@ -40,6 +40,9 @@ impl Compiler<'_> {
         if call.star || call.distinct || call.filter.is_some() || !call.order_by.is_empty() {
             return Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("{} is not an aggregate function", call.name)).into());
         }
+        if let Some(intrinsic) = self.intrinsic(call)? {
+            return Ok(intrinsic);
+        }
         let (function, mut arguments) = self.arguments(call, &call.arguments)?;
         if function != call.name.name {
             return self.builtin_call(&Name::bare(function), arguments);
@@ -60,7 +63,7 @@ impl Compiler<'_> {
 
     /// Users' functions compete with the built-in ones of their name on equal terms.
     pub fn resolve(&mut self, name: &Name, arguments: Vec<Typed>) -> Result<Resolved> {
-        let mut functions = if is_public(name) { self.catalog.functions(&name.name)? } else { vec![] };
+        let mut functions = self.catalog.functions_written_as(name)?;
         let types = types_of(&arguments);
         let Some(overload) = best_overload(name, &functions, &types)? else { return Ok(Resolved::Other(arguments)) };
         let function = functions.swap_remove(overload);
@@ -69,7 +72,7 @@ impl Compiler<'_> {
         for argument in function.inputs().skip(types.len()) {
             arguments.push(self.argument_default(argument)?);
         }
-        let callee = Callee { name: name.name.clone(), overload };
+        let callee = Callee { name: function.name.clone(), overload };
         let index = self.unit.callees.iter().position(|known| *known == callee).unwrap_or_else(|| {
             self.unit.callees.push(callee);
             self.unit.callees.len() - 1
@@ -151,11 +154,12 @@ impl Compiler<'_> {
             output: false,
             default: Some("0".to_owned()),
         };
-        let inputs: Vec<_> = match (parameter_names(&call.name.name), &self.catalog.functions(&call.name.name)?[..]) {
-            (Some(names), []) => names.iter().map(zero).collect(),
-            (None, [only]) => only.inputs().cloned().collect(),
-            _ => return Err(unsupported("naming this function's arguments", "Pass them in order.").into()),
-        };
+        let inputs: Vec<_> =
+            match (parameter_names(&call.name.name), &self.catalog.functions_written_as(&call.name)?[..]) {
+                (Some(names), []) => names.iter().map(zero).collect(),
+                (None, [only]) => only.inputs().cloned().collect(),
+                _ => return Err(unsupported("naming this function's arguments", "Pass them in order.").into()),
+            };
         let missing =
             || fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not take these arguments", call.name));
         let mut used = 0;
@@ -195,7 +199,7 @@ impl Compiler<'_> {
         {
             return Ok(!call.name.name.contains("_each"));
         }
-        let functions = self.catalog.functions(&call.name.name)?;
+        let functions = self.catalog.functions_written_as(&call.name)?;
         Ok(!functions.is_empty()
             && functions.iter().all(|function| function.returns_set && function.results.len() == 1))
     }

@@ -33,6 +33,8 @@ const INDEXES: [(&str, Type); 5] = [
     ("state", Type::Text),
     ("rows_built", Type::Int8),
 ];
+const SEQUENCE_BLOCKS: [(&str, Type); 4] =
+    [("sequence_name", Type::Text), ("site", Type::Text), ("first_value", Type::Int8), ("last_value", Type::Int8)];
 const BUILD_INDEX_ARGUMENTS: [Type; 4] = [Type::Text, Type::Text, Type::Int8, Type::Int8];
 const BUILD_INDEX: [(&str, Type); 2] = [("rows_built", Type::Int8), ("advanced", Type::Bool)];
 
@@ -62,8 +64,12 @@ impl Compiler<'_> {
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, table.columns()))
             }
+            tree::Source::Table(name) if let Some((source, columns)) = self.view_or_sequence(name)? => {
+                (source, self.relation(&name.name, columns))
+            }
             tree::Source::Table(name) => {
-                let table = self.table_to_scan(name)?;
+                let mut table = self.table_to_scan(name)?;
+                self.narrow_for_view(&mut table);
                 self.uses.reads += 1;
                 let relation = self.table_relation(&table, None)?;
                 (Source::Table(Scan::whole(table, relation.first)), relation)
@@ -90,21 +96,23 @@ impl Compiler<'_> {
         if let Some(alias) = alias {
             relation.name.clone_from(alias);
         }
-        if column_aliases.len() + usize::from(relation.table.is_some()) > relation.columns.len() {
+        let visible: Vec<_> = relation.visible().map(|slot| slot - relation.first).collect();
+        if column_aliases.len() > visible.len() {
             let message = format!("table \"{}\" has fewer columns than are named", relation.name);
             return Err(fail(sqlstate::INVALID_COLUMN_REFERENCE, message).into());
         }
-        relation.columns.iter_mut().zip(column_aliases).for_each(|(column, alias)| column.name.clone_from(alias));
+        visible.into_iter().zip(column_aliases).for_each(|(at, alias)| relation.columns[at].name.clone_from(alias));
         Ok((source, relation))
     }
 
     /// A table, with the indexes marked that the planner must do without for now.
     pub fn table_to_scan(&mut self, name: &Name) -> Result<Arc<Table>> {
         let mut table = self.catalog.existing_table(name)?;
+        let owners = table.owners(self.catalog.access.placement());
         for index in
             Arc::make_mut(&mut table).indexes.iter_mut().filter(|index| !index.always_built && !index.is_validating())
         {
-            if let Some(progress_key) = unbuilt_part(index, self.catalog.access)? {
+            if let Some(progress_key) = unbuilt_part(index, &owners, self.catalog.access)? {
                 index.is_unbuilt = true;
                 self.catalog.dependencies.insert(Dependency::UnbuiltIndex { progress_key });
             }
@@ -218,6 +226,7 @@ impl Compiler<'_> {
 fn view(name: &Name) -> Option<(Generator, &'static [(&'static str, Type)])> {
     Some(match (name.qualifier.as_deref()?, name.name.as_str()) {
         ("tidemark", "copies") => (Generator::Copies, &COPIES),
+        ("tidemark", "sequence_blocks") => (Generator::SequenceBlocks, &SEQUENCE_BLOCKS),
         ("tidemark", "indexes") => (Generator::Indexes, &INDEXES),
         ("tidemark", "schema_dump") => (Generator::SchemaDump, &SCHEMA_DUMP),
         _ => return None,

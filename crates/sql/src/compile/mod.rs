@@ -19,6 +19,7 @@ mod call;
 mod combination;
 mod expr;
 mod from;
+mod intrinsic;
 mod join;
 mod join_order;
 mod joined_write;
@@ -38,6 +39,7 @@ mod stored;
 mod summary;
 mod terms;
 mod variable;
+mod view;
 mod window;
 mod with;
 mod write;
@@ -47,9 +49,10 @@ use tidemark_value::{Cast, CastContext, Context, Modifier, Timestamp, Type, Valu
 
 pub use routine::{compile_function, failing_routine};
 use scope::Scope;
-pub use stored::{calls_in_argument_default, calls_in_check, calls_in_default};
+pub use stored::{calls_in_argument_default, calls_in_check, calls_in_default, sequences_in_default};
 use variable::Variable;
-pub use write::{check_table, compile_added_column, writable_column};
+pub use view::compile_view;
+pub use write::{check_table, compile_check_when_absent, compile_steady_default, writable_column};
 
 use crate::catalog::Catalog;
 use crate::error::{Error, Result, fail, sqlstate, too_complex};
@@ -116,6 +119,8 @@ struct Compiler<'run> {
     /// Whether the statement has several parts that write.
     shares_statement: bool,
     folding_cost: usize,
+    /// Those of the view whose query is being compiled.
+    view_widths: Vec<(String, usize)>,
 }
 
 /// How often the things that can read or write rows have come up so far.
@@ -173,6 +178,7 @@ pub fn compile_statement(text: &str, declared: &[Type], access: &mut dyn Access)
             tables.iter().try_for_each(|name| compiler.catalog.existing_table(name).map(drop))?;
             (Action::Nothing(tag), None)
         }
+        Statement::SetConstraints { names, is_deferred } => (Action::SetConstraints(names, is_deferred), None),
         Statement::Do(source) => (Action::Do(routine::anonymous_block(&mut compiler, &source)?), None),
     };
     let parameters: Vec<_> = compiler.parameters.iter().map(|&(_, of)| of).collect();
@@ -211,6 +217,7 @@ impl<'run> Compiler<'run> {
             in_named_query: false,
             shares_statement: false,
             folding_cost: 0,
+            view_widths: vec![],
         }
     }
 

@@ -89,7 +89,10 @@ impl Compiler<'_> {
             // A row of a table is rounded and cut to fit its columns, which a plain result is not.
             let table = function.returned_table.as_ref().map(|name| self.catalog.table(name)).transpose()?.flatten();
             let place = |(index, (name, of)): (usize, &(Option<String>, Type))| {
-                let modifier = table.as_ref().map_or(Modifier::None, |table| table.columns[index].modifier);
+                let modifier = table
+                    .as_ref()
+                    .and_then(|table| table.visible_columns().nth(index))
+                    .map_or(Modifier::None, |(_, column)| column.modifier);
                 self.place(name.as_deref().unwrap_or_default(), *of, modifier)
             };
             outputs = function.results.iter().enumerate().map(place).collect();

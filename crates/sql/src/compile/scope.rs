@@ -8,7 +8,7 @@ use super::sets::{Sets, is_field};
 use super::window::WindowScope;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Table, VERSION};
+use crate::catalog::{Table, VERSION, own_name};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, syntax_error};
 use crate::plan::{AggregateCall, Expr, Slot};
 use crate::syntax::tree::{self, Name};
@@ -73,9 +73,10 @@ impl Relation {
         self.first..self.first + self.columns.len()
     }
 
-    /// All but the hidden column.
-    pub fn visible(&self) -> std::ops::Range<Slot> {
-        self.first..self.slots().end - usize::from(self.table.is_some())
+    /// All but the hidden columns.
+    pub fn visible(&self) -> impl Iterator<Item = Slot> {
+        let is_hidden = |table: &Arc<Table>, at: usize| table.columns.get(at).is_none_or(|column| column.is_hidden);
+        self.slots().filter(move |slot| !self.table.as_ref().is_some_and(|table| is_hidden(table, slot - self.first)))
     }
 }
 
@@ -85,7 +86,7 @@ impl Compiler<'_> {
         let column = |name: &str, of, modifier| Column { name: name.to_owned(), of, modifier };
         let mut columns: Vec<_> = table.columns.iter().map(|one| column(&one.name, one.of, one.modifier)).collect();
         columns.push(column(VERSION, Type::Int8, Modifier::None));
-        let name = name.unwrap_or(&table.name).to_owned();
+        let name = name.unwrap_or(own_name(&table.name)).to_owned();
         Ok(Relation { name, first: self.allocate(columns.len()), columns, table: Some(table.clone()) })
     }
 

@@ -110,10 +110,11 @@ impl Precision {
 impl Scan {
     /// Every column of every row held here.
     pub fn whole(table: Arc<Table>, row: Slot) -> Self {
+        let owner = table.home.as_ref().map(|home| Choice::One(Expr::Constant(tidemark_value::Value::text(home))));
         Self {
             index: None,
             guard: None,
-            probes: vec![Probe { guard: None, owner: None, columns: vec![], bounds: vec![] }],
+            probes: vec![Probe { guard: None, owner, columns: vec![], bounds: vec![] }],
             owner_filter: None,
             limits_each_range: false,
             decodes_key: true,
@@ -220,6 +221,9 @@ fn plan_keys(scan: &mut Scan, filter: &mut Option<Expr>) -> Narrowed {
     if let [only] = &probes[..] {
         freedom[..=only.columns.len()].fill(Freedom::OnePerRange);
     }
+    if scan.table.home.is_some() {
+        freedom[0] = Freedom::One;
+    }
     let (mut absorbed, mut rest) = (Vec::new(), Vec::new());
     for (index, term) in terms.into_iter().enumerate() {
         let constraint = scan.constraint(&term);
@@ -273,7 +277,10 @@ fn probe(scan: &Scan, terms: &[&Expr]) -> (Probe, Vec<usize>) {
             })
         })
     };
-    let (owner_term, owner) = choice(0).unzip();
+    let (owner_term, owner) = match &scan.table.home {
+        Some(home) => (None, Some(Choice::One(Expr::Constant(tidemark_value::Value::text(home))))),
+        None => choice(0).unzip(),
+    };
     let (mut exact, columns): (Vec<_>, Vec<_>) = (1..).map_while(choice).unzip();
     exact.extend(owner_term);
     let mut bounds = Vec::new();

@@ -8,8 +8,17 @@ use super::Compiler;
 use crate::catalog::{Argument, Check, Signature, Table, TableColumn};
 use crate::error::Result;
 
-pub fn calls_in_default(column: &TableColumn, access: &mut dyn Access) -> Result<Vec<Signature>> {
-    calls(access, |compiler| compiler.default(column).map(drop))
+pub fn calls_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<Signature>> {
+    calls(access, |compiler| compiler.default(table, column).map(drop))
+}
+
+pub fn sequences_in_default(table: &Table, column: &TableColumn, access: &mut dyn Access) -> Result<Vec<String>> {
+    let mut compiler = Compiler::new(access);
+    // Each function that takes a sequence has "val" in its name.
+    if column.default.as_ref().is_some_and(|source| source.to_ascii_lowercase().contains("val")) {
+        compiler.default(table, column)?;
+    }
+    Ok(compiler.unit.sequences)
 }
 
 pub fn calls_in_check(table: &Arc<Table>, check: &Check, access: &mut dyn Access) -> Result<Vec<Signature>> {

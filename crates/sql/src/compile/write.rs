@@ -1,5 +1,6 @@
 //! Compiles `INSERT`, `UPDATE` and `DELETE`, with the table's defaults and checks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::Access;
@@ -10,7 +11,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Table, TableColumn, VERSION};
+use crate::catalog::{Check, Identity, Table, TableColumn, VERSION, own_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -20,7 +21,7 @@ use crate::syntax::tree::{self, Expr as Written, InsertRows};
 pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Vec<usize>>> {
     let mut compiler = Compiler::new(access);
     for column in &table.columns {
-        compiler.default(column).map_err(|error| match error {
+        compiler.default(table, column).map_err(|error| match error {
             crate::Error::Sql(error) if error.code == sqlstate::UNDEFINED_COLUMN => {
                 unsupported("a column reference in DEFAULT", "Compute the value in the INSERT.").into()
             }
@@ -43,25 +44,30 @@ pub fn check_table(table: &Arc<Table>, access: &mut dyn Access) -> Result<Vec<Ve
     table.checks.iter().map(read).collect()
 }
 
-/// What the last column of `table` is in older rows, then whether that satisfies each check from `first_check` on; and
-/// the slots that these need.
-pub fn compile_added_column(
-    table: &Arc<Table>,
-    first_check: usize,
-    access: &mut dyn Access,
-) -> Result<(Vec<Expr>, usize)> {
+/// A column's default and the slots that it needs, if it is the same for every row and calls no function of a user's.
+pub fn compile_steady_default(table: &Table, column: usize, access: &mut dyn Access) -> Result<Option<(Expr, usize)>> {
     let mut compiler = Compiler::new(access);
-    let (relation, added) = (compiler.table_relation(table, None)?, table.columns.len() - 1);
-    let slot = relation.first + added;
-    let mut exprs = vec![Expr::Let(slot, Box::new([compiler.default(&table.columns[added])?, Expr::Slot(slot)]))];
-    for check in &table.checks[first_check..] {
-        exprs.push(compiler.check(&relation, check)?);
+    let default = compiler.default(table, &table.columns[column])?;
+    Ok(compiler.is_steady().then_some((default, compiler.unit.frame_slots)))
+}
+
+/// A check on the rows that are older than the transaction, and the slots that it needs, if it reads only columns that the
+/// transaction has added and so is the same for all of them.
+pub fn compile_check_when_absent(
+    table: &Arc<Table>,
+    check: &Check,
+    access: &mut dyn Access,
+) -> Result<Option<(Expr, usize)>> {
+    let mut compiler = Compiler::new(access);
+    let relation = compiler.table_relation(table, None)?;
+    let mut expr = compiler.check(&relation, check)?;
+    let columns: BTreeSet<_> = compiler.references.iter().map(|slot| slot - relation.first).collect();
+    for &column in &columns {
+        let absent = Expr::Constant(table.absent.get(column).cloned().unwrap_or_default());
+        expr = Expr::Let(relation.first + column, Box::new([absent, expr]));
     }
-    if compiler.volatile_calls > 0 || !compiler.unit.callees.is_empty() {
-        let what = "a volatile or user's function in the DEFAULT or CHECK of a new column";
-        return Err(unsupported(what, "All older rows get one value. Add the column, then UPDATE at each site.").into());
-    }
-    Ok((exprs, compiler.unit.frame_slots))
+    let is_same = compiler.is_steady() && columns.iter().all(|&column| column >= table.older_columns);
+    Ok(is_same.then_some((expr, compiler.unit.frame_slots)))
 }
 
 impl Compiler<'_> {
@@ -74,7 +80,7 @@ impl Compiler<'_> {
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
         }
         if columns.is_empty() {
-            columns.extend(0..table.columns.len());
+            columns.extend(table.visible_columns().map(|(column, _)| column));
         }
         let targets: Vec<_> = columns.iter().map(|&column| &table.columns[column]).collect();
         let mut insert = Insert {
@@ -85,7 +91,7 @@ impl Compiler<'_> {
             conflict: Conflict::Fail,
             arbiters: Arbiters::default(),
         };
-        let width = self.insert_rows(&written.rows, &targets, &mut insert)?;
+        let width = self.insert_rows(&table, &written.rows, &targets, &mut insert)?;
         if width > columns.len() {
             return Err(syntax_error("INSERT has more expressions than target columns").into());
         }
@@ -93,8 +99,14 @@ impl Compiler<'_> {
             return Err(syntax_error("INSERT has more target columns than expressions").into());
         }
         columns.truncate(width);
+        for (at, &column) in columns.iter().enumerate() {
+            if !matches!(&written.rows, InsertRows::Values(rows) if rows.iter().all(|row| row[at] == Written::Default))
+            {
+                require_not_generated(&table, column, written.overrides)?;
+            }
+        }
         for (index, column) in table.columns.iter().enumerate().filter(|(index, _)| !columns.contains(index)) {
-            insert.defaults.push((index, self.default(column)?));
+            insert.defaults.push((index, self.default(&table, column)?));
         }
         insert.columns = columns;
         in_column_order(&mut insert);
@@ -143,13 +155,19 @@ impl Compiler<'_> {
     }
 
     /// Fills in the rows and the query of `insert`, and returns how many columns they give.
-    fn insert_rows(&mut self, rows: &InsertRows, targets: &[&TableColumn], insert: &mut Insert) -> Result<usize> {
+    fn insert_rows(
+        &mut self,
+        table: &Table,
+        rows: &InsertRows,
+        targets: &[&TableColumn],
+        insert: &mut Insert,
+    ) -> Result<usize> {
         let types: Vec<_> = targets.iter().map(|column| column.of).collect();
         let (first, given): (Slot, Vec<Type>) = match rows {
             InsertRows::Values(rows) => {
                 self.scopes.push(Scope::new(vec![], "VALUES"));
                 for row in rows {
-                    let exprs = row.iter().zip(targets).map(|(value, column)| self.column_value(value, column));
+                    let exprs = row.iter().zip(targets).map(|(value, column)| self.column_value(table, value, column));
                     insert.rows.push(exprs.collect::<Result<_>>()?);
                 }
                 self.scopes.pop();
@@ -207,7 +225,10 @@ impl Compiler<'_> {
             if assignments.iter().any(|(earlier, _)| *earlier == column) {
                 return Err(syntax_error(format!("multiple assignments to same column \"{name}\"")).into());
             }
-            assignments.push((column, self.column_value(value, &table.columns[column])?));
+            if *value != Written::Default {
+                require_not_generated(table, column, false)?;
+            }
+            assignments.push((column, self.column_value(table, value, &table.columns[column])?));
         }
         // PostgreSQL evaluates them in the order of the columns.
         assignments.sort_by_key(|(column, _)| *column);
@@ -224,9 +245,9 @@ impl Compiler<'_> {
         kind: WriteKind,
         target: &tree::Target,
     ) -> Result<(Write, Vec<Column>)> {
-        let own_name = Relation { name: table.name.clone(), ..scope.relations[0].clone() };
-        let (row, checks) = (own_name.first, table.checks.iter().filter(|_| !kind.deletes()));
-        let checks = checks.map(|check| self.check(&own_name, check)).collect::<Result<_>>()?;
+        let as_named = Relation { name: own_name(&table.name).to_owned(), ..scope.relations[0].clone() };
+        let (row, checks) = (as_named.first, table.checks.iter().filter(|_| !kind.deletes()));
+        let checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<_>>()?;
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
         let reads = self.uses.reads;
         let listed = self.expand(&target.returning)?;
@@ -234,12 +255,14 @@ impl Compiler<'_> {
         // RETURNING runs between the writes.
         let keeps_snapshot = self.uses.reads > reads;
         self.scopes.pop();
+        let references = self.references(&table, &kind)?;
         Ok((
             Write {
                 table,
                 row,
                 kind,
                 checks,
+                references,
                 returning,
                 memos: vec![],
                 row_by_row: false,
@@ -250,19 +273,19 @@ impl Compiler<'_> {
         ))
     }
 
-    fn column_value(&mut self, written: &Written, column: &TableColumn) -> Result<Expr> {
+    fn column_value(&mut self, table: &Table, written: &Written, column: &TableColumn) -> Result<Expr> {
         if *written == Written::Default {
-            return self.default(column);
+            return self.default(table, column);
         }
         let typed = self.expr(written)?;
         self.store(typed, column)
     }
 
-    pub fn default(&mut self, column: &TableColumn) -> Result<Expr> {
+    pub fn default(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
         let Some(source) = &column.default else { return Ok(Expr::NULL) };
         let written = parse_expression(source)?;
         self.isolated(vec![], "DEFAULT expressions", |compiler| {
-            let typed = compiler.expr(&written)?;
+            let typed = compiler.under_search_path(table.search_path.clone(), |compiler| compiler.expr(&written))?;
             compiler.store(typed, column)
         })
     }
@@ -270,8 +293,14 @@ impl Compiler<'_> {
     pub fn check(&mut self, relation: &Relation, check: &Check) -> Result<Expr> {
         let written = parse_expression(&check.source)?;
         self.isolated(vec![relation.clone()], "check constraints", |compiler| {
-            compiler.expr_as(&written, Type::Bool, "CHECK")
+            let search_path = relation.table.as_ref().and_then(|table| table.search_path.clone());
+            compiler.under_search_path(search_path, |compiler| compiler.expr_as(&written, Type::Bool, "CHECK"))
         })
+    }
+
+    /// Whether all that has been compiled gives the same value each time, and needs no function linked in.
+    fn is_steady(&self) -> bool {
+        self.volatile_calls == 0 && self.unit.callees.is_empty()
     }
 
     /// Converts a value for a column.
@@ -295,6 +324,25 @@ pub fn writable_column(table: &Table, name: &str) -> Checked<usize> {
             fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" of relation \"{}\" does not exist", table.name))
         }
     })
+}
+
+/// For a column that is given a value other than its default.
+fn require_not_generated(table: &Table, column: usize, overrides: bool) -> Checked<()> {
+    let name = &table.columns[column].name;
+    if table.columns[column].identity == Some(Identity::Always) && !overrides {
+        return Err(fail(sqlstate::GENERATED_ALWAYS, format!("column \"{name}\" can only be set to DEFAULT"))
+            .with_detail(format!("Column \"{name}\" is an identity column defined as GENERATED ALWAYS."))
+            .with_hint("Use OVERRIDING SYSTEM VALUE to override."));
+    }
+    if table.has_owner_outside_key() && table.key_columns().contains(&column) && !table.accepts_ids {
+        let hint = format!(
+            "Leave {name} to its default: no site can see whether another has the value. To load ids that you know to be \
+             unique, first run ALTER TABLE {} SET (tidemark.accepts_ids = on).",
+            table.name
+        );
+        return Err(unsupported("giving the id of a row whose owner is outside its key", &hint));
+    }
+    Ok(())
 }
 
 fn returning(row: Relation) -> Scope {

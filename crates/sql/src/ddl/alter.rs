@@ -1,135 +1,213 @@
-//! `ALTER TABLE`. No row is rewritten, and none could be: most belong to other sites. So whatever is accepted must hold
-//! for every row that there may be, seen or not.
+//! `ALTER TABLE`: the order of its actions, and those that concern constraints and the table as a whole.
+//!
+//! Each action reads the table from the catalog and writes it back, so it sees the ones before. Most change only the
+//! definition. A new constraint needs a [`super::proof`], and a few changes need a [`super::rewrite`].
 
 use std::sync::Arc;
 
-use tidemark_base::{Direction, Fragment, Mode};
-use tidemark_value::{Context, Value};
-
-use super::table::{column, name_checks};
-use super::{Statement, excuse, missing, unique};
-use crate::catalog::{Catalog, Check, Table};
-use crate::compile::{check_table, compile_added_column, writable_column};
-use crate::error::{Error, Result, SqlError, fail, sqlstate, unsupported};
-use crate::run::evaluate;
+use super::ownership::{Ownership, arrange_key, require_generated_id};
+use super::proof::{self, Rule};
+use super::table::{name_checks, primary_key, second_primary_key};
+use super::{Statement, column, dependents, excuse, foreign_key, index, rewrite, unique};
+use crate::catalog::{Catalog, Check, Table, own_name};
+use crate::compile::check_table;
+use crate::error::{Result, SqlError, fail, sqlstate, unsupported};
+use crate::run::require_no_deferred_checks;
 use crate::syntax::COLUMNS_MAX;
-use crate::syntax::schema_tree::{Alteration, ColumnDefinition, IndexKind};
+use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, IndexDefinition, IndexKind, TableOptions};
 
-pub fn alter(mut table: Table, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let first_new = table.columns.len();
+pub fn alter(name: &str, alterations: &[Alteration], statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    require_no_deferred_checks(name, catalog.access)?;
+    let first_new = catalog.named_table(name)?.columns.len();
     let mut alterations: Vec<_> = alterations.iter().collect();
     // As in PostgreSQL, whatever the order in which they are written.
     alterations.sort_by_key(|alteration| match alteration {
-        Alteration::DropConstraint { .. }
-        | Alteration::DropNotNull { .. }
-        | Alteration::SetDefault { default: None, .. } => 0,
-        Alteration::AddColumn { .. } => 1,
-        Alteration::AddUnique(_) | Alteration::AddCheck(_) | Alteration::SetDefault { .. } => 2,
+        Alteration::DropConstraint { .. } | Alteration::DropColumn { .. } => 0,
+        Alteration::Column(_, change) => match change {
+            ColumnChange::DropNotNull | ColumnChange::SetDefault(None) | ColumnChange::DropIdentity { .. } => 0,
+            ColumnChange::SetType { .. } => 1,
+            _ => 3,
+        },
+        Alteration::AddColumn { .. } => 2,
+        Alteration::AddConstraints { constraints, .. } if constraints.foreign_keys.is_empty() => 3,
+        _ => 4,
     });
     for alteration in alterations {
+        let table = catalog.table_to_change(name)?;
         match alteration {
             Alteration::AddColumn { column, if_not_exists, .. } if table.column(&column.name).is_some() => {
-                let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, table.name);
+                let message = format!("column \"{}\" of relation \"{name}\" already exists", column.name);
                 excuse(*if_not_exists, fail(sqlstate::DUPLICATE_COLUMN, message), statement.notices)?;
             }
-            Alteration::AddColumn { column, checks, uniques, .. } => {
-                add_column(&mut table, column, checks, statement.context, catalog)?;
-                uniques.iter().try_for_each(|unique| unique::add(&mut table, unique, first_new, statement, catalog))?;
+            Alteration::AddColumn { column, constraints, .. } => {
+                column::add(table, column, statement, catalog)?;
+                add_constraints(name, constraints, true, first_new, statement, catalog)?;
             }
-            Alteration::AddUnique(unique) => unique::add(&mut table, unique, first_new, statement, catalog)?,
-            Alteration::AddCheck(_) if table.checks.len() >= COLUMNS_MAX => return Err(too_many_parts().into()),
-            Alteration::AddCheck(check) => {
-                table.checks.push(check.clone());
-                let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
-                name_checks(&mut table, &checked_columns)?;
-            }
-            Alteration::SetDefault { column, default } => {
-                let column = writable_column(&table, column)?;
-                table.columns[column].default.clone_from(default);
-                check_table(&Arc::new(table.clone()), catalog.access)?;
-            }
-            Alteration::DropNotNull { column: name } => match writable_column(&table, name)? {
-                column if table.key.contains(&column) => {
-                    let message = format!("column \"{name}\" is in a primary key");
-                    return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
-                }
-                column => table.columns[column].not_null = false,
+            Alteration::DropColumn { name, if_exists, cascade } => match column::find(&table, name) {
+                Ok(at) => column::drop(table, at, *cascade, statement, catalog)?,
+                Err(error) => excuse(*if_exists, error, statement.notices)?,
             },
-            Alteration::DropConstraint { name, .. } if *name == table.key_name => {
-                return Err(unsupported("dropping a primary key", "Every table needs one.").into());
+            Alteration::Column(name, change) => {
+                let at = column::find(&table, name)?;
+                column::change(table, at, change, statement, catalog)?;
             }
-            Alteration::DropConstraint { name, if_exists } => {
-                let unique =
-                    table.indexes.iter().position(|index| index.name == *name && index.kind == IndexKind::Constraint);
-                match (unique, table.checks.iter().position(|check| check.name == *name)) {
-                    (Some(at), _) => catalog.drop_index(&table.indexes.remove(at))?,
-                    (None, Some(at)) => drop(table.checks.remove(at)),
-                    (None, None) => {
-                        excuse(*if_exists, missing(sqlstate::UNDEFINED_OBJECT, "constraint", name), statement.notices)?
-                    }
-                }
+            Alteration::AddConstraints { constraints, is_valid } => {
+                add_constraints(name, constraints, *is_valid, first_new, statement, catalog)?;
             }
+            Alteration::DropConstraint { name, if_exists, .. } if table.constraint_names().all(|it| it != name) => {
+                excuse(*if_exists, missing_constraint(&table, name), statement.notices)?;
+            }
+            Alteration::DropConstraint { name: constraint, cascade, .. } => {
+                drop_constraint(table, constraint, statement, catalog)?;
+                dependents::settle(name, *cascade, catalog, statement.notices)?;
+            }
+            Alteration::ValidateConstraint(constraint) => validate(&table, constraint, statement, catalog)?,
+            Alteration::SetDeferral(constraint, deferral) => {
+                let mut table = table;
+                let missing = missing_constraint(&table, constraint);
+                table.foreign_keys.iter_mut().find(|key| key.name == *constraint).ok_or(missing)?.rules.deferral =
+                    *deferral;
+                catalog.put_table(table)?;
+            }
+            Alteration::SetOptions(options) => set_options(table, options, statement, catalog)?,
         }
     }
+    let table = catalog.named_table(name)?;
+    match table.has_owner_outside_key() {
+        true => require_generated_id(&table, table.key_columns(), table.key[0], catalog),
+        false => Ok(()),
+    }
+}
+
+pub fn prove_check(table: &Table, check: &Check, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let violation = |_: &[_]| {
+        let message =
+            format!("check constraint \"{}\" of relation \"{}\" is violated by some row", check.name, table.name);
+        fail(sqlstate::CHECK_VIOLATION, message).with_table(&table.name).with_constraint(&check.name)
+    };
+    let holds_for_older_rows = column::satisfies_when_absent(table, check, statement, catalog)?;
+    let rule = Rule { predicate: check.source.clone(), holds_for_older_rows, shown: &[], violation: &violation };
+    proof::prove(table, &rule, statement, catalog)
+}
+
+/// The columns from `first_new` on are the statement's own.
+fn add_constraints(
+    name: &str,
+    constraints: &Constraints,
+    is_valid: bool,
+    first_new: usize,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    for written in &constraints.primary_keys {
+        add_primary_key(name, written, statement, catalog)?;
+    }
+    for written in &constraints.uniques {
+        let mut table = catalog.table_to_change(name)?;
+        unique::add(&mut table, written, first_new, statement, catalog)?;
+        catalog.put_table(table)?;
+    }
+    for written in &constraints.checks {
+        let mut table = catalog.table_to_change(name)?;
+        if table.checks.len() >= COLUMNS_MAX {
+            return Err(column::too_many_parts().into());
+        }
+        let earlier = table.checks.clone();
+        table.checks.push(written.clone());
+        let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
+        name_checks(&mut table, &checked_columns)?;
+        catalog.put_table(table.clone())?;
+        for check in table.checks.iter().filter(|check| is_valid && !earlier.contains(check)) {
+            prove_check(&table, check, statement, catalog)?;
+        }
+    }
+    for written in &constraints.foreign_keys {
+        let key = foreign_key::add(name, written, catalog)?;
+        foreign_key::refresh(name, &key, written.is_valid, statement, catalog)?;
+    }
+    Ok(())
+}
+
+/// The rows stay where they are, under their row ids, and the key becomes a unique index.
+fn add_primary_key(
+    name: &str,
+    written: &(Option<String>, Vec<String>),
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    let table = catalog.named_table(name)?;
+    if table.primary_key().is_some() {
+        return Err(second_primary_key(&table).into());
+    }
+    let (key_name, columns) = primary_key(&table, written)?;
+    for &at in &columns {
+        column::change(catalog.table_to_change(name)?, at, &ColumnChange::SetNotNull, statement, catalog)?;
+    }
+    let mut table = catalog.table_to_change(name)?;
+    let index =
+        IndexDefinition { name: Some(key_name.clone()), columns: written.1.clone(), kind: IndexKind::Constraint };
+    let first_new = table.columns.len();
+    unique::add(&mut table, &index, first_new, statement, catalog)?;
+    Ok(catalog.put_table(Table { key_name, ..table })?)
+}
+
+fn drop_constraint(mut table: Table, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    if table.foreign_keys.iter().any(|key| key.name == name) {
+        return foreign_key::remove(&table.name, name, catalog);
+    }
+    if let Some(at) = table.indexes.iter().position(|it| it.is_constraint() && own_name(&it.name) == name) {
+        index::remove(&mut table, at, catalog)?;
+    } else if name == table.key_name {
+        return drop_stored_key(table, statement, catalog);
+    }
+    table.checks.retain(|check| check.name != name);
     Ok(catalog.put_table(table)?)
 }
 
-fn add_column(
-    table: &mut Table,
-    written: &ColumnDefinition,
-    checks: &[Check],
-    context: &mut Context,
-    catalog: &mut Catalog,
-) -> Result {
-    let (added, first_check) = (table.columns.len(), table.checks.len());
-    if added.max(first_check) >= COLUMNS_MAX {
-        return Err(too_many_parts().into());
+/// Drops a primary key that the rows are stored by.
+pub fn drop_stored_key(mut table: Table, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    if table.home.is_none() {
+        let hint = "Make a new table, and fill it at each site.";
+        return Err(unsupported("dropping the primary key of a table with an owner column", hint).into());
     }
-    table.columns.push(column(written, &table.columns)?);
-    table.stored.push(added);
-    table.checks.extend_from_slice(checks);
-    let altered = Arc::new(table.clone());
-    let checked_columns = check_table(&altered, catalog.access)?;
-    if checked_columns[first_check..].iter().flatten().any(|&column| column != added) {
-        let hint = "Older rows at other sites cannot be checked from here.";
-        return Err(unsupported("a CHECK on a new column that reads other columns", hint).into());
-    }
-    let (exprs, frame_slots) = compile_added_column(&altered, first_check, catalog.access)?;
-    let mut values = evaluate(&exprs, frame_slots, context, catalog.access)?;
-    let (absent, name) = (values.remove(0), &written.name);
-    if written.not_null && absent.is_null() {
-        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
-        require_no_rows(table, fail(sqlstate::NOT_NULL_VIOLATION, message).into(), catalog)?;
-    }
-    if values.contains(&Value::Bool(false)) {
-        let message = format!("a check constraint on column \"{name}\" is violated by some row");
-        require_no_rows(table, fail(sqlstate::CHECK_VIOLATION, message).into(), catalog)?;
-    }
-    table.absent.resize(added, Value::Null);
-    table.absent.push(absent);
-    Ok(name_checks(table, &checked_columns)?)
+    let old = table.clone();
+    arrange_key(&mut table, None, Ownership::of(&old), catalog)?;
+    rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog)
 }
 
-fn too_many_parts() -> SqlError {
-    fail(sqlstate::TOO_MANY_COLUMNS, format!("tables can have at most {COLUMNS_MAX} columns or constraints"))
+fn validate(table: &Table, name: &str, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    if let Some(key) = table.foreign_keys.iter().find(|key| key.name == name) {
+        return foreign_key::refresh(&table.name, name, !key.is_valid, statement, catalog);
+    }
+    let check = table.checks.iter().find(|check| check.name == name).ok_or_else(|| missing_constraint(table, name))?;
+    prove_check(table, check, statement, catalog)
 }
 
-/// For a constraint that any older row would break.
-fn require_no_rows(table: &Table, violation: Error, catalog: &mut Catalog) -> Result {
-    let (placement, site) = (catalog.access.placement(), catalog.access.site());
-    let mut held = catalog.access.owners(table.id);
-    // A transaction that writes may not read a report copy.
-    held.retain(|&owner| {
-        placement.holding(site, Fragment { table: table.id, owner }).is_some_and(|held| held.mode != Mode::Report)
-    });
-    for &owner in &held {
-        if !catalog.access.scan(&Fragment { table: table.id, owner }.span(), Direction::Forward, 1)?.rows.is_empty() {
-            return Err(violation);
+fn set_options(mut table: Table, options: &TableOptions, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let old = table.clone();
+    table.accepts_ids = options.accepts_ids.unwrap_or(table.accepts_ids);
+    let ownership = match Ownership::declared(&table, options, catalog)? {
+        Some(Ownership::Home(site)) if table.home.as_ref() != Some(&site) => Ownership::Home(site),
+        Some(Ownership::Column(owner)) if owner != table.key[0] => {
+            for unique in table.indexes.iter().filter(|it| it.is_unique() && own_name(&it.name) != table.key_name) {
+                index::require_owner(&table, owner, &unique.columns)?;
+            }
+            Ownership::Column(owner)
         }
-    }
-    if held.len() < catalog.access.placement().owners().count() {
-        let hint = "Other sites may have rows, so give a DEFAULT that satisfies the constraint.";
-        return Err(unsupported("a new column whose default breaks its own constraint", hint).into());
+        _ => return Ok(catalog.put_table(table)?),
+    };
+    let (layout, key) = (ownership.layout(&table.name, catalog), table.primary_key());
+    let key = key.map(|(name, columns)| (name.to_owned(), columns.to_vec()));
+    table.indexes.retain(|index| own_name(&index.name) != old.key_name);
+    arrange_key(&mut table, key, ownership, catalog)?;
+    rewrite::rewrite(&old, table, layout, &[], statement, catalog)?;
+    let outbound = old.foreign_keys.iter().map(|key| (old.name.clone(), key.clone()));
+    for (child, key) in outbound.chain(catalog.references_to(&old)?) {
+        foreign_key::refresh(&child, &key.name, false, statement, catalog)?;
     }
     Ok(())
+}
+
+pub fn missing_constraint(table: &Table, name: &str) -> SqlError {
+    fail(sqlstate::UNDEFINED_OBJECT, format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name))
 }

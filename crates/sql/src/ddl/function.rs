@@ -5,18 +5,17 @@ use std::sync::Arc;
 use tidemark_value::Type;
 
 use super::dependents::Callers;
-use super::own_name;
 use crate::catalog::{Argument, Catalog, Function, Language, Signature, Table, resolve_type};
 use crate::compile::{calls_in_argument_default, compile_function};
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::CreateFunction;
-use crate::syntax::tree::TypeName;
+use crate::syntax::tree::{Name, TypeName};
 
 /// PostgreSQL's limit.
 const ARGUMENTS_MAX: usize = 100;
 
 pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
-    let name = own_name(&written.name)?;
+    let name = &catalog.new_name(&written.name)?;
     let language = match written.language.to_ascii_lowercase().as_str() {
         "plpgsql" => Language::PlPgSql,
         "sql" => Language::Sql,
@@ -40,6 +39,7 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
         strict,
         volatile,
         body,
+        comment: None,
     };
 
     let callers = Callers::of(name, catalog)?;
@@ -48,7 +48,7 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
         None => functions.push(function.clone()),
         Some(old) if written.or_replace => {
             check_replacement(old, &function)?;
-            *old = function.clone();
+            *old = Function { comment: old.comment.take(), ..function.clone() };
         }
         Some(_) => {
             let message = format!("function \"{name}\" already exists with same argument types");
@@ -71,8 +71,8 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
 }
 
 /// The function that `DROP FUNCTION` means, if there is one.
-pub fn find(name: &str, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Option<Signature>> {
-    let functions = catalog.functions(name)?;
+pub fn find(name: &Name, types: Option<&[TypeName]>, catalog: &mut Catalog) -> Result<Option<Signature>> {
+    let functions = catalog.functions_written_as(name)?;
     let mut all = functions.iter().map(Function::signature);
     match types {
         None if functions.len() > 1 => {
@@ -121,7 +121,12 @@ fn arguments(function: &CreateFunction) -> Checked<Vec<Argument>> {
 /// The table that a result type names, if it names no type.
 fn returned_table(returns: Option<&TypeName>, catalog: &mut Catalog) -> Result<Option<Arc<Table>>> {
     match returns {
-        Some(written) if !written.array && resolve_type(written).is_err() => catalog.table(&written.name),
+        Some(written) if !written.array && resolve_type(written).is_err() => {
+            let (qualifier, name) =
+                written.name.split_once('.').map_or((None, &*written.name), |(schema, name)| (Some(schema), name));
+            let found = catalog.locate(&Name { qualifier: qualifier.map(str::to_owned), name: name.to_owned() })?;
+            found.map_or(Ok(None), |name| catalog.table(&name))
+        }
         _ => Ok(None),
     }
 }

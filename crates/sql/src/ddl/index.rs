@@ -4,7 +4,7 @@ use tidemark_base::TableId;
 
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, made_up_name, unique};
-use crate::catalog::{Catalog, Index, Table, VERSION};
+use crate::catalog::{Catalog, Commented, Index, Table, VERSION, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::indexing::{self, Progress, Stage};
 
@@ -26,7 +26,10 @@ pub fn create(
         // The first step builds this site's part of a small table's index at once.
         let (index, access) = (table.indexes.last().expect("it was just added"), &mut *catalog.access);
         let mut progress = Progress::default();
-        indexing::build(&table, index, access.placement().owner_of(access.site()), 1, &mut progress, access)?;
+        let own = access.placement().owner_of(access.site());
+        if table.owners(access.placement()).contains(&own) {
+            indexing::build(&table, index, own, 1, &mut progress, access)?;
+        }
         if progress.stage == Stage::Failed {
             return Err(index.too_long().into());
         }
@@ -44,7 +47,7 @@ pub fn add(table: &mut Table, name: String, columns: Vec<usize>, kind: IndexKind
         return Err(fail(sqlstate::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     let id = catalog.new_table_id(&table.name)?;
-    let index = Index::new(name, TableId { serial: id.serial | TableId::INDEX, ..id }, kind, columns, table);
+    let index = Index::new(name, TableId { serial: id.serial | TableId::INDEX, ..table.id }, kind, columns, table);
     catalog.put_index(&index, table)?;
     table.indexes.push(index);
     Ok(())
@@ -70,6 +73,27 @@ pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
     Ok(catalog.put_table(table)?)
 }
 
+/// Takes an index out of `table`, which the caller must then write.
+pub fn remove(table: &mut Table, at: usize, catalog: &mut Catalog) -> Result {
+    let index = table.indexes.remove(at);
+    let name = own_name(&index.name);
+    table.comments.retain(|(on, _)| !matches!(on, Commented::Index(it) | Commented::Constraint(it) if it == name));
+    if table.key_name == name {
+        table.key_name.clear();
+    }
+    Ok(catalog.drop_index(&index)?)
+}
+
+/// Refuses a unique index on `columns` unless they include the `owner`.
+pub fn require_owner(table: &Table, owner: usize, columns: &[usize]) -> Checked<()> {
+    if columns.contains(&owner) {
+        return Ok(());
+    }
+    let (owner, columns) = (&table.columns[owner].name, table.column_names(columns).join(", "));
+    let hint = format!("Values can be unique only within one owner's rows. Write UNIQUE ({owner}, {columns}).");
+    Err(unsupported("UNIQUE without the owner column", &hint))
+}
+
 pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> {
     if written.columns.len() > KEY_COLUMNS_MAX {
         let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in an index");
@@ -77,7 +101,7 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
     }
     let mut columns = Vec::new();
     for name in &written.columns {
-        let column = table.column(name).ok_or_else(|| match name.as_str() {
+        let column = table.visible_column(name).ok_or_else(|| match name.as_str() {
             VERSION => unsupported(format!("an index on {VERSION}"), "Follow changes with tidemark.changes."),
             _ => fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
         })?;
@@ -90,13 +114,8 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
         }
         columns.push(column);
     }
-    if written.kind != IndexKind::Plain && !columns.contains(&table.key[0]) {
-        let owner = &table.columns[table.key[0]].name;
-        let hint = format!(
-            "Values can be unique only within one owner's rows. Write UNIQUE ({owner}, {}).",
-            written.columns.join(", ")
-        );
-        return Err(unsupported("UNIQUE without the owner column", &hint));
+    if written.kind != IndexKind::Plain && table.home.is_none() {
+        require_owner(table, table.key[0], &columns)?;
     }
     Ok(columns)
 }
@@ -104,14 +123,16 @@ pub fn columns(table: &Table, written: &IndexDefinition) -> Checked<Vec<usize>> 
 /// The name that was given, or the one that PostgreSQL would choose.
 pub fn name(table: &Table, written: &IndexDefinition, catalog: &mut Catalog) -> Result<String> {
     let mut is_taken =
-        |name: &str| Ok::<_, Error>(name == table.name || name == table.key_name || catalog.is_taken(name)?);
+        |name: &str| Ok::<_, Error>(name == table.name || own_name(name) == table.key_name || catalog.is_taken(name)?);
     if let Some(name) = &written.name {
-        return if is_taken(name)? { Err(already_exists(name).into()) } else { Ok(name.clone()) };
+        let full = name_beside(&table.name, name);
+        return if is_taken(&full)? { Err(already_exists(name).into()) } else { Ok(full) };
     }
     let label = if written.kind == IndexKind::Constraint { "key" } else { "idx" };
     let mut number = 0;
     loop {
-        let name = made_up_name(&table.name, &written.columns.join("_"), label, number);
+        let name =
+            name_beside(&table.name, &made_up_name(own_name(&table.name), &written.columns.join("_"), label, number));
         if !is_taken(&name)? {
             return Ok(name);
         }

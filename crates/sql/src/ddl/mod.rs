@@ -4,93 +4,253 @@
 //! names, and the counter of table ids.
 
 mod alter;
+mod column;
+mod comment;
 mod dependents;
+mod foreign_key;
 mod function;
 mod index;
+mod namespace;
+mod ownership;
+mod proof;
+mod rename;
+mod rewrite;
+mod sequence;
 mod table;
 mod unique;
+mod view;
 
 use tidemark_base::Access;
-use tidemark_value::{Context, SqlState};
+use tidemark_value::{Context, SqlState, Value};
 
 use self::dependents::Removal;
 pub use self::index::{add as add_index, drop as drop_index};
-use crate::catalog::{Catalog, is_public};
-use crate::error::{Checked, Result, SqlError, fail, sqlstate};
+use crate::catalog::{Catalog, Table, full_name, name_beside, own_name, set_search_path};
+use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::NAME_BYTES_MAX;
-use crate::syntax::schema_tree::Schema;
+use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
-use crate::{Notice, Severity, Tag, Validation};
+use crate::{Engine, Notice, Severity, Tag, Validation};
 
 /// What a statement has besides the catalog: its time and random numbers, and the parts of its answer.
 pub struct Statement<'run> {
+    pub engine: &'run Engine,
     pub context: &'run mut Context,
     pub notices: &'run mut Vec<Notice>,
     pub unvalidated: &'run mut Vec<Validation>,
 }
 
 pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access) -> Result<Tag> {
-    let (catalog, notices) = (&mut Catalog::new(access), &mut *statement.notices);
+    let catalog = &mut Catalog::new(access);
     match written {
         Schema::CreateTable(written) => {
-            match catalog.is_taken(own_name(&written.name)?)? {
-                false => table::create(written, catalog)?,
-                true => excuse(written.if_not_exists, already_exists(&written.name.name), notices)?,
+            if let Some(name) = free_name(&written.name, written.if_not_exists, statement, catalog)? {
+                table::create(name, written, statement, catalog)?;
             }
             Ok(Tag::CreateTable)
         }
-        Schema::DropTables { names, if_exists, cascade } => {
-            let mut removal = Removal::default();
-            for name in names {
-                match catalog.table(own_name(name)?)? {
-                    Some(table) => removal.tables.push(table),
-                    None if catalog.is_taken(&name.name)? => return Err(is_not("a table", name).into()),
-                    None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "table", &name.name), notices)?,
-                }
-            }
-            removal.carry_out(*cascade, catalog, notices).map(|()| Tag::DropTable)
+        Schema::DropRelations { kind, names, if_exists, cascade } => {
+            drop_relations(*kind, names, *if_exists, *cascade, statement, catalog)
         }
         Schema::AlterTable { name, if_exists, alterations } => {
-            match catalog.table(own_name(name)?)? {
-                Some(table) => alter::alter((*table).clone(), alterations, statement, catalog)?,
-                None => excuse(*if_exists, missing(sqlstate::UNDEFINED_TABLE, "relation", &name.name), notices)?,
+            if let Some(name) = existing(RelationKind::Table, name, *if_exists, statement, catalog)? {
+                alter::alter(&name, alterations, statement, catalog)?;
             }
             Ok(Tag::AlterTable)
+        }
+        Schema::Rename { kind, name, if_exists, renaming } => {
+            rename(*kind, name, *if_exists, renaming, statement, catalog)
+        }
+        Schema::Truncate { names, restarts_sequences, cascade } => {
+            rewrite::truncate(names, *restarts_sequences, *cascade, statement, catalog).map(|()| Tag::TruncateTable)
         }
         Schema::CreateIndex { table, if_not_exists, concurrently, index } => {
             let table = (*catalog.existing_table(table)?).clone();
             match &index.name {
-                Some(name) if *if_not_exists && catalog.is_taken(name)? => excuse(true, already_exists(name), notices)?,
+                Some(name) if *if_not_exists && catalog.is_taken(&name_beside(&table.name, name))? => {
+                    excuse(true, already_exists(name), statement.notices)?
+                }
                 _ => index::create(table, index, *concurrently, statement, catalog)?,
             }
             Ok(Tag::CreateIndex)
         }
-        Schema::DropIndexes { names, if_exists } => {
-            for name in names {
-                match catalog.indexed_table(own_name(name)?)? {
-                    Some(table) => index::drop((*table).clone(), &name.name, catalog)?,
-                    None if catalog.is_taken(&name.name)? => return Err(is_not("an index", name).into()),
-                    None => excuse(*if_exists, missing(sqlstate::UNDEFINED_OBJECT, "index", &name.name), notices)?,
-                }
+        Schema::CreateSequence { name, if_not_exists, options } => {
+            if let Some(name) = free_name(name, *if_not_exists, statement, catalog)? {
+                sequence::create(name, options, catalog)?;
             }
-            Ok(Tag::DropIndex)
+            Ok(Tag::CreateSequence)
         }
+        Schema::AlterSequence { name, if_exists, options } => {
+            if let Some(name) = existing(RelationKind::Sequence, name, *if_exists, statement, catalog)?
+                && let Some(sequence) = catalog.sequence(&name)?
+            {
+                sequence::alter(sequence, options, catalog)?;
+            }
+            Ok(Tag::AlterSequence)
+        }
+        Schema::CreateView(written) => view::create(written, catalog).map(|()| Tag::CreateView),
+        Schema::CreateNamespace { name, if_not_exists } => {
+            namespace::create(name, *if_not_exists, statement, catalog).map(|()| Tag::CreateSchema)
+        }
+        Schema::DropNamespaces { names, if_exists, cascade } => {
+            names.iter().try_for_each(|name| namespace::drop(name, *if_exists, *cascade, statement, catalog))?;
+            Ok(Tag::DropSchema)
+        }
+        Schema::Comment(subject, text) => comment::set(subject, text.as_deref(), catalog).map(|()| Tag::Comment),
         Schema::CreateFunction(written) => function::create(written, catalog).map(|()| Tag::CreateFunction),
         Schema::DropFunctions { functions, if_exists, cascade } => {
             let mut removal = Removal::default();
             for (name, types) in functions {
-                match function::find(own_name(name)?, types.as_deref(), catalog)? {
+                match function::find(name, types.as_deref(), catalog)? {
                     Some(function) => removal.functions.push(function),
                     None => excuse(
                         *if_exists,
                         fail(sqlstate::UNDEFINED_FUNCTION, format!("function {} does not exist", name.name)),
-                        notices,
+                        statement.notices,
                     )?,
                 }
             }
-            removal.carry_out(*cascade, catalog, notices).map(|()| Tag::DropFunction)
+            removal.carry_out(*cascade, catalog, statement.notices).map(|()| Tag::DropFunction)
         }
     }
+}
+
+impl Statement<'_> {
+    /// Runs a statement on rows, in which names mean what they do in the checks of `table`.
+    fn query(&mut self, text: &str, table: &Table, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
+        let outer = crate::catalog::search_path(catalog.access);
+        set_search_path(table.search_path.as_deref(), catalog.access);
+        let answer = self.engine.execute(text, &[], &[], self.context, catalog.access);
+        set_search_path(outer.as_deref(), catalog.access);
+        Ok(answer?.rows)
+    }
+
+    fn text_names_owner(&self, _: &mut Catalog) -> Result<bool> {
+        Ok(true)
+    }
+}
+
+fn drop_relations(
+    kind: RelationKind,
+    names: &[Name],
+    if_exists: bool,
+    cascade: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Tag> {
+    let mut removal = Removal::default();
+    for name in names {
+        let Some(name) = existing(kind, name, if_exists, statement, catalog)? else { continue };
+        removal.tables.extend(catalog.table(&name)?);
+        removal.sequences.extend(catalog.sequence(&name)?);
+        removal.views.extend(catalog.view(&name)?.map(|view| view.name));
+        if let Some(table) = catalog.indexed_table(&name)? {
+            index::drop((*table).clone(), &name, catalog)?;
+            dependents::settle(&table.name, cascade, catalog, statement.notices)?;
+        }
+    }
+    removal.carry_out(cascade, catalog, statement.notices)?;
+    Ok(match kind {
+        RelationKind::Table => Tag::DropTable,
+        RelationKind::Index => Tag::DropIndex,
+        RelationKind::View => Tag::DropView,
+        RelationKind::Sequence => Tag::DropSequence,
+    })
+}
+
+fn rename(
+    kind: RelationKind,
+    name: &Name,
+    if_exists: bool,
+    renaming: &Renaming,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Tag> {
+    let tag = match kind {
+        RelationKind::Table => Tag::AlterTable,
+        RelationKind::Index => Tag::AlterIndex,
+        RelationKind::View => Tag::AlterView,
+        RelationKind::Sequence => Tag::AlterSequence,
+    };
+    // As in PostgreSQL, ALTER TABLE and ALTER INDEX rename any kind of relation.
+    let located = catalog.locate(name)?.filter(|_| matches!(kind, RelationKind::Table | RelationKind::Index));
+    if let (None, RelationKind::Index, Renaming::To(new)) = (&located, kind, renaming) {
+        // A primary key that rows are stored by has no index of its own.
+        let candidates = catalog.candidates(name);
+        if let Some(table) =
+            catalog.tables()?.iter().find(|it| candidates.contains(&name_beside(&it.name, &it.key_name)))
+        {
+            return rename::constraint(catalog.table_to_change(&table.name)?, &name.name, new, catalog).map(|()| tag);
+        }
+    }
+    let found = if located.is_some() { located } else { existing(kind, name, if_exists, statement, catalog)? };
+    let Some(old) = found else { return Ok(tag) };
+    match (renaming, catalog.table(&old)?) {
+        (Renaming::To(new), _) => rename::relation(&old, &name_beside(&old, new), catalog)?,
+        (Renaming::ToSchema(schema), _) if catalog.indexed_table(&old)?.is_none() => {
+            let new = full_name(&catalog.existing_schema(schema)?.name, own_name(&old));
+            if new != old {
+                rename::relation(&old, &new, catalog)?;
+            }
+        }
+        (Renaming::Column { old, new }, Some(table)) => rename::column((*table).clone(), old, new, catalog)?,
+        (Renaming::Constraint { old, new }, Some(table)) => rename::constraint((*table).clone(), old, new, catalog)?,
+        _ => return Err(unsupported(format!("this change to {old}, which is no table"), "Make it again.").into()),
+    }
+    Ok(tag)
+}
+
+/// The catalog's name for a new relation. None if it is taken, and that is excused.
+fn free_name(
+    name: &Name,
+    if_not_exists: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Option<String>> {
+    let new = catalog.new_name(name)?;
+    if !catalog.is_taken(&new)? {
+        return Ok(Some(new));
+    }
+    Ok(excuse(if_not_exists, already_exists(&name.name), statement.notices).map(|()| None)?)
+}
+
+/// The catalog's name for a relation of this kind. None if there is none, and that is excused.
+fn existing(
+    kind: RelationKind,
+    name: &Name,
+    if_exists: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<Option<String>> {
+    match find_relation(kind, name, catalog)? {
+        Ok(found) => Ok(Some(found)),
+        Err(error) => {
+            let is_missing = ![sqlstate::WRONG_OBJECT_TYPE, sqlstate::INSUFFICIENT_PRIVILEGE].contains(&error.code);
+            Ok(excuse(if_exists && is_missing, error, statement.notices).map(|()| None)?)
+        }
+    }
+}
+
+/// The inner error says why there is no such relation.
+fn find_relation(kind: RelationKind, name: &Name, catalog: &mut Catalog) -> Result<Checked<String>> {
+    if let Some(schema) = &name.qualifier
+        && let Err(error) = crate::Error::apart(catalog.existing_schema(schema))?
+    {
+        return Ok(Err(error));
+    }
+    let found = catalog.locate(name)?;
+    let other = found.as_deref().unwrap_or_default();
+    let (word, code, is_of_kind) = match kind {
+        RelationKind::Table => ("table", sqlstate::UNDEFINED_TABLE, catalog.table(other)?.is_some()),
+        RelationKind::Index => ("index", sqlstate::UNDEFINED_OBJECT, catalog.indexed_table(other)?.is_some()),
+        RelationKind::View => ("view", sqlstate::UNDEFINED_TABLE, catalog.view(other)?.is_some()),
+        RelationKind::Sequence => ("sequence", sqlstate::UNDEFINED_TABLE, catalog.sequence(other)?.is_some()),
+    };
+    Ok(match found {
+        Some(found) if is_of_kind => Ok(found),
+        Some(_) => Err(fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is no {word}", name.name))),
+        None => Err(missing(code, word, &name.name)),
+    })
 }
 
 /// The name that PostgreSQL makes up for a constraint or an index, such as `bookings_teu_check1`. `columns` may be empty,
@@ -110,7 +270,7 @@ fn excuse(excused: bool, mut error: SqlError, notices: &mut Vec<Notice>) -> Chec
         return Err(error);
     }
     error.message.push_str(", skipping");
-    if error.code != sqlstate::DUPLICATE_TABLE && error.code != sqlstate::DUPLICATE_COLUMN {
+    if ![sqlstate::DUPLICATE_TABLE, sqlstate::DUPLICATE_COLUMN, sqlstate::DUPLICATE_SCHEMA].contains(&error.code) {
         error.code = sqlstate::SUCCESSFUL_COMPLETION;
     }
     notices.push(Notice { severity: Severity::Notice, fields: error });
@@ -123,21 +283,4 @@ fn already_exists(name: &str) -> SqlError {
 
 fn missing(code: SqlState, kind: &str, name: &str) -> SqlError {
     fail(code, format!("{kind} \"{name}\" does not exist"))
-}
-
-fn is_not(kind: &str, name: &Name) -> SqlError {
-    fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{}\" is not {kind}", name.name))
-}
-
-/// The name of an object in the one schema that users have.
-fn own_name(name: &Name) -> Checked<&str> {
-    match name.qualifier.as_deref() {
-        Some(schema @ ("tidemark" | "pg_catalog")) => {
-            Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {schema}")))
-        }
-        Some(schema) if !is_public(name) => {
-            Err(fail(sqlstate::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist")))
-        }
-        _ => Ok(&name.name),
-    }
 }

@@ -2,54 +2,78 @@
 
 use std::sync::Arc;
 
-use tidemark_value::{Type, key};
+use tidemark_base::TableId;
+use tidemark_value::Type;
 
-use super::{index, made_up_name};
-use crate::catalog::{Catalog, Table, TableColumn, VERSION, resolve_type};
+use super::ownership::{Ownership, arrange_key};
+use super::{Statement, foreign_key, index, made_up_name, sequence};
+use crate::catalog::{Catalog, Table, TableColumn, VERSION, own_name, resolve_type};
 use crate::compile::check_table;
 use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::syntax::schema_tree::{ColumnDefinition, CreateTable};
 
 pub const KEY_COLUMNS_MAX: usize = 32;
-const OWNER_HINT: &str = "Every table needs a primary key whose first column is text, and names a site or a group.";
 
-pub fn create(written: &CreateTable, catalog: &mut Catalog) -> Result {
-    let name = written.name.name.clone();
-    let mut columns = Vec::new();
+pub fn create(name: String, written: &CreateTable, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let search_path = written.options.search_path.clone().or_else(|| catalog.search_path_to_store());
+    let mut table = Table::new(name.clone(), catalog.new_table_id(&name)?, search_path);
     for written in &written.columns {
-        columns.push(column(written, &columns)?);
+        add_column(&mut table, written, catalog)?;
     }
-    let (key_name, key) = primary_key(written, &columns)?;
-    key.iter().for_each(|&column| columns[column].not_null = true);
-    let stored =
-        (0..columns.len()).filter(|column| !key.contains(column) || !key::round_trips(columns[*column].of)).collect();
-    let checks = written.checks.clone();
-    let id = catalog.new_table_id(&name)?;
-    let mut table =
-        Table { id, name, columns, key, key_name, stored, checks, indexes: vec![], absent: vec![], older_columns: 0 };
+    let primary_key = match &written.constraints.primary_keys[..] {
+        [] => None,
+        [only] => Some(primary_key(&table, only)?),
+        _ => return Err(second_primary_key(&table).into()),
+    };
+    let key = primary_key.as_ref().map_or(&[][..], |(_, columns)| columns);
+    let ownership = match Ownership::declared(&table, &written.options, catalog)? {
+        Some(declared) => declared,
+        None => Ownership::by_default(&table, key, statement.text_names_owner(catalog)?, catalog),
+    };
+    table.id = TableId { layout: ownership.layout(&name, catalog), ..table.id };
+    table.accepts_ids = written.options.accepts_ids.unwrap_or_default();
+    arrange_key(&mut table, primary_key, ownership, catalog)?;
+    table.checks.clone_from(&written.constraints.checks);
     let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
     name_checks(&mut table, &checked_columns)?;
-    for unique in &written.uniques {
+    for unique in &written.constraints.uniques {
         let same = |columns: &[usize]| table.column_names(columns) == unique.columns;
         // As in PostgreSQL, saying the same thing twice makes one index.
-        if unique.name.is_some() || !same(&table.key) && !table.indexes.iter().any(|index| same(&index.columns)) {
+        if unique.name.is_some() || !same(table.key_columns()) && !table.indexes.iter().any(|it| same(&it.columns)) {
             index::add_written(&mut table, unique, catalog)?;
         }
     }
     table.indexes.iter_mut().for_each(|index| index.always_built = true);
-    Ok(catalog.put_table(table)?)
+    catalog.put_table(table)?;
+    written.constraints.foreign_keys.iter().try_for_each(|key| foreign_key::add(&name, key, catalog).map(drop))
 }
 
-pub fn column(written: &ColumnDefinition, earlier: &[TableColumn]) -> Checked<TableColumn> {
-    let name = written.name.clone();
-    if name == VERSION {
+/// Appends a column to the definition, and makes its sequence if it has one.
+pub fn add_column(table: &mut Table, written: &ColumnDefinition, catalog: &mut Catalog) -> Result {
+    check_column_name(&written.name)?;
+    if table.column(&written.name).is_some() {
+        let message = format!("column \"{}\" specified more than once", written.name);
+        return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
+    }
+    let (of, modifier) = resolve_type(&written.type_name)?;
+    check_column_type(&written.name, of)?;
+    let (not_null, default) = (written.not_null, written.default.clone());
+    table.columns.push(TableColumn { not_null, default, ..TableColumn::new(written.name.clone(), of, modifier) });
+    match &written.generator {
+        Some(generator) => sequence::attach(table, table.columns.len() - 1, generator, catalog),
+        None => Ok(()),
+    }
+}
+
+pub fn check_column_name(name: &str) -> Checked<()> {
+    if name == VERSION || TableColumn::is_internal_name(name) {
         let message = format!("column name \"{name}\" conflicts with a system column name");
         return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
     }
-    if earlier.iter().any(|earlier| earlier.name == name) {
-        return Err(fail(sqlstate::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
-    }
-    let (of, modifier) = resolve_type(&written.type_name)?;
+    Ok(())
+}
+
+pub fn check_column_type(name: &str, of: Type) -> Checked<()> {
     if of == Type::Void {
         return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, format!("column \"{name}\" has pseudo-type void")));
     }
@@ -59,54 +83,51 @@ pub fn column(written: &ColumnDefinition, earlier: &[TableColumn]) -> Checked<Ta
             "Store the name as text, or the number as oid.",
         ));
     }
-    Ok(TableColumn { name, of, modifier, not_null: written.not_null, default: written.default.clone() })
+    Ok(())
 }
 
-fn primary_key(written: &CreateTable, columns: &[TableColumn]) -> Checked<(String, Vec<usize>)> {
-    let (constraint, names) = match &written.primary_keys[..] {
-        [] => return Err(unsupported("a table without a primary key", OWNER_HINT)),
-        [only] => only,
-        _ => {
-            let message = format!("multiple primary keys for table \"{}\" are not allowed", written.name);
-            return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message));
-        }
-    };
+/// The name and the columns of a primary key as it was written.
+pub fn primary_key(table: &Table, (name, names): &(Option<String>, Vec<String>)) -> Checked<(String, Vec<usize>)> {
     if names.len() > KEY_COLUMNS_MAX {
         let message = format!("cannot use more than {KEY_COLUMNS_MAX} columns in a key");
         return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
     }
     let mut key = Vec::new();
     for name in names {
-        let column = columns.iter().position(|column| column.name == *name);
-        let column = column.ok_or_else(|| {
+        let column = table.visible_column(name).ok_or_else(|| {
             fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" named in key does not exist"))
         })?;
         if key.contains(&column) {
             let message = format!("column \"{name}\" appears twice in primary key constraint");
             return Err(fail(sqlstate::DUPLICATE_COLUMN, message));
         }
-        if !columns[column].of.is_indexable() {
-            return Err(unsupported(format!("a key column of type {}", columns[column].of), "Use text."));
+        if !table.columns[column].of.is_indexable() {
+            return Err(unsupported(format!("a key column of type {}", table.columns[column].of), "Use text."));
         }
         key.push(column);
     }
-    if key.first().is_none_or(|&owner| !matches!(columns[owner].of, Type::Text | Type::Varchar)) {
-        return Err(unsupported("a primary key whose first column is not text", OWNER_HINT));
-    }
-    Ok((constraint.clone().unwrap_or_else(|| made_up_name(&written.name.name, "", "pkey", 0)), key))
+    Ok((name.clone().unwrap_or_else(|| made_up_name(own_name(&table.name), "", "pkey", 0)), key))
+}
+
+pub fn second_primary_key(table: &Table) -> crate::error::SqlError {
+    let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+    fail(sqlstate::INVALID_TABLE_DEFINITION, message)
 }
 
 /// Names the nameless constraints as PostgreSQL does, and puts them all in order.
 pub fn name_checks(table: &mut Table, checked_columns: &[Vec<usize>]) -> Checked<()> {
     for (index, columns) in checked_columns.iter().enumerate() {
-        let is_taken = |name: &String| table.checks[..index].iter().any(|check| check.name == *name);
+        let is_taken = |name: &String| {
+            table.checks[..index].iter().any(|check| check.name == *name)
+                || table.foreign_keys.iter().any(|key| key.name == *name)
+        };
         let given = &table.checks[index].name;
         if is_taken(given) {
             return Err(fail(sqlstate::DUPLICATE_OBJECT, format!("check constraint \"{given}\" already exists")));
         }
         if given.is_empty() {
             let column = if let [only] = columns[..] { &table.columns[only].name } else { "" };
-            let mut names = (0..).map(|number| made_up_name(&table.name, column, "check", number));
+            let mut names = (0..).map(|number| made_up_name(own_name(&table.name), column, "check", number));
             table.checks[index].name = names.find(|name| !is_taken(name)).unwrap_or_default();
         }
     }

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use tidemark_base::{Access, OwnerId};
 use tidemark_value::Value;
 
-use super::{Statement, index};
+use super::{Statement, index, proof};
 use crate::catalog::{Catalog, Index, Table};
 use crate::error::{Result, unsupported};
 use crate::indexing::{self, Progress, Stage};
@@ -33,14 +33,15 @@ pub fn add(
     if is_null_before(first_new) {
         return index::add(table, name, columns, written.kind, catalog);
     }
+    let (is_here, owners) = (proof::hold_if_here(table, catalog)?, proof::written_here(table, catalog));
     let access = &mut *catalog.access;
     let mut compared = Vec::new();
-    for owner in written_here(access) {
+    for &owner in &owners {
         compared.extend(compare_rows(table, &index, owner, access)?.then_some(owner));
     }
-    if is_null_before(table.older_columns) || compared.len() == access.placement().owners().count() {
+    if is_null_before(table.older_columns) || is_here && compared == owners {
         index::add(table, name, columns, written.kind, catalog)?;
-        return build_here(table, table.indexes.last().expect("it was just added"), catalog.access);
+        return build_here(table, table.indexes.last().expect("it was just added"), &owners, catalog.access);
     }
     if columns.iter().any(|&column| column >= table.older_columns) {
         let what = "UNIQUE on a column with a default, in the transaction that adds the column";
@@ -68,11 +69,6 @@ pub fn add(
     }
 }
 
-fn written_here(access: &dyn Access) -> Vec<OwnerId> {
-    let placement = access.placement();
-    placement.owners().filter(|&owner| placement.writers(owner).contains(&access.site())).collect()
-}
-
 /// Fails if two of an owner's rows have the same values. Returns whether it saw all the rows.
 fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<bool> {
     let (mut seen, mut rows, mut bytes, mut complete) = (HashSet::new(), 0, 0, true);
@@ -88,8 +84,8 @@ fn compare_rows(table: &Table, index: &Index, owner: OwnerId, access: &mut dyn A
 }
 
 /// Builds every part that this site writes, to its end.
-fn build_here(table: &Table, index: &Index, access: &mut dyn Access) -> Result {
-    for owner in written_here(access) {
+fn build_here(table: &Table, index: &Index, owners: &[OwnerId], access: &mut dyn Access) -> Result {
+    for &owner in owners {
         let mut progress = Progress::default();
         while progress.stage == Stage::Building {
             indexing::build(table, index, owner, usize::MAX, &mut progress, access)?;

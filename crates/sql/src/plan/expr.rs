@@ -8,6 +8,7 @@ use tidemark_base::{Detail, Summary};
 use tidemark_value::{Cast, CastContext, Function, Modifier, SqlError, Value, Volatility};
 
 use super::{Select, Slot};
+use crate::catalog::Sequence;
 use crate::system::SystemFunction;
 
 #[derive(Clone)]
@@ -34,6 +35,7 @@ pub enum Expr {
         operands: Box<[Expr; 2]>,
     },
     Builtin(Box<Builtin>),
+    Intrinsic(Box<Intrinsic>),
     Call {
         callee: usize,
         volatile: bool,
@@ -76,6 +78,38 @@ pub struct Builtin {
     pub name: String,
     pub function: Function,
     pub arguments: Vec<Expr>,
+}
+
+/// A call of a built-in function that needs the store or the catalog.
+#[derive(Clone)]
+pub struct Intrinsic {
+    pub operation: Operation,
+    /// The one that the first argument names, if that is a constant.
+    pub sequence: Option<Arc<Sequence>>,
+    pub arguments: Vec<Expr>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Operation {
+    NextValue,
+    CurrentValue,
+    LastValue,
+    SetValue,
+    SerialSequence,
+    RestoreSequence,
+    LocalSite,
+    NewRowId,
+}
+
+impl Operation {
+    pub fn names_sequence(self) -> bool {
+        matches!(self, Self::NextValue | Self::CurrentValue | Self::SetValue | Self::RestoreSequence)
+    }
+
+    /// The local site counts, because a default that uses it cannot be computed once for all rows.
+    pub fn is_volatile(self) -> bool {
+        self != Self::SerialSequence
+    }
 }
 
 pub struct Subquery {
@@ -121,6 +155,7 @@ impl Expr {
             Self::Member { operands, .. } | Self::Quantified { operands, .. } => &operands[..],
             Self::Slice(three) => &three[..],
             Self::Builtin(builtin) => &builtin.arguments,
+            Self::Intrinsic(intrinsic) => &intrinsic.arguments,
             Self::And(many) | Self::Or(many) | Self::Case(many) | Self::Coalesce(many) | Self::Array(many) => many,
             Self::Extreme(_, many)
             | Self::RowMember(many)
@@ -135,6 +170,9 @@ impl Expr {
             Self::Slot(slot) => !vary(*slot),
             Self::Builtin(builtin) => builtin.function.volatility != Volatility::Volatile,
             Self::Call { volatile, .. } => !volatile,
+            Self::Intrinsic(intrinsic) => {
+                intrinsic.operation == Operation::LocalSite || !intrinsic.operation.is_volatile()
+            }
             Self::Subquery(subquery) => {
                 subquery.memo.is_some() || !subquery.volatile && !subquery.outer.iter().any(|&slot| vary(slot))
             }

@@ -6,17 +6,19 @@
 
 mod expr;
 mod query;
+mod reference;
 mod routine;
 mod window;
 mod write;
 
 use std::sync::Arc;
 
-pub use expr::{Builtin, Comparison, Expr, Subquery, SubqueryKind};
+pub use expr::{Builtin, Comparison, Expr, Intrinsic, Operation, Subquery, SubqueryKind};
 pub use query::{
     AggregateCall, Bound, Branch, Choice, Combination, Expansion, FullJoin, Generator, Grouping, Hashing, Input,
     LateOutputs, Lookup, Needs, Probe, Recursion, Scan, Select, SetCall, SortKey, Source, Stored,
 };
+pub use reference::{Reference, References};
 pub use routine::{Head, Raise, Routine, Rows, RowsAllowed, Step, Target};
 pub use window::{WindowCall, WindowFunction, WindowPass, Windows};
 pub use write::{Arbiters, Change, Conflict, Insert, JoinedWrite, Write, WriteKind};
@@ -49,12 +51,13 @@ pub enum Action {
     Explain(Data),
     Schema(Schema),
     Do(Vec<Step>),
+    /// No names means all.
+    SetConstraints(Vec<String>, bool),
     Role(RoleStatement),
     /// A statement that has nothing to do here, such as VACUUM.
     Nothing(Tag),
 }
 
-#[expect(clippy::large_enum_variant, reason = "the two large ones are those that a booking runs")]
 pub enum Data {
     Select(Select),
     Write(Write),
@@ -95,6 +98,9 @@ pub struct Unit {
     pub dependencies: Vec<Dependency>,
     pub writes: bool,
     pub locks_rows: bool,
+    /// Whether it calls `nextval`, and the sequences that it names.
+    pub draws: bool,
+    pub sequences: Vec<String>,
     pub bytes: usize,
 }
 

@@ -10,7 +10,7 @@ use tidemark_base::{Direction, Summary};
 use tidemark_value::{Aggregate, Cast, Function};
 
 use super::{Comparison, Data, Expr, Slot, Windows};
-use crate::catalog::{Index, Table};
+use crate::catalog::{Index, Sequence, Table};
 use crate::syntax::tree::SetOperator;
 use crate::system::SystemTable;
 
@@ -203,6 +203,9 @@ pub enum Generator {
     /// A table of `pg_catalog` or `information_schema`.
     System(&'static SystemTable),
     BuildIndex,
+    /// A sequence that is read as a table.
+    Sequence(Arc<Sequence>),
+    SequenceBlocks,
     /// A user's function, by its index among the callees. `is_listed` if it was written in the select list.
     Routine {
         callee: usize,

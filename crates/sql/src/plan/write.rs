@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Expr, Input, Scan, Select, Slot};
+use super::{Expr, Input, References, Scan, Select, Slot};
 use crate::catalog::Table;
 
 pub struct Write {
@@ -12,6 +12,7 @@ pub struct Write {
     pub kind: WriteKind,
     /// In the order of the table's.
     pub checks: Vec<Expr>,
+    pub references: Option<Box<References>>,
     pub returning: Vec<Expr>,
     pub memos: Vec<Slot>,
     /// Whether it calls a user's function, which must see each row written before the next is worked out.
@@ -77,6 +78,17 @@ pub struct Change {
 impl WriteKind {
     pub fn only_adds(&self) -> bool {
         matches!(self, Self::Insert(Insert { conflict: Conflict::Fail | Conflict::Skip, .. }))
+    }
+
+    /// What it does to rows that exist, if it updates any.
+    pub fn change(&self) -> Option<&Change> {
+        match self {
+            Self::Insert(Insert { conflict: Conflict::Update(_, change), .. }) | Self::Update(_, change) => {
+                Some(change)
+            }
+            Self::Joined(joined) => joined.change.as_ref(),
+            Self::Insert(_) | Self::Delete(..) => None,
+        }
     }
 
     pub fn deletes(&self) -> bool {

@@ -37,6 +37,7 @@ impl Machine<'_> {
 
     #[cold]
     pub fn duplicate(&self, write: &Write, constraint: &str, columns: &[usize]) -> Error {
+        let constraint = crate::catalog::own_name(constraint);
         fail(sqlstate::UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{constraint}\""))
             .with_detail(format!("Key {} already exists.", write.table.describe_values(columns, self.row(write))))
             .with_table(&write.table.name)
@@ -46,7 +47,12 @@ impl Machine<'_> {
 
     #[cold]
     fn violation(&self, write: &Write, error: SqlError) -> Error {
-        let values: Vec<_> = self.row(write).iter().map(|value| format!("{:.64}", value.to_string())).collect();
+        let values: Vec<_> = write
+            .table
+            .visible_columns()
+            .map(|(at, _)| &self.row(write)[at])
+            .map(|value| format!("{:.64}", value.to_string()))
+            .collect();
         error.with_table(&write.table.name).with_detail(format!("Failing row contains ({}).", values.join(", "))).into()
     }
 }

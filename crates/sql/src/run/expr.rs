@@ -103,6 +103,7 @@ impl Machine<'_> {
             | Expr::RowMember(_)
             | Expr::Quantified { .. } => self.truth(expr).map(Value::from),
             Expr::Builtin(builtin) => self.builtin(builtin),
+            Expr::Intrinsic(intrinsic) => self.intrinsic(intrinsic),
             Expr::Call { callee, arguments, .. } => self.call_for_value(*callee, arguments),
             Expr::System(function, arguments) => self.system_call(function, arguments),
             Expr::Cast(cast, operand) => {

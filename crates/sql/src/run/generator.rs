@@ -25,6 +25,8 @@ impl<'run> Machine<'run> {
             (Generator::Unnest, arrays) => self.unnest(arrays, offer),
             (Generator::Builtin(function), arguments) => self.builtin_rows(function, arguments, offer),
             (Generator::Copies, _) => self.copies(offer),
+            (Generator::Sequence(sequence), _) => self.sequence_state(sequence, offer),
+            (Generator::SequenceBlocks, _) => self.sequence_blocks(offer),
             (Generator::Indexes, _) => self.indexes(offer),
             (Generator::SchemaDump, _) => self.schema_dump(offer),
             (Generator::System(table), _) => self.system_rows(table, offer),
@@ -38,7 +40,9 @@ impl<'run> Machine<'run> {
                 let (Ok(after), Ok(most)) = (u64::try_from(*after), u64::try_from(*most)) else {
                     return Err(SqlError::invalid_parameter("after_seq and max_rows must not be negative").into());
                 };
-                let table = Catalog::new(self.access).existing_table(&Name::bare(table.as_str()))?;
+                let (schema, name) = crate::catalog::split_name(table);
+                let table = Catalog::new(self.access)
+                    .existing_table(&Name { qualifier: Some(schema.to_owned()), name: name.to_owned() })?;
                 let Some(owner) = self.owner_named(owner) else { return Ok(()) };
                 self.changes(&table, Fragment { table: table.id, owner }, after, most, offer)
             }

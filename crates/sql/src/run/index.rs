@@ -58,7 +58,8 @@ impl<'run> Machine<'run> {
     pub fn indexes(&mut self, offer: Offer<'_, 'run>) -> Result {
         for table in Catalog::new(self.access).tables()? {
             for index in &table.indexes {
-                for owner in self.access.owners(index.id) {
+                let owners = table.owners(self.access.placement());
+                for owner in self.access.owners(index.id).into_iter().filter(|owner| owners.contains(owner)) {
                     let progress = indexing::progress(index, owner, self.access)?;
                     let state = match progress.stage {
                         Stage::Building => "building",

@@ -92,6 +92,7 @@ impl<'run> Machine<'run> {
             let entries = self.entries(write, key, 0..write.table.indexes.len());
             held.add(footprint(&entries))?;
             all.push(entries);
+            self.note_deleted(write, key)?;
             self.returning(write, sink)?;
         }
         for (entries, &(key, _)) in all.into_iter().zip(matches) {

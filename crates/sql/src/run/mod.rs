@@ -9,7 +9,7 @@
 //! - Sources: `scan` reads the keys that `seek` works out, or goes through an `index`; `join`, `combination`, `with`, `lookup`,
 //!   `generator`, `views` and `system` make the other rows.
 //! - Queries: `select` filters, sorts and limits them, `group` aggregates them, and `expansion` adds sets and `window` functions.
-//! - Writes: `write` and `joined_write`, with `constraints` and `index_upkeep`.
+//! - Writes: `write` and `joined_write`, with `constraints`, `references` and `index_upkeep`.
 //! - `snapshot` stands between all of these and the store, and hides from a statement what was written since it began.
 //! - `expr` evaluates expressions, and `routine` the steps of a function, with `cursor` for some of its loops.
 
@@ -23,10 +23,12 @@ mod generator;
 mod group;
 mod index;
 mod index_upkeep;
+mod intrinsic;
 mod join;
 mod joined_write;
 mod lookup;
 mod memory;
+mod references;
 mod routine;
 mod row;
 mod scan;
@@ -43,17 +45,19 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use tidemark_base::{Access, Stop};
-use tidemark_value::{Cast, CastContext, Context, Modifier, Value, work};
+use tidemark_value::{Cast, CastContext, Context, Modifier, Type, Value, work};
 
 pub use expr::evaluate_constant;
 use memory::{Buffer, Held, LARGE_VALUE_BYTES, LargeValues};
+use references::KeyChanges;
+pub use references::{has_deferred_checks, require_no_deferred_checks};
 use snapshot::Snapshots;
 
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
 use crate::plan::{Action, Data, Expr, Plan, Slot, WriteKind};
 use crate::stack;
 use crate::system::Inspector;
-use crate::{Answer, Description, Notice, RowVersion, Tag, Validation, ddl, role};
+use crate::{Answer, Caller, Description, Draws, Engine, Notice, RowVersion, Tag, Validation, ddl, role};
 
 /// Takes the rows of a statement, one by one, and may take the values out of them.
 type Sink<'sink, 'run> = &'sink mut dyn FnMut(&mut Machine<'run>, &mut [Value]) -> Result;
@@ -76,6 +80,10 @@ struct Machine<'run> {
     plan: &'run Plan,
     /// Only for statements about roles and the catalog.
     founder: &'run str,
+    /// For the statements that DDL and foreign keys run.
+    engine: Option<&'run Engine>,
+    draws: Option<&'run mut Draws>,
+    key_changes: KeyChanges<'run>,
     access: &'run mut dyn Access,
     context: &'run mut Context,
     /// The frames of all the calls under way. The current one starts at `frame`.
@@ -110,14 +118,16 @@ struct Machine<'run> {
 /// Runs `plan` once for each set of parameters.
 pub fn run(
     plan: &Plan,
-    founder: &str,
+    engine: &Engine,
     parameter_sets: impl IntoIterator<Item = impl AsRef<[Value]>>,
-    rows_max: Option<u32>,
+    Caller { rows_max, draws }: Caller,
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Answer> {
     let memory = Cell::new(0);
-    let mut machine = Machine { founder, rows_left: rows_max, ..Machine::new(plan, context, access, &memory) };
+    let mut machine = Machine::new(plan, context, access, &memory);
+    (machine.founder, machine.engine, machine.draws, machine.rows_left) =
+        (engine.founder(), Some(engine), draws, rows_max);
     let mut result = Buffer::new(&memory);
     let (mut count, mut tag) = (0, Tag::Copy(0));
     let run_all = |machine: &mut Machine<'_>| {
@@ -137,6 +147,9 @@ pub fn run(
     match &plan.action {
         Action::Copy(data) if data.keeps_snapshot() => machine.with_snapshot(run_all)?,
         _ => run_all(&mut machine)?,
+    }
+    if !machine.key_changes.notes.is_empty() {
+        stack::with_stack(|| machine.enforce_references(0))?;
     }
     machine.settle()?;
     let won = machine.compared.filter(|_| matches!(tag, Tag::Update(1) | Tag::Delete(1)));
@@ -175,6 +188,9 @@ impl<'run> Machine<'run> {
         Self {
             plan,
             founder: "",
+            engine: None,
+            draws: None,
+            key_changes: KeyChanges { notes: Vec::new(), held: Held::new(memory) },
             access,
             context,
             slots,
@@ -204,7 +220,7 @@ impl<'run> Machine<'run> {
             Action::Data(data) | Action::Copy(data) => {
                 // As in PostgreSQL, a write with RETURNING runs to its end however few rows are fetched.
                 self.rows_left = self.rows_left.filter(|_| matches!(data, Data::Select(_)));
-                *count += self.data(data, ALL, &mut |machine, row| {
+                *count += self.data_unchecked(data, ALL, &mut |machine, row| {
                     machine.rows_left = machine.rows_left.map(|left| left.saturating_sub(1));
                     result.push(row)
                 })?;
@@ -220,8 +236,11 @@ impl<'run> Machine<'run> {
             }
             Action::Explain(data) => self.explain(data, result).map(|()| Tag::Explain),
             Action::Schema(statement) => {
-                let Self { context, notices, unvalidated, .. } = self;
-                ddl::run(statement, &mut ddl::Statement { context, notices, unvalidated }, self.access)
+                let (engine, Self { context, notices, unvalidated, access, .. }) = (self.engine(), &mut *self);
+                ddl::run(statement, &mut ddl::Statement { engine, context, notices, unvalidated }, *access)
+            }
+            Action::SetConstraints(names, is_deferred) => {
+                self.set_constraints(names, *is_deferred).map(|()| Tag::SetConstraints)
             }
             Action::Role(statement) => role::run(statement, self.founder, self.context, self.access, &mut self.notices),
             Action::Nothing(tag) => Ok(*tag),
@@ -234,7 +253,44 @@ impl<'run> Machine<'run> {
     }
 
     /// Returns how many rows it selected or wrote. A query stops after `wanted`.
+    #[inline]
     fn data(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
+        let first_change = self.key_changes.notes.len();
+        let count = self.data_unchecked(data, wanted, sink)?;
+        if self.key_changes.notes.len() > first_change {
+            self.enforce_references(first_change)?;
+        }
+        Ok(count)
+    }
+
+    /// Runs a statement for a foreign key, which sees all that has been written so far. Returns how many rows it selected or
+    /// wrote. What it does to other foreign keys is added to this statement's notes.
+    fn run_inner(&mut self, text: &str, types: &[Type], values: &[Value]) -> Result<u64> {
+        self.spend(64)?;
+        self.settle()?;
+        let (engine, memory, records) = (self.engine(), Cell::new(0), self.snapshots.is_any_kept());
+        let plan = engine.plan(text, types, self.access)?;
+        let Action::Data(data) = &plan.action else { unreachable!("a foreign key's statements are on rows") };
+        let mut inner = Machine::new(&plan, self.context, self.access, &memory);
+        (inner.engine, inner.draws, inner.call_depth) = (Some(engine), self.draws.as_deref_mut(), self.call_depth + 1);
+        inner.slots[..values.len()].clone_from_slice(values);
+        if records {
+            inner.begin_recording();
+        }
+        let count = stack::with_stack(|| inner.data_unchecked(data, ALL, &mut |_, _| Ok(())))?;
+        inner.settle()?;
+        let (earlier, changes) = (inner.end_recording(), std::mem::take(&mut inner.key_changes.notes));
+        drop(inner);
+        self.record_all(earlier)?;
+        self.add_key_changes(changes).map(|()| count)
+    }
+
+    fn engine(&self) -> &'run Engine {
+        self.engine.expect("only a lone expression is evaluated without one")
+    }
+
+    /// As [`Self::data`], but it leaves the foreign keys to its caller.
+    fn data_unchecked(&mut self, data: &Data, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         if self.rows_left == Some(0) && matches!(data, Data::Write(_)) {
             let hint = "Nothing was written. Fetch all the rows at once, or put a LIMIT in the query.";
             return Err(unsupported("a query that goes on writing beyond the row limit of its portal", hint).into());

@@ -73,16 +73,29 @@ impl Machine<'_> {
         if self.snapshots.in_use {
             return statement(self);
         }
-        self.snapshots.stack.push(Snapshot { earlier: BTreeMap::new(), held: Held::new(self.memory) });
+        self.begin_recording();
         self.snapshots.in_use = true;
         let outcome = statement(self);
         self.snapshots.in_use = false;
-        let Snapshot { earlier, .. } = self.snapshots.stack.pop().expect("pushed above");
-        if let Some(outer) = self.snapshots.stack.last_mut() {
-            self.owed += 16 * earlier.len();
-            earlier.into_iter().try_for_each(|(key, row)| outer.record(key, row))?;
-        }
+        let earlier = self.end_recording();
+        self.record_all(earlier)?;
         outcome
+    }
+
+    /// Keeps the earlier contents of the keys that are written from now on.
+    pub fn begin_recording(&mut self) {
+        self.snapshots.stack.push(Snapshot { earlier: BTreeMap::new(), held: Held::new(self.memory) });
+    }
+
+    pub fn end_recording(&mut self) -> BTreeMap<Bytes, Option<Row>> {
+        self.snapshots.stack.pop().map(|snapshot| snapshot.earlier).unwrap_or_default()
+    }
+
+    /// Passes what an inner statement has recorded on to the one around it.
+    pub fn record_all(&mut self, earlier: BTreeMap<Bytes, Option<Row>>) -> Result {
+        let Some(outer) = self.snapshots.stack.last_mut() else { return Ok(()) };
+        self.owed += 16 * earlier.len();
+        earlier.into_iter().try_for_each(|(key, row)| outer.record(key, row))
     }
 
     /// The row at `key`, as the current statement sees it.

@@ -13,7 +13,7 @@ const CHANGES_PAGE: u64 = 512;
 impl<'run> Machine<'run> {
     pub fn copies(&mut self, offer: Offer<'_, 'run>) -> Result {
         for table in Catalog::new(self.access).tables()? {
-            for owner in self.access.placement().owners() {
+            for owner in table.owners(self.access.placement()) {
                 let Some(state) = self.access.copy_state(Fragment { table: table.id, owner }) else { continue };
                 let mut row = [
                     Value::text(&table.name),
@@ -86,11 +86,11 @@ impl<'run> Machine<'run> {
             let field = |index: usize| (table.columns[index].name.as_str(), &row[index]);
             json::object(columns.map(field))
         };
-        let key = object(&row, &mut table.key.iter().copied());
+        let key = object(&row, &mut table.key.iter().copied().filter(|&column| !table.is_home_column(column)));
         let mut new_row = Value::Null;
         if !deleted {
             table.decode_value(&change.value, std::iter::repeat(true), &mut row)?;
-            new_row = object(&row, &mut (0..row.len()));
+            new_row = object(&row, &mut table.visible_columns().map(|(column, _)| column));
         }
         Ok([change.seq.cast_signed().into(), change.position.to_string().into(), operation.into(), key, new_row])
     }

@@ -20,7 +20,7 @@ impl<'run> Machine<'run> {
     pub fn with_writes(&mut self, statement: &WithWrites, wanted: u64, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
         statement.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
-        let count = self.data(&statement.main, wanted, sink)?;
+        let count = self.data_unchecked(&statement.main, wanted, sink)?;
         statement.writes.iter().rev().try_for_each(|write| self.store(write))?;
         // The command tag does not say whether a compare-and-set in another part has won.
         self.compared = None;
@@ -96,7 +96,7 @@ impl<'run> Machine<'run> {
             rows.push(Value::from(row.iter_mut().map(std::mem::take).collect::<Vec<_>>()));
             Ok(())
         };
-        stack::with_stack(|| self.data(&stored.statement, ALL, &mut keep))?;
+        stack::with_stack(|| self.data_unchecked(&stored.statement, ALL, &mut keep))?;
         let rows = self.made(rows.into())?;
         self.set(stored.memo, rows);
         Ok(())

@@ -41,6 +41,9 @@ impl<'run> Machine<'run> {
     /// Gives `sink` the rows of `RETURNING`, and returns how many rows were written.
     pub fn write(&mut self, write: &Write, sink: Sink<'_, 'run>) -> Result<u64> {
         self.access.check_may_write()?;
+        if let Some(home) = &write.table.home {
+            self.require_home(write, home)?;
+        }
 
         write.memos.iter().for_each(|&memo| self.set(memo, Value::Null));
         match &write.kind {
@@ -55,6 +58,20 @@ impl<'run> Machine<'run> {
             WriteKind::Delete(scan, filter) => self.delete(write, scan, filter.as_ref(), sink),
             WriteKind::Joined(joined) => self.joined_write(write, joined, sink),
         }
+    }
+
+    /// Refuses a write elsewhere even if it would change no row, so that it is not told apart by what a stale copy holds.
+    #[inline(never)]
+    fn require_home(&self, write: &Write, home: &str) -> Checked<()> {
+        let (placement, site) = (self.access.placement(), self.access.site());
+        if placement.owner_named(home).is_some_and(|owner| placement.writers(owner).contains(&site)) {
+            return Ok(());
+        }
+        let (table, site) = (&write.table.name, placement.site_name(site));
+        let message = format!("table {table} can be written only at {home}, its home site, and this is {site}");
+        Err(fail(sqlstate::INSUFFICIENT_PRIVILEGE, message).with_hint(format!(
+            "Connect to {home}, or give the table an owner column so that each site writes its own rows."
+        )))
     }
 
     /// An `UPDATE`, or without a `change` a `DELETE`, that finishes with each row before it looks at the next.
@@ -92,6 +109,7 @@ impl<'run> Machine<'run> {
     ) -> Result {
         let Some(change) = change else {
             self.require_unwritten(key, "deleted")?;
+            self.note_deleted(write, key)?;
             let entries = self.entries(write, key, 0..write.table.indexes.len());
             self.delete_key(Bytes::copy_from_slice(key))?;
             self.remove_entries(entries)?;
@@ -166,7 +184,10 @@ impl<'run> Machine<'run> {
         let key = self.encode_key(write)?;
         let mut entries = self.entries(write, &key, 0..write.table.indexes.len());
         let pending = match (self.conflict(write, insert, &key, &mut entries)?, &insert.conflict) {
-            (None, _) => Pending { value: self.encode_value(write), key, moved_from: None, stale: vec![], entries },
+            (None, _) => {
+                self.note_written(write, None, &key)?;
+                Pending { value: self.encode_value(write), key, moved_from: None, stale: vec![], entries }
+            }
             (Some(_), Conflict::Fail | Conflict::Skip) => return Ok(0),
             (Some((key, _)), Conflict::Update(..))
                 if self.snapshots.hides_write_of(&key)
@@ -223,7 +244,7 @@ impl<'run> Machine<'run> {
         {
             return Ok(self.occupant(&rival)?.map(|row| (rival, row)));
         }
-        occupant.map_or(Ok(None), |_| Err(self.duplicate(write, &write.table.key_name, &write.table.key)))
+        occupant.map_or(Ok(None), |_| Err(self.duplicate(write, &write.table.key_name, write.table.key_columns())))
     }
 
     fn update(&mut self, write: &Write, scan: &Scan, change: &Change, sink: Sink<'_, 'run>) -> Result<u64> {
@@ -257,6 +278,7 @@ impl<'run> Machine<'run> {
             let entries = machine.entries(write, key, 0..write.table.indexes.len());
             held.add(size_of::<(Bytes, Entries)>() + key.len() + footprint(&entries))?;
             rows.push((Bytes::copy_from_slice(key), entries));
+            machine.note_deleted(write, key)?;
             machine.returning(write, sink).map(|()| 1)
         })?;
         let count = rows.len() as u64;
@@ -274,11 +296,15 @@ impl<'run> Machine<'run> {
             values.push(self.value(expr)?);
         }
         let old_entries = self.entries(write, old_key, change.indexes.iter().copied());
+        let old_row = write.references.as_ref().map(|_| self.row(write).to_vec());
         for ((column, _), value) in change.assignments.iter().zip(&mut values) {
             self.set(write.row + column, std::mem::take(value));
         }
         self.check(write)?;
         let key = if change.moves { self.encode_key(write)? } else { Bytes::copy_from_slice(old_key) };
+        if let Some(old_row) = &old_row {
+            self.note_written(write, Some((old_key, old_row)), &key)?;
+        }
         let moved_from = (key != old_key).then(|| Bytes::copy_from_slice(old_key));
         let (stale, entries) = differing(old_entries, self.entries(write, &key, change.indexes.iter().copied()));
         Ok(Pending { key, value: self.encode_value(write), moved_from, stale, entries })
@@ -299,7 +325,7 @@ impl<'run> Machine<'run> {
     pub fn put(&mut self, write: &Write, pending: Pending) -> Result<Option<(Bytes, Entries)>> {
         let Pending { key, value, moved_from, entries, .. } = pending;
         if moved_from.is_some() && self.occupant(&key)?.is_some() {
-            return Err(self.duplicate(write, &write.table.key_name, &write.table.key));
+            return Err(self.duplicate(write, &write.table.key_name, write.table.key_columns()));
         }
         let indexed = (!entries.is_empty()).then(|| (key.clone(), entries));
         let version = self.put_key(key, value)?;

@@ -24,12 +24,14 @@ mod setting_call;
 mod shape;
 mod split;
 pub mod tree;
+mod words;
 
 pub use cost::bytes_to_compile;
 pub use keywords::keywords;
 pub use long_insert::LongInsert;
-pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_expression, parse_statement, parse_type_name};
+pub use lower::{COLUMNS_MAX, NAME_BYTES_MAX, parse_data, parse_expression, parse_statement, parse_type_name};
 pub use procedure::parse_block;
 pub use split::{split, split_paying};
+pub use words::{Word, words};
 
 pub const DEPTH_MAX: usize = 256;

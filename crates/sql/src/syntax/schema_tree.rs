@@ -1,15 +1,17 @@
 //! The DDL that we support.
 
 use minicbor::{Decode, Encode};
+use tidemark_value::Type;
 
 use super::tree::{Name, TypeName};
-use crate::catalog::Check;
+use crate::catalog::{Check, Deferral, Identity, ReferenceRules};
 
 /// A statement on the catalog.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Schema {
     CreateTable(CreateTable),
-    DropTables {
+    DropRelations {
+        kind: RelationKind,
         names: Vec<Name>,
         if_exists: bool,
         cascade: bool,
@@ -19,15 +21,43 @@ pub enum Schema {
         if_exists: bool,
         alterations: Vec<Alteration>,
     },
+    Rename {
+        kind: RelationKind,
+        name: Name,
+        if_exists: bool,
+        renaming: Renaming,
+    },
+    Truncate {
+        names: Vec<Name>,
+        restarts_sequences: bool,
+        cascade: bool,
+    },
+    CreateSequence {
+        name: Name,
+        if_not_exists: bool,
+        options: SequenceOptions,
+    },
+    AlterSequence {
+        name: Name,
+        if_exists: bool,
+        options: SequenceOptions,
+    },
+    CreateView(CreateView),
+    CreateNamespace {
+        name: String,
+        if_not_exists: bool,
+    },
+    DropNamespaces {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Comment(CommentSubject, Option<String>),
     CreateIndex {
         table: Name,
         if_not_exists: bool,
         concurrently: bool,
         index: IndexDefinition,
-    },
-    DropIndexes {
-        names: Vec<Name>,
-        if_exists: bool,
     },
     CreateFunction(CreateFunction),
     /// Each function may come with its argument types.
@@ -44,34 +74,134 @@ pub struct CreateTable {
     pub name: Name,
     pub if_not_exists: bool,
     pub columns: Vec<ColumnDefinition>,
+    pub constraints: Constraints,
+    pub options: TableOptions,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Constraints {
     /// Each with its constraint's name, if it was given one. More than one is an error.
     pub primary_keys: Vec<(Option<String>, Vec<String>)>,
     pub checks: Vec<Check>,
     pub uniques: Vec<IndexDefinition>,
+    pub foreign_keys: Vec<ForeignKeyDefinition>,
+}
+
+/// The storage parameters whose names start with `tidemark.`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TableOptions {
+    pub owner_column: Option<String>,
+    pub home: Option<String>,
+    pub accepts_ids: Option<bool>,
+    /// For a backup to say what the table was made under.
+    pub search_path: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ForeignKeyDefinition {
+    pub name: Option<String>,
+    pub columns: Vec<String>,
+    pub parent: Name,
+    /// Empty for the parent's primary key.
+    pub parent_columns: Vec<String>,
+    pub rules: ReferenceRules,
+    pub is_valid: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Alteration {
     AddColumn {
-        column: ColumnDefinition,
+        column: Box<ColumnDefinition>,
         if_not_exists: bool,
-        checks: Vec<Check>,
-        uniques: Vec<IndexDefinition>,
+        constraints: Constraints,
     },
-    AddUnique(IndexDefinition),
-    /// `ADD CHECK ... NOT VALID`, which holds only for rows that are written from now on.
-    AddCheck(Check),
-    SetDefault {
-        column: String,
-        default: Option<String>,
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
     },
-    DropNotNull {
-        column: String,
+    Column(String, ColumnChange),
+    /// After `NOT VALID`, they hold only for rows that are written from now on.
+    AddConstraints {
+        constraints: Constraints,
+        is_valid: bool,
     },
     DropConstraint {
         name: String,
         if_exists: bool,
+        cascade: bool,
     },
+    ValidateConstraint(String),
+    SetDeferral(String, Deferral),
+    SetOptions(TableOptions),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ColumnChange {
+    SetType { to: TypeName, using: Option<String> },
+    SetDefault(Option<String>),
+    SetNotNull,
+    DropNotNull,
+    AddIdentity(Box<Generator>),
+    SetIdentity(Box<Generator>),
+    DropIdentity { if_exists: bool },
+}
+
+/// The objects that share one set of names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelationKind {
+    Table,
+    Index,
+    View,
+    Sequence,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Renaming {
+    To(String),
+    ToSchema(String),
+    Column { old: String, new: String },
+    Constraint { old: String, new: String },
+}
+
+/// The sequence of a column: an identity, or else `serial`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Generator {
+    pub identity: Option<Identity>,
+    pub options: SequenceOptions,
+}
+
+/// What was written. An inner `None` is the form without a value: `NO MINVALUE`, `RESTART`, `OWNED BY NONE`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SequenceOptions {
+    pub name: Option<Name>,
+    pub of: Option<TypeName>,
+    /// In place of `of`, for a column's own sequence.
+    pub column_type: Option<Type>,
+    pub increment: Option<i64>,
+    pub min: Option<Option<i64>>,
+    pub max: Option<Option<i64>>,
+    pub start: Option<i64>,
+    pub restart: Option<Option<i64>>,
+    pub cache: Option<i64>,
+    pub owned_by: Option<Option<(Name, String)>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateView {
+    pub name: Name,
+    pub or_replace: bool,
+    pub columns: Vec<String>,
+    pub source: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CommentSubject {
+    Relation(RelationKind, Name),
+    Column(Name, String),
+    Constraint(Name, String),
+    Function(Name, Option<Vec<TypeName>>),
+    Schema(String),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -103,6 +233,7 @@ pub struct ColumnDefinition {
     pub type_name: TypeName,
     pub not_null: bool,
     pub default: Option<String>,
+    pub generator: Option<Generator>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -133,6 +264,12 @@ pub struct Argument {
 
 impl CreateTable {
     pub fn empty(name: Name) -> Self {
-        Self { name, if_not_exists: false, columns: vec![], primary_keys: vec![], checks: vec![], uniques: vec![] }
+        Self {
+            name,
+            if_not_exists: false,
+            columns: vec![],
+            constraints: Constraints::default(),
+            options: TableOptions::default(),
+        }
     }
 }

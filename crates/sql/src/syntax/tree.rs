@@ -5,12 +5,18 @@ use std::sync::Arc;
 use super::schema_tree::Schema;
 
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each statement, and it is not kept")]
 pub enum Statement {
     Data(Data),
     Schema(Schema),
     Explain(Data),
     /// A `DO` block's source.
     Do(String),
+    /// No names means `ALL`.
+    SetConstraints {
+        names: Vec<String>,
+        is_deferred: bool,
+    },
     Role(crate::role::RoleStatement),
     /// One that has nothing to do here, such as VACUUM, but fails unless these tables exist.
     Nothing {
@@ -172,6 +178,8 @@ pub struct Insert {
     pub columns: Vec<String>,
     pub rows: InsertRows,
     pub on_conflict: Option<OnConflict>,
+    /// `OVERRIDING SYSTEM VALUE`.
+    pub overrides: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -9,11 +9,12 @@ use crate::memory::{HOME, Memory};
 pub struct Database {
     pub engine: Engine,
     pub memory: Memory,
+    statements: i64,
 }
 
 impl Database {
     pub fn new(setup: &str) -> Self {
-        let mut database = Self { engine: Engine::new(), memory: Memory::new() };
+        let mut database = Self { engine: Engine::new(), memory: Memory::new(), statements: 0 };
         database.run(setup).unwrap();
         database
     }
@@ -44,6 +45,7 @@ impl Database {
                     break;
                 }
             }
+            database.engine.check_deferred(&mut context(), &mut database.memory)?;
             Ok(last)
         })
     }
@@ -53,9 +55,13 @@ impl Database {
     }
 
     pub fn run_at(&mut self, site: &str, query: &str) {
-        self.memory.site = self.memory.placement().site_named(site).unwrap();
+        self.move_to(site);
         self.run(query).unwrap();
-        self.memory.site = self.memory.placement().site_named(HOME).unwrap();
+        self.move_to(HOME);
+    }
+
+    pub fn move_to(&mut self, site: &str) {
+        self.memory.site = self.memory.placement().site_named(site).unwrap();
     }
 
     /// Does what each site's nodes do in the background, for at most `steps` of each index and owner.
@@ -94,7 +100,11 @@ impl Database {
         let types = self.engine.describe(text, &[], &mut self.memory)?.parameters.clone();
         let read = |(&of, text): (&Type, &&str)| wire::read_text(of, text);
         let values = types.iter().zip(parameters).map(read).collect::<Result<Vec<_>, _>>()?;
-        self.engine.execute(text, &types, &values, &mut context(), &mut self.memory)
+        // Row ids come from the statement's time.
+        let mut context = context();
+        context.statement_began.0 += self.statements;
+        self.statements += 1;
+        self.engine.execute(text, &types, &values, &mut context, &mut self.memory)
     }
 
     pub fn transaction<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, SqlError> {

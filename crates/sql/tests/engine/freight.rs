@@ -63,7 +63,7 @@ fn a_pool_is_never_overdrawn() {
 
 #[test]
 fn only_a_quote_is_known_not_to_write() {
-    let Database { engine, mut memory } = ports();
+    let Database { engine, mut memory, .. } = ports();
     let mut can_write = |text| engine.describe(text, &[], &mut memory).unwrap().can_write;
     assert!(!can_write("SELECT quote('SGSIN', $1, $2)"));
     assert!(can_write("SELECT book('SGSIN', $1, $2, $3, $4)"));

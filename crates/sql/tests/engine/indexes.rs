@@ -114,7 +114,7 @@ fn an_index_is_no_table_and_goes_with_its_table() {
     database.run("INSERT INTO t VALUES ('SGSIN', 1, 1)").unwrap();
     assert_eq!(database.answer("SELECT DISTINCT table_name FROM tidemark.copies"), "t");
     assert_eq!(database.answer("SELECT count(*) FROM tidemark.changes('t', 'SGSIN', 0, 9)"), "1");
-    assert_eq!(database.answer("SELECT * FROM tidemark.changes('t_port_n_key', 'SGSIN', 0, 9)"), "42P01");
+    assert_eq!(database.answer("SELECT * FROM tidemark.changes('t_port_n_key', 'SGSIN', 0, 9)"), "42809");
     database.execute("DROP TABLE t", &[]).unwrap();
     let keys = database.memory.uncommitted_keys();
     assert_eq!(

@@ -49,7 +49,7 @@ fn session_commands_are_told_from_engine_statements() {
 
 #[test]
 fn parameters_take_their_types_from_their_uses() {
-    let Database { engine, mut memory } = Database::new(TABLE);
+    let Database { engine, mut memory, .. } = Database::new(TABLE);
     for (text, expected) in [
         ("SELECT $2 FROM t WHERE port = ANY ($1) AND id > $3 LIMIT $4", "text[] text integer bigint"),
         ("INSERT INTO t VALUES ($1, $2, $3)", "text integer bigint"),
@@ -71,7 +71,7 @@ fn parameters_take_their_types_from_their_uses() {
 
 #[test]
 fn columns_are_named_as_in_postgres() {
-    let Database { engine, mut memory } = Database::new(TABLE);
+    let Database { engine, mut memory, .. } = Database::new(TABLE);
     let text = "SELECT t.id, n::text, 1::int, 1 + 1, abs(n), (SELECT max(n) FROM t), EXISTS (SELECT), ARRAY[1], 1 AS \"A\" FROM t";
     let description = engine.describe(text, &[], &mut memory).unwrap();
     let names: Vec<_> = description.columns.iter().flatten().map(|column| column.name.as_str()).collect();
@@ -112,9 +112,9 @@ fn copy_loads_a_hundred_thousand_rows_and_gives_them_back() {
     assert_eq!((options.format, options.delimiter, options.header), (CopyFormat::Csv, b',', true));
     let note = Value::text("x".repeat(340));
     let rows = (0..100_000).map(|id| [Value::Int(id), note.clone(), Value::text("SGSIN")]);
-    let answer = database.transaction(|Database { engine, memory }| {
+    let answer = database.transaction(|Database { engine, memory, .. }| {
         let types = engine.describe(&insert, &[], memory)?.parameters.clone();
-        engine.execute_many(&insert, &types, rows, &mut context(), memory)
+        engine.execute_many(&insert, &types, rows, Default::default(), &mut context(), memory)
     });
     assert_eq!(answer.unwrap().tag, Tag::Copy(100_000));
     let Ok(Command::CopyOut { query, .. }) = command("COPY (SELECT sum(n), max(id) FROM t) TO STDOUT") else {

@@ -7,6 +7,7 @@ mod indexes;
 mod interface;
 mod limits;
 mod memory;
+mod ownership;
 mod plans;
 mod random;
 mod reads;

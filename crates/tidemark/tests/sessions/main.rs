@@ -1,6 +1,7 @@
 //! What sessions add to PostgreSQL's behaviour: replay at COMMIT, request ids, positions and freshness.
 
 mod freshness;
+mod homes;
 mod lanes;
 mod outcomes;
 mod portals;
@@ -9,6 +10,7 @@ mod report_copies;
 mod request_ids;
 mod savepoints;
 mod schema_changes;
+mod sequences;
 #[path = "../support/mod.rs"]
 mod support;
 

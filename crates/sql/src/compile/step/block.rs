@@ -155,7 +155,8 @@ impl Body<'_, '_> {
     fn row_of(&mut self, table: &Name) -> Result<Kind> {
         let table = self.compiler.catalog.existing_table(table)?;
         self.compiler.count_nodes(table.columns.len())?;
-        let fields = table.columns.iter().map(|column| self.compiler.place(&column.name, column.of, column.modifier));
+        let fields =
+            table.visible_columns().map(|(_, column)| self.compiler.place(&column.name, column.of, column.modifier));
         Ok(Kind::Row(fields.collect()))
     }
 }

@@ -119,7 +119,12 @@ impl Explainer<'_, '_, '_> {
         match expr {
             Expr::Slot(slot) => *slot < self.known_slots || Some(*slot) == given,
             Expr::Builtin(builtin) if builtin.function.volatility == Volatility::Volatile => false,
-            Expr::Subquery(_) | Expr::Call { .. } | Expr::Fail(_) | Expr::Let(..) | Expr::Quantified { .. } => false,
+            Expr::Subquery(_)
+            | Expr::Call { .. }
+            | Expr::Intrinsic(_)
+            | Expr::Fail(_)
+            | Expr::Let(..)
+            | Expr::Quantified { .. } => false,
             _ => expr.children().iter().all(|child| self.is_known(child, given)),
         }
     }

@@ -1,15 +1,16 @@
 //! Lowers `ALTER TABLE`.
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{self as pg, AlterTableType, ObjectType};
+use pg_query::protobuf::{self as pg, AlterTableType, DropBehavior, ObjectType};
 
-use super::names::table_name;
-use super::{Lowering, each, inner, refused, required, unexpected};
+use super::names::{table_name, type_name};
+use super::table::deferral;
+use super::{Lowering, each, inner, refuse, refused, required};
 use crate::error::{Checked, unsupported};
-use crate::syntax::schema_tree::{Alteration, CreateTable, Schema};
+use crate::syntax::schema_tree::{Alteration, ColumnChange, Constraints, CreateTable, Schema};
 use crate::syntax::tree::Name;
 
-pub const ALTER_HINT: &str = "ALTER TABLE can ADD COLUMN, ADD UNIQUE, ADD CHECK ... NOT VALID, DROP CONSTRAINT, and SET DEFAULT, DROP DEFAULT or DROP NOT NULL on a column.";
+pub const ALTER_HINT: &str = "ALTER TABLE can add, drop, rename and change columns and constraints.";
 
 impl Lowering<'_> {
     pub fn alter_table(self, written: &pg::AlterTableStmt) -> Checked<Schema> {
@@ -26,47 +27,63 @@ impl Lowering<'_> {
         Ok(Schema::AlterTable { name, if_exists: *missing_ok, alterations })
     }
 
-    /// Only what no existing row can contradict.
     fn alteration(self, written: &pg::AlterTableCmd, start: usize, table: &Name) -> Checked<Alteration> {
-        // Nothing can depend on a constraint, so CASCADE changes nothing.
         let pg::AlterTableCmd { name, def, missing_ok, subtype: _, behavior: _, num: _, newowner: _, recurse: _ } =
             written;
-        let mut added = CreateTable::empty(table.clone());
-        Ok(match (written.subtype(), def.as_deref()) {
-            (AlterTableType::AtAddColumn, Some(definition)) => {
-                let NodeEnum::ColumnDef(column) = inner(definition)? else { return Err(unexpected(definition)) };
+        let (name, if_exists, cascade) = (name.clone(), *missing_ok, written.behavior() == DropBehavior::DropCascade);
+        let definition = def.as_deref().map(inner).transpose()?;
+        let source = |expr, word| self.source_after(expr, start..self.text.len(), &[word]);
+        let change = match (written.subtype(), definition) {
+            (AlterTableType::AtAddColumn, Some(NodeEnum::ColumnDef(column))) => {
+                let mut added = CreateTable::empty(table.clone());
                 self.column(column, &mut added)?;
-                if !added.primary_keys.is_empty() {
-                    return Err(unsupported("adding a column to the primary key", ALTER_HINT));
-                }
-                let (column, checks, uniques) = (added.columns.remove(0), added.checks, added.uniques);
-                Alteration::AddColumn { column, if_not_exists: *missing_ok, checks, uniques }
+                let (column, constraints) = (Box::new(added.columns.remove(0)), added.constraints);
+                return Ok(Alteration::AddColumn { column, if_not_exists: if_exists, constraints });
             }
-            (AlterTableType::AtAddConstraint, Some(definition)) => {
-                let NodeEnum::Constraint(constraint) = inner(definition)? else { return Err(unexpected(definition)) };
-                self.constraint(constraint, None, &mut added)?;
-                match (added.uniques.pop(), added.checks.pop()) {
-                    (Some(unique), _) => Alteration::AddUnique(unique),
-                    (_, Some(check)) if constraint.skip_validation => Alteration::AddCheck(check),
-                    (_, Some(_)) => {
-                        let hint = "Older rows at other sites cannot be checked from here. Add NOT VALID to check only new writes.";
-                        return Err(unsupported("ALTER TABLE ... ADD CHECK", hint));
-                    }
-                    (None, None) => return Err(unsupported("ALTER TABLE ... ADD PRIMARY KEY", ALTER_HINT)),
-                }
+            (AlterTableType::AtDropColumn, _) => return Ok(Alteration::DropColumn { name, if_exists, cascade }),
+            (AlterTableType::AtAddConstraint, Some(NodeEnum::Constraint(constraint))) => {
+                let (mut constraints, is_valid) = (Constraints::default(), !constraint.skip_validation);
+                self.constraint(constraint, None, &mut constraints)?;
+                constraints.foreign_keys.iter_mut().for_each(|key| key.is_valid = is_valid);
+                return Ok(Alteration::AddConstraints { constraints, is_valid });
             }
-            (AlterTableType::AtColumnDefault, default) => {
-                let source = |default| self.source_after(default, start..self.text.len(), &["default"]);
-                Alteration::SetDefault { column: name.clone(), default: default.map(source).transpose()? }
-            }
-            (AlterTableType::AtDropNotNull, _) => Alteration::DropNotNull { column: name.clone() },
             (AlterTableType::AtDropConstraint, _) => {
-                Alteration::DropConstraint { name: name.clone(), if_exists: *missing_ok }
+                return Ok(Alteration::DropConstraint { name, if_exists, cascade });
             }
+            (AlterTableType::AtValidateConstraint, _) => return Ok(Alteration::ValidateConstraint(name)),
+            (AlterTableType::AtAlterConstraint, Some(NodeEnum::AtalterConstraint(change)))
+                if !change.alter_enforceability && !change.alter_inheritability =>
+            {
+                return Ok(Alteration::SetDeferral(
+                    change.conname.clone(),
+                    deferral(change.deferrable, change.initdeferred),
+                ));
+            }
+            (AlterTableType::AtSetRelOptions, Some(NodeEnum::List(options))) => {
+                return Ok(Alteration::SetOptions(self.table_options(&options.items)?));
+            }
+            (AlterTableType::AtAlterColumnType, Some(NodeEnum::ColumnDef(column))) => {
+                refuse(&[(column.coll_clause.is_some(), "COLLATE")], "Leave it out.")?;
+                let using = column.raw_default.as_deref().map(|using| source(using, "using")).transpose()?;
+                ColumnChange::SetType { to: type_name(required(&column.type_name)?)?, using }
+            }
+            (AlterTableType::AtColumnDefault, _) => {
+                ColumnChange::SetDefault(def.as_deref().map(|default| source(default, "default")).transpose()?)
+            }
+            (AlterTableType::AtSetNotNull, _) => ColumnChange::SetNotNull,
+            (AlterTableType::AtDropNotNull, _) => ColumnChange::DropNotNull,
+            (AlterTableType::AtAddIdentity, Some(NodeEnum::Constraint(identity))) => {
+                ColumnChange::AddIdentity(Box::new(self.identity(identity)?))
+            }
+            (AlterTableType::AtSetIdentity, Some(NodeEnum::List(options))) => {
+                ColumnChange::SetIdentity(Box::new(self.generator(&options.items)?))
+            }
+            (AlterTableType::AtDropIdentity, _) => ColumnChange::DropIdentity { if_exists },
             (other, _) => {
                 let action = refused::words_of(other.as_str_name().trim_start_matches("AT_"));
                 return Err(unsupported(format!("ALTER TABLE ... {}", action.to_uppercase()), ALTER_HINT));
             }
-        })
+        };
+        Ok(Alteration::Column(name, change))
     }
 }

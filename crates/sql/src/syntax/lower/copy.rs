@@ -43,7 +43,13 @@ impl Lowering<'_> {
             return Err(refused::statement(self.text));
         }
         let target = Target { table: table_name(required(&written.relation)?)?, alias: None, returning: vec![] };
-        Ok(Insert { target, columns: identifiers(&written.attlist)?, rows: InsertRows::Parameters, on_conflict: None })
+        Ok(Insert {
+            target,
+            columns: identifiers(&written.attlist)?,
+            rows: InsertRows::Parameters,
+            on_conflict: None,
+            overrides: true,
+        })
     }
 
     fn copy_option(self, option: &pg::DefElem) -> Checked<(String, String)> {

@@ -2,7 +2,7 @@
 
 use pg_query::protobuf as pg;
 
-use super::names::{given, table_name};
+use super::names::{given, identifiers, table_name};
 use super::{Lowering, each, refuse, required};
 use crate::error::Checked;
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind, Schema};
@@ -43,7 +43,10 @@ pub fn indexed_column(written: &pg::IndexElem) -> Checked<String> {
     let pg::IndexElem {
         name, expr, collation, opclass, opclassopts: _, indexcolname: _, ordering: _, nulls_ordering: _,
     } = written;
-    let is_plain = expr.is_none() && collation.is_empty() && opclass.is_empty();
+    // Under the collation "C", the classes for patterns order text as the usual ones do.
+    let is_for_patterns =
+        |class: &String| ["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"].contains(&&**class);
+    let is_plain = expr.is_none() && collation.is_empty() && identifiers(opclass)?.last().is_none_or(is_for_patterns);
     refuse(&[(!is_plain, "an expression, collation or operator class in an index")], INDEX_HINT)?;
     Ok(name.clone())
 }

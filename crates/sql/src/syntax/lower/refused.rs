@@ -13,7 +13,6 @@ use crate::syntax::scan::{self, Piece};
 const STATEMENTS: &[(&[&str], &str)] = &[
     (&["checkpoint", "cluster", "reindex"],
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
-    (&["truncate"], "Use DELETE at each site, or drop the table and make it again."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
     (&["declare", "fetch", "move"], "Set your driver's fetch size, or page with WHERE key > $1 ORDER BY key LIMIT n."),
     (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
@@ -23,19 +22,18 @@ const STATEMENTS: &[(&[&str], &str)] = &[
     (&["comment", "import", "load", "reassign", "refresh", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
     (&["abort", "begin", "close", "commit", "copy", "deallocate", "discard", "explain", "grant",
-        "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "unlisten"],
+        "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
         "Only SELECT, INSERT, UPDATE and DELETE can stand in a function or after EXPLAIN."),
 ];
 
 /// The words that follow CREATE, ALTER or DROP.
 #[rustfmt::skip]
 const OBJECTS: &[(&[&str], &str)] = &[
-    (&["view", "materialized"], "Use a function that RETURNS TABLE."),
-    (&["sequence"], "Use gen_random_uuid(), or count in a row of the owner's: UPDATE ... SET n = n + 1 RETURNING n."),
+    (&["materialized"], "Use a view, or a table."),
     (&["type", "domain"], "Use a plain type with a CHECK."),
     (&["procedure"], "Use a function."),
     (&["trigger", "rule"], "Write through a function."),
-    (&["schema", "database"], "There is one database, tidemark, with one schema, public."),
+    (&["database"], "There is one database, tidemark."),
     (&["extension"], "gen_random_uuid(), md5() and sha256() are built in."),
 ];
 
@@ -60,7 +58,8 @@ pub fn statement(text: &str) -> SqlError {
             "Send it as a statement of its own, outside any function, and list a table's columns."
         }
         _ => {
-            let hint = hint_in(OBJECTS, &object).unwrap_or("The schema has tables, indexes and functions.");
+            let hint =
+                hint_in(OBJECTS, &object).unwrap_or("The schema has tables, indexes, views, sequences and functions.");
             return unsupported(what.replace("MATERIALIZED", "MATERIALIZED VIEW"), hint);
         }
     };

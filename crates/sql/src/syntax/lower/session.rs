@@ -30,9 +30,7 @@ impl Lowering<'_> {
                 Command::Deallocate((!isall).then(|| name.clone()))
             }
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
-            NodeEnum::ConstraintsSetStmt(_) => {
-                return Err(unsupported("SET CONSTRAINTS", "Constraints are always checked at once."));
-            }
+            NodeEnum::ConstraintsSetStmt(_) => Command::Engine,
             _ => return Err(refused::statement(self.text)),
         })
     }

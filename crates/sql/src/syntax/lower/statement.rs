@@ -3,8 +3,8 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, DropBehavior, ObjectType};
 
-use super::names::name;
-use super::{Lowering, each, inner, items, refused, required, role};
+use super::names::{identifiers, name};
+use super::{Lowering, each, inner, items, objects, refused, required, role};
 use crate::error::{Checked, unsupported};
 use crate::syntax::schema_tree::Schema;
 use crate::syntax::tree::{Data, Statement};
@@ -17,6 +17,15 @@ impl Lowering<'_> {
         Ok(match written {
             NodeEnum::CreateStmt(create) => Statement::Schema(Schema::CreateTable(self.create_table(create)?)),
             NodeEnum::AlterTableStmt(alter) => Statement::Schema(self.alter_table(alter)?),
+            NodeEnum::RenameStmt(rename) => Statement::Schema(self.rename(rename)?),
+            NodeEnum::AlterObjectSchemaStmt(alter) => Statement::Schema(self.set_schema(alter)?),
+            NodeEnum::TruncateStmt(truncate) => Statement::Schema(objects::truncate(truncate)?),
+            NodeEnum::CreateSeqStmt(create) => Statement::Schema(self.create_sequence(create)?),
+            NodeEnum::AlterSeqStmt(alter) => Statement::Schema(self.alter_sequence(alter)?),
+            NodeEnum::ViewStmt(create) => Statement::Schema(self.create_view(create)?),
+            NodeEnum::CreateSchemaStmt(create) => Statement::Schema(objects::create_schema(create)?),
+            NodeEnum::CommentStmt(comment) => Statement::Schema(self.comment(comment)?),
+            NodeEnum::ConstraintsSetStmt(set) => objects::set_constraints(set)?,
             NodeEnum::IndexStmt(create) => Statement::Schema(self.create_index(create)?),
             NodeEnum::CreateFunctionStmt(create) => Statement::Schema(Schema::CreateFunction(self.function(create)?)),
             NodeEnum::DropStmt(drop) => Statement::Schema(self.drop(drop)?),
@@ -47,14 +56,12 @@ impl Lowering<'_> {
         let (if_exists, cascade) = (*missing_ok, written.behavior() == DropBehavior::DropCascade);
         let names = || objects.iter().map(|object| name(items(object)?)).collect::<Checked<_>>();
         Ok(match written.remove_type() {
-            ObjectType::ObjectTable => Schema::DropTables { names: names()?, if_exists, cascade },
-            // Nothing can depend on an index.
-            ObjectType::ObjectIndex => Schema::DropIndexes { names: names()?, if_exists },
+            ObjectType::ObjectSchema => Schema::DropNamespaces { names: identifiers(objects)?, if_exists, cascade },
             ObjectType::ObjectFunction => {
                 let functions = each!(objects, ObjectWithArgs).map(|function| super::function::signature(function?));
                 Schema::DropFunctions { functions: functions.collect::<Checked<_>>()?, if_exists, cascade }
             }
-            _ => return Err(refused::statement(self.text)),
+            kind => Schema::DropRelations { kind: self.relation_kind(kind)?, names: names()?, if_exists, cascade },
         })
     }
 

@@ -1,16 +1,21 @@
 //! Lowers `CREATE TABLE`, with the columns and constraints that `ALTER TABLE` shares.
 
-use pg_query::NodeEnum;
 use pg_query::protobuf::{self as pg, ConstrType, OnCommitAction};
+use pg_query::{Node, NodeEnum};
 
 use super::names::{given, identifiers, table_name, type_name};
 use super::{Lowering, each, inner, refuse, required};
-use crate::catalog::Check;
-use crate::error::{Checked, fail, sqlstate, syntax_error, unsupported};
-use crate::syntax::schema_tree::{ColumnDefinition, CreateTable, IndexDefinition, IndexKind};
+use crate::catalog::{Check, Deferral, ReferenceRules, ReferentialAction};
+use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error, unsupported};
+use crate::syntax::schema_tree::{
+    ColumnDefinition, Constraints, CreateTable, ForeignKeyDefinition, Generator, IndexDefinition, IndexKind,
+    TableOptions,
+};
 
 pub const COLUMNS_MAX: usize = 1600;
-const CONSTRAINTS_HINT: &str = "A table may have PRIMARY KEY, UNIQUE, NOT NULL, DEFAULT and CHECK.";
+const CONSTRAINTS_HINT: &str =
+    "A table may have PRIMARY KEY, UNIQUE, FOREIGN KEY, NOT NULL, DEFAULT, CHECK and identity columns.";
+const DEFERRABLE_HINT: &str = "Only a foreign key can be deferred.";
 
 impl Lowering<'_> {
     pub fn create_table(self, written: &pg::CreateStmt) -> Checked<CreateTable> {
@@ -23,22 +28,53 @@ impl Lowering<'_> {
             (partbound.is_some() || partspec.is_some(), "PARTITION"),
             (!inh_relations.is_empty(), "INHERITS"),
             (of_typename.is_some(), "CREATE TABLE ... OF"),
-            (!options.is_empty(), "WITH"),
             (!tablespacename.is_empty(), "TABLESPACE"),
             (!access_method.is_empty(), "USING"),
             (written.oncommit() != OnCommitAction::OncommitNoop, "ON COMMIT"),
         ];
         refuse(&clauses, "Leave it out.")?;
         let name = table_name(required(relation)?)?;
-        let mut table = CreateTable { if_not_exists: *if_not_exists, ..CreateTable::empty(name) };
+        let mut table = CreateTable {
+            if_not_exists: *if_not_exists,
+            options: self.table_options(options)?,
+            ..CreateTable::empty(name)
+        };
         for element in table_elts {
             match inner(element)? {
                 NodeEnum::ColumnDef(column) => self.column(column, &mut table)?,
-                NodeEnum::Constraint(constraint) => self.constraint(constraint, None, &mut table)?,
+                NodeEnum::Constraint(constraint) => self.constraint(constraint, None, &mut table.constraints)?,
                 _ => return Err(unsupported("LIKE", "List the columns.")),
             }
         }
-        Ok(table)
+        check_size(&table).map(|()| table)
+    }
+
+    /// PostgreSQL's own storage parameters tune what does not exist here, and are ignored.
+    pub fn table_options(self, written: &[Node]) -> Checked<TableOptions> {
+        let mut options = TableOptions::default();
+        for option in each!(written, DefElem) {
+            let pg::DefElem { defnamespace, defname, arg, .. } = &**option?;
+            let value = match arg.as_deref().map(inner).transpose()? {
+                Some(NodeEnum::TypeName(word)) => type_name(word)?.name,
+                _ => self.plain_value(arg.as_deref())?,
+            };
+            match (defnamespace.as_str(), defname.as_str(), value.as_str()) {
+                ("tidemark", "owner_column", _) => options.owner_column = Some(value),
+                ("tidemark", "search_path", _) => options.search_path = Some(value),
+                ("tidemark", "home", _) => options.home = Some(value),
+                ("tidemark", "accepts_ids", "on" | "true") => options.accepts_ids = Some(true),
+                ("tidemark", "accepts_ids", "off" | "false") => options.accepts_ids = Some(false),
+                ("" | "toast", name, _) if name.starts_with("autovacuum_") || name == "fillfactor" => {}
+                _ => {
+                    let error =
+                        SqlError::invalid_parameter(format!("unrecognized parameter \"{defname}\", or its value"));
+                    return Err(
+                        error.with_hint("There are tidemark.owner_column, tidemark.home and tidemark.accepts_ids.")
+                    );
+                }
+            }
+        }
+        Ok(options)
     }
 
     /// Adds a column to `table`, with the constraints that are written after it.
@@ -55,15 +91,21 @@ impl Lowering<'_> {
             (!fdwoptions.is_empty(), "OPTIONS"),
         ];
         refuse(&clauses, CONSTRAINTS_HINT)?;
-        let type_name = type_name(required(of)?)?;
-        let mut column = ColumnDefinition { name: colname.clone(), type_name, not_null: false, default: None };
+        let mut type_name = type_name(required(of)?)?;
+        let serial = serial_type(&type_name.name).filter(|_| !type_name.array);
+        type_name.name = serial.map_or(type_name.name, str::to_owned);
+        let generator = serial.map(|_| Generator::default());
+        let mut column =
+            ColumnDefinition { name: colname.clone(), type_name, not_null: false, default: None, generator };
         let constraints = each!(constraints, Constraint).collect::<Checked<Vec<_>>>()?;
         let mut nullable = false;
         for (index, constraint) in constraints.iter().enumerate() {
             match constraint.contype() {
                 ConstrType::ConstrNull => nullable = true,
                 ConstrType::ConstrNotnull if !constraint.is_no_inherit => column.not_null = true,
-                ConstrType::ConstrDefault if column.default.is_some() => {
+                ConstrType::ConstrDefault | ConstrType::ConstrIdentity
+                    if column.default.is_some() || column.generator.is_some() =>
+                {
                     return Err(syntax_error(format!("multiple default values specified for column \"{colname}\"")));
                 }
                 ConstrType::ConstrDefault => {
@@ -71,10 +113,23 @@ impl Lowering<'_> {
                     let within = constraint.location as usize..end;
                     column.default = Some(self.source_after(required(&constraint.raw_expr)?, within, &["default"])?);
                 }
-                _ => self.constraint(constraint, Some(colname), table)?,
+                ConstrType::ConstrIdentity => column.generator = Some(self.identity(constraint)?),
+                // These only spell out the default.
+                ConstrType::ConstrAttrNotDeferrable | ConstrType::ConstrAttrImmediate => {}
+                attribute @ (ConstrType::ConstrAttrDeferrable | ConstrType::ConstrAttrDeferred) => {
+                    let mut earlier = constraints[..index].iter().rev().map(|earlier| earlier.contype());
+                    let is_of_key =
+                        earlier.find(|kind| !kind.as_str_name().contains("ATTR")) == Some(ConstrType::ConstrForeign);
+                    let key = table.constraints.foreign_keys.last_mut().filter(|_| is_of_key);
+                    let rules = &mut key.ok_or_else(|| unsupported("DEFERRABLE", DEFERRABLE_HINT))?.rules;
+                    let is_deferred =
+                        attribute == ConstrType::ConstrAttrDeferred || rules.deferral == Deferral::InitiallyDeferred;
+                    rules.deferral = deferral(true, is_deferred);
+                }
+                _ => self.constraint(constraint, Some(colname), &mut table.constraints)?,
             }
         }
-        if nullable && column.not_null {
+        if nullable && (column.not_null || column.generator.is_some()) {
             return Err(syntax_error(format!("conflicting NULL/NOT NULL declarations for column \"{colname}\"")));
         }
         table.columns.push(column);
@@ -82,7 +137,7 @@ impl Lowering<'_> {
     }
 
     /// Adds a constraint to `table`. It may stand after a `column` of its own. The caller looks at `NOT VALID`.
-    pub fn constraint(self, written: &pg::Constraint, column: Option<&str>, table: &mut CreateTable) -> Checked<()> {
+    pub fn constraint(self, written: &pg::Constraint, column: Option<&str>, table: &mut Constraints) -> Checked<()> {
         // The other fields belong to the kinds that are refused below.
         #[rustfmt::skip]
         let pg::Constraint {
@@ -90,7 +145,6 @@ impl Lowering<'_> {
             without_overlaps, including, options, indexname, indexspace, location, ..
         } = written;
         let clauses = [
-            (*deferrable || *initdeferred, "DEFERRABLE"),
             (*is_no_inherit, "NO INHERIT"),
             (*nulls_not_distinct, "NULLS NOT DISTINCT"),
             (*without_overlaps, "WITHOUT OVERLAPS"),
@@ -108,18 +162,68 @@ impl Lowering<'_> {
                 let source = self.source_after(required(raw_expr)?, self.rest_from(*location), &["("])?;
                 table.checks.push(Check { name: conname.clone(), source });
             }
-            // These only spell out the default.
-            ConstrType::ConstrAttrNotDeferrable | ConstrType::ConstrAttrImmediate => {}
+            ConstrType::ConstrForeign if *is_enforced => table.foreign_keys.push(foreign_key(written, column)?),
             other => return Err(unsupported(constraint_words(other), CONSTRAINTS_HINT)),
         }
         refuse(&clauses, CONSTRAINTS_HINT)?;
-        refuse(&[(!options.is_empty(), "WITH")], CONSTRAINTS_HINT)?;
-        check_size(table)
+        let is_deferrable = (*deferrable || *initdeferred) && written.contype() != ConstrType::ConstrForeign;
+        refuse(&[(is_deferrable, "DEFERRABLE")], DEFERRABLE_HINT)?;
+        self.table_options(options).map(drop)
+    }
+}
+
+pub fn deferral(is_deferrable: bool, is_deferred: bool) -> Deferral {
+    match (is_deferrable, is_deferred) {
+        (_, true) => Deferral::InitiallyDeferred,
+        (true, false) => Deferral::InitiallyImmediate,
+        (false, false) => Deferral::NotDeferrable,
+    }
+}
+
+fn foreign_key(written: &pg::Constraint, column: Option<&str>) -> Checked<ForeignKeyDefinition> {
+    #[rustfmt::skip]
+    let pg::Constraint {
+        conname, deferrable, initdeferred, pktable, fk_attrs, pk_attrs, fk_with_period, pk_with_period, fk_matchtype,
+        fk_upd_action, fk_del_action, fk_del_set_cols, ..
+    } = written;
+    let clauses =
+        [(*fk_with_period || *pk_with_period, "PERIOD"), (!fk_del_set_cols.is_empty(), "columns after ON DELETE SET")];
+    refuse(&clauses, "Leave it out.")?;
+    let action = |letter: &str| match letter {
+        "r" => ReferentialAction::Restrict,
+        "c" => ReferentialAction::Cascade,
+        "n" => ReferentialAction::SetNull,
+        "d" => ReferentialAction::SetDefault,
+        _ => ReferentialAction::NoAction,
+    };
+    Ok(ForeignKeyDefinition {
+        name: given(conname),
+        columns: column.map_or_else(|| identifiers(fk_attrs), |column| Ok(vec![column.to_owned()]))?,
+        parent: table_name(required(pktable)?)?,
+        parent_columns: identifiers(pk_attrs)?,
+        rules: ReferenceRules {
+            on_delete: action(fk_del_action),
+            on_update: action(fk_upd_action),
+            deferral: deferral(*deferrable, *initdeferred),
+            matches_fully: fk_matchtype == "f",
+        },
+        is_valid: true,
+    })
+}
+
+/// The type of a column that is declared as one of the forms of `serial`.
+fn serial_type(name: &str) -> Option<&'static str> {
+    match name {
+        "smallserial" | "serial2" => Some("int2"),
+        "serial" | "serial4" => Some("int4"),
+        "bigserial" | "serial8" => Some("int8"),
+        _ => None,
     }
 }
 
 fn check_size(table: &CreateTable) -> Checked<()> {
-    if table.columns.len().max(table.checks.len()).max(table.uniques.len()) > COLUMNS_MAX {
+    let Constraints { checks, uniques, foreign_keys, .. } = &table.constraints;
+    if table.columns.len().max(checks.len()).max(uniques.len()).max(foreign_keys.len()) > COLUMNS_MAX {
         let message = format!("tables can have at most {COLUMNS_MAX} columns or constraints");
         return Err(fail(sqlstate::TOO_MANY_COLUMNS, message));
     }
@@ -128,10 +232,8 @@ fn check_size(table: &CreateTable) -> Checked<()> {
 
 fn constraint_words(kind: ConstrType) -> &'static str {
     match kind {
-        ConstrType::ConstrForeign => "FOREIGN KEY",
-        ConstrType::ConstrIdentity | ConstrType::ConstrGenerated => "GENERATED",
+        ConstrType::ConstrGenerated => "a generated column",
         ConstrType::ConstrExclusion => "EXCLUDE",
-        ConstrType::ConstrAttrDeferrable | ConstrType::ConstrAttrDeferred => "DEFERRABLE",
         _ => "this form of constraint",
     }
 }

@@ -16,12 +16,16 @@ impl Lowering<'_> {
         let pg::InsertStmt {
             relation, cols, select_stmt, on_conflict_clause, returning_clause, with_clause, r#override: _,
         } = written;
-        refuse(&[(written.r#override() != OverridingKind::OverridingNotSet, "OVERRIDING")], "Leave it out.")?;
+        refuse(
+            &[(written.r#override() == OverridingKind::OverridingUserValue, "OVERRIDING USER VALUE")],
+            "Write DEFAULT.",
+        )?;
         let insert = Insert {
             target: self.target(relation, returning_clause)?,
             columns: each!(cols, ResTarget).map(|column| column_name(column?)).collect::<Checked<_>>()?,
             rows: select_stmt.as_deref().map_or(Ok(InsertRows::Values(vec![vec![]])), |rows| self.inserted(rows))?,
             on_conflict: on_conflict_clause.as_deref().map(|clause| self.on_conflict(clause)).transpose()?,
+            overrides: written.r#override() == OverridingKind::OverridingSystemValue,
         };
         self.within(with_clause, Data::Insert(Box::new(insert)))
     }

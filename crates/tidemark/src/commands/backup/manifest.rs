@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_harness::Row;
 use tidemark_sql::TableParts;
 
+use super::pages::literal;
+
 const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
@@ -25,6 +27,19 @@ pub struct Manifest {
     pub owners: BTreeSet<String>,
     pub tables: Vec<Table>,
     pub schema: Vec<Definition>,
+    /// The values of sequences that had not been drawn.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub blocks: BTreeSet<Block>,
+}
+
+/// A row of `tidemark.sequence_blocks`.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Block {
+    pub sequence: String,
+    /// None if it is kept for sites that join later.
+    pub site: Option<String>,
+    pub first: i64,
+    pub last: i64,
 }
 
 /// Names are quoted for SQL.
@@ -36,6 +51,9 @@ pub struct Table {
     /// Places in `columns`. The first is the owner's.
     pub key: Vec<usize>,
     pub rows: u64,
+    /// The only owner of its rows, if it has no owner column.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,15 +74,51 @@ impl Manifest {
             };
             if kind == "table" {
                 let file = format!("table-{}.txt", tables.len() + 1);
-                tables.push(Table { name: name.clone(), file, columns: Vec::new(), key: Vec::new(), rows: 0 });
+                tables.push(Table {
+                    name: name.clone(),
+                    file,
+                    columns: Vec::new(),
+                    key: Vec::new(),
+                    rows: 0,
+                    home: None,
+                });
             }
             match (kind.as_str(), tables.last_mut()) {
                 ("column", Some(table)) => table.columns.push(text),
                 ("key", Some(table)) => table.key.extend(table.columns.iter().position(|column| *column == text)),
+                ("home", Some(table)) => table.home = Some(text),
                 _ => schema.push(Definition { kind, name, statement: text }),
             }
         }
-        Ok(Self { format: FORMAT, position, owners: BTreeSet::new(), tables, schema })
+        Ok(Self { format: FORMAT, position, owners: BTreeSet::new(), tables, schema, blocks: BTreeSet::new() })
+    }
+
+    /// Adds one site's rows of `tidemark.sequence_blocks`.
+    pub fn add_blocks(&mut self, rows: Vec<Row>) -> anyhow::Result<()> {
+        for row in rows {
+            let Ok([Some(sequence), site, Some(first), Some(last)]) = <[_; 4]>::try_from(row) else {
+                bail!("a sequence's blocks came in an unknown form");
+            };
+            self.blocks.insert(Block { sequence, site, first: first.parse()?, last: last.parse()? });
+        }
+        Ok(())
+    }
+
+    /// For each sequence, the statement that leaves it only the values that had not been drawn.
+    pub fn sequence_states(&self) -> impl Iterator<Item = String> {
+        self.definitions("divided").map(|Definition { name, statement: divided_through, .. }| {
+            let array = |value: fn(&Block) -> String| {
+                Vec::from_iter(self.blocks.iter().filter(|block| block.sequence == *name).map(value)).join(", ")
+            };
+            format!(
+                "SELECT tidemark.restore_sequence({}, ARRAY[{}]::text[], '{{{}}}', '{{{}}}', {})",
+                literal(name),
+                array(|block| block.site.as_deref().map_or("NULL".to_owned(), literal)),
+                array(|block| block.first.to_string()),
+                array(|block| block.last.to_string()),
+                literal(divided_through)
+            )
+        })
     }
 
     /// Makes the backup whole and durable. The tables' files must have been written.

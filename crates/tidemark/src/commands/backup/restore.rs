@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let folder = arguments.folder.open()?;
     let endpoints = folder.endpoints()?;
     let topology = folder.topology()?;
-    for owner in &manifest.owners {
+    for owner in manifest.owners.iter().chain(manifest.tables.iter().flat_map(|table| &table.home)) {
         let exists = topology.sites.contains(owner) || topology.groups.iter().any(|(group, _)| group == owner);
         ensure!(exists, "the backup has rows of {owner}, which is no site or group here; add it to the cluster file");
     }
@@ -99,8 +99,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 impl Restore {
     fn all(&mut self, manifest: &Manifest, tables: &[(&Table, TableParts)]) -> anyhow::Result<()> {
+        for schema in manifest.definitions("schema") {
+            self.define(&schema.statement)?.with_context(|| format!("cannot make schema {}", schema.name))?;
+        }
         for (table, parts) in tables {
             self.define(&parts.create)?.with_context(|| format!("cannot make table {}", table.name))?;
+        }
+        for (sequence, state) in manifest.definitions("sequence").zip(manifest.sequence_states()) {
+            let statements = format!("{}; {state}", sequence.statement);
+            self.define(&statements)?.with_context(|| format!("cannot make sequence {}", sequence.name))?;
         }
         self.functions(manifest)?;
         // An index that is there before the rows is filled with them, which is far quicker than building it afterwards.
@@ -117,8 +124,10 @@ impl Restore {
         for (table, parts) in tables {
             self.defaults_and_checks(table, &parts.alterations)?;
         }
-        for role in manifest.definitions("role") {
-            self.define_or_list(&format!("role {}", role.name), &role.statement)?;
+        for kind in ["foreign key", "view", "comment", "role"] {
+            for object in manifest.definitions(kind) {
+                self.define_or_list(&format!("{kind} {}", object.name), &object.statement)?;
+            }
         }
         Ok(())
     }

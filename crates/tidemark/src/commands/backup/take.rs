@@ -120,10 +120,14 @@ async fn copy_site(
 ) -> anyhow::Result<()> {
     let lock = || manifest.lock().expect("nothing panics under this lock");
     let tables = lock().tables.clone();
+    if lock().definitions("sequence").next().is_some() {
+        let mut answer = ask(&mut connection, "SELECT * FROM tidemark.sequence_blocks").await?;
+        lock().add_blocks(answer.outcomes.pop().unwrap_or_default().rows)?;
+    }
     for (number, table) in tables.iter().enumerate() {
         let path = out.join(&table.file);
         let mut file = File::options().append(true).open(&path)?;
-        for owner in &site.owners {
+        for owner in site.owners.iter().filter(|&owner| table.home.as_ref().is_none_or(|home| home == owner)) {
             let mut pages = Pages::new(table, owner, page_rows_max);
             while let Some(page) = pages.next(&mut connection).await? {
                 let mut manifest = lock();

@@ -1,0 +1,171 @@
+//! Gets a transaction the values of sequences that it has found that it needs. [`tidemark_sql::Draws`] tells why.
+//!
+//! While a sequence is seldom used, each statement reserves just what it needs, and values rise across the site's nodes as they
+//! would in PostgreSQL. A node that draws often reserves more, and keeps the rest in **stock**, so that most statements need no
+//! commit of their own. A stock is only memory: if it is lost, there is a gap.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_base::{Moment, encoding};
+use tidemark_core::{Outcome, Refusal};
+use tidemark_executor::{Call, End, Input, Program, Report, Statement};
+use tidemark_sql::{Demand, Reserved, Series};
+use tidemark_value::Result;
+
+use crate::job::TimeLimit;
+use crate::runner::Runner;
+use crate::{Host, errors, request_for};
+
+/// The period over which draws are counted. A stock that has lain this long, while other nodes went on, is given up.
+const PERIOD: Duration = Duration::from_secs(1);
+/// A node that draws for fewer statements than this in a period keeps no stock.
+const BUSY_STATEMENTS_MIN: u64 = 32;
+/// A stock is meant to last this many periods, and is never more than this share of the sequence.
+const PERIODS_IN_STOCK: u64 = 4;
+const STOCKS_PER_SEQUENCE_MIN: u64 = 1 << 16;
+const STOCKS_MAX: usize = 4096;
+/// A reservation whose outcome is unknown is made again. At worst that leaves a gap.
+const TRIES_MAX: usize = 3;
+
+/// One node's stocks, by [`Demand::key`].
+#[derive(Default)]
+pub struct Stocks(Mutex<BTreeMap<u32, Stock>>);
+
+struct Stock {
+    /// One that it was filled for, and the epoch of the counter then.
+    demand: Demand,
+    epoch: u32,
+    values: VecDeque<Series>,
+    used_at: Moment,
+    /// When the current period began, and how many statements have drawn in it and in the one before.
+    period_began: Moment,
+    statements: [u64; 2],
+    /// When a session last set out to fill it. The others meanwhile reserve only for themselves.
+    filling_since: Option<Moment>,
+}
+
+impl<H: Host> Runner<H> {
+    /// The values for each of `demands`, in the order of their statements.
+    pub async fn draw(&mut self, demands: &[Demand], limit: TimeLimit) -> Result<Vec<Vec<Series>>> {
+        let mut totals = BTreeMap::<u32, (Demand, u64)>::new();
+        for demand in demands {
+            let (total, statements) = totals.entry(demand.key()).or_insert_with(|| (demand.with_count(0), 0));
+            (total.count, *statements) = (total.count.saturating_add(demand.count), *statements + 1);
+        }
+        let (now, mut drawn, mut orders) = (self.host.now(), BTreeMap::new(), Vec::new());
+        for (key, (total, statements)) in totals {
+            let counter = self.peek(|access| total.peek(access).ok()).flatten();
+            let (values, lacking, extra) = self.shared.stocks.take(&total, statements, counter, now);
+            drawn.insert(key, VecDeque::from(values));
+            orders.extend((lacking > 0).then(|| (total.with_count(lacking.saturating_add(extra)), lacking)));
+        }
+        if !orders.is_empty() {
+            let reserved = self.reserve(orders.iter().map(|(order, _)| order.clone()).collect(), limit).await?;
+            for ((order, lacking), Reserved { values, epoch }) in orders.iter().zip(reserved) {
+                let mut values = VecDeque::from(values);
+                drawn.entry(order.key()).or_default().extend(take_front(&mut values, *lacking));
+                self.shared.stocks.fill(order, epoch, values);
+            }
+        }
+        Ok(demands.iter().map(|demand| take_front(drawn.entry(demand.key()).or_default(), demand.count)).collect())
+    }
+
+    async fn reserve(&mut self, demands: Vec<Demand>, limit: TimeLimit) -> Result<Vec<Reserved>> {
+        let program = Program::of(Call::new(Statement::plain(""), Input::Reservation(demands)));
+        for _ in 0..TRIES_MAX {
+            let submission = self.submit(request_for(&program), limit).await;
+            return match submission.outcome {
+                _ if submission.was_cancelled => Err(errors::cancelled()),
+                Outcome::Finished(finished) => match encoding::decode(&finished.answer) {
+                    Ok(Report { end: End::Reserved(reserved), .. }) => Ok(reserved),
+                    Ok(Report { end: End::Failed(error), .. }) => Err(error),
+                    _ => Err(errors::internal("the leader's answer to a reservation cannot be read")),
+                },
+                Outcome::Refused(refusal) => Err(self.explain_refusal(&refusal)),
+                Outcome::Unknown => continue,
+            };
+        }
+        Err(self.explain_refusal(&Refusal::Unreachable(self.location.site)))
+    }
+}
+
+impl Stocks {
+    /// Returns the values that it has for `demand`, how many more must be reserved, and how many to reserve for the stock.
+    /// `counter` is from [`Demand::peek`].
+    fn take(
+        &self,
+        demand: &Demand,
+        statements: u64,
+        counter: Option<(u32, Option<i64>)>,
+        now: Moment,
+    ) -> (Vec<Series>, u64, u64) {
+        let mut stocks = self.0.lock();
+        if stocks.len() >= STOCKS_MAX {
+            stocks.clear();
+        }
+        let stock = stocks.entry(demand.key()).or_insert_with(|| Stock::new(demand, now));
+        let is_good = counter.is_some_and(|(epoch, last_reserved)| {
+            let is_overtaken = last_reserved != stock.values.back().map(|series| series.last());
+            epoch <= stock.epoch && !(is_overtaken && now.since(stock.used_at) >= PERIOD)
+        });
+        if !is_good || !stock.demand.has_same_sequence(demand) {
+            (stock.demand, stock.values) = (demand.clone(), VecDeque::new());
+        }
+        let recent = stock.count_statements(statements, now);
+        let values = take_front(&mut stock.values, demand.count);
+        let lacking = demand.count - values.iter().map(|series| series.count).sum::<u64>();
+        let is_filling = stock.filling_since.is_some_and(|since| now.since(since) < PERIOD);
+        if lacking == 0 || is_filling || recent < BUSY_STATEMENTS_MIN {
+            return (values, lacking, 0);
+        }
+        stock.filling_since = Some(now);
+        let extra = (recent * PERIODS_IN_STOCK).saturating_mul(demand.count.div_ceil(statements));
+        (values, lacking, extra.min(demand.capacity() / STOCKS_PER_SEQUENCE_MIN))
+    }
+
+    fn fill(&self, demand: &Demand, epoch: u32, values: VecDeque<Series>) {
+        let mut stocks = self.0.lock();
+        let Some(stock) = stocks.get_mut(&demand.key()).filter(|_| !values.is_empty()) else { return };
+        stock.filling_since = None;
+        if stock.demand.has_same_sequence(demand) && epoch >= stock.epoch {
+            if epoch > stock.epoch {
+                (stock.epoch, stock.values) = (epoch, VecDeque::new());
+            }
+            stock.values.extend(values);
+        }
+    }
+}
+
+impl Stock {
+    fn new(demand: &Demand, now: Moment) -> Self {
+        let (demand, values) = (demand.clone(), VecDeque::new());
+        Self { demand, epoch: 0, values, used_at: now, period_began: now, statements: [0; 2], filling_since: None }
+    }
+
+    /// Returns how many statements have drawn in a period, lately.
+    fn count_statements(&mut self, statements: u64, now: Moment) -> u64 {
+        let age = now.since(self.period_began);
+        if age >= PERIOD {
+            (self.period_began, self.statements) = (now, [0, if age < 2 * PERIOD { self.statements[0] } else { 0 }]);
+        }
+        self.statements[0] += statements;
+        self.used_at = now;
+        self.statements[0].max(self.statements[1])
+    }
+}
+
+/// Takes up to `count` values.
+fn take_front(values: &mut VecDeque<Series>, mut count: u64) -> Vec<Series> {
+    let mut taken = Vec::new();
+    while count > 0
+        && let Some(first) = values.front_mut()
+    {
+        let front = first.split_off_front(count);
+        count -= front.count;
+        taken.push(front);
+        values.pop_front_if(|first| first.count == 0);
+    }
+    taken
+}

@@ -1,0 +1,67 @@
+//! The state of a transaction whose run has lacked values of sequences. See [`tidemark_sql::Draws`].
+
+use tidemark_base::{Access, Workload};
+use tidemark_core::{Snapshot, Step};
+use tidemark_executor::{End, Report};
+use tidemark_sql::{Demand, LastValues, Rights, Series, Shortfall};
+
+use super::Transaction;
+use crate::job::Attempt;
+
+/// A call that comes back this often for one sequence keeps stopping at a guess, and is given twice as much each time.
+const EXACT_ROUNDS_MAX: usize = 3;
+
+/// What each call has lacked, after its index.
+pub type Shortfalls = Vec<(usize, Shortfall)>;
+
+impl Transaction {
+    /// Runs it on this node, without effect, to count the values that it needs before it goes to the leader. That only saves the
+    /// leader a run, so it gives nothing if it cannot be done at once.
+    pub(super) fn count_draws(&self, rights: Rights, attempt: &Attempt) -> Option<Shortfalls> {
+        let request = tidemark_core::ReadRequest { workload: Workload::Write, ..self.demands.read };
+        let mut run = |access: &mut dyn Access| attempt.run(rights).program(&self.program, 0, access);
+        match Snapshot::new(request, true).run(attempt.view, attempt.now, attempt.budget, &mut run) {
+            Step::Done(Report { end: End::NeedsValues(shortfalls), .. }) => Some(shortfalls),
+            _ => None,
+        }
+    }
+
+    /// How many values to get for each of the `shortfalls`' demands, in order.
+    pub(super) fn demands(&self, shortfalls: &Shortfalls) -> Vec<Demand> {
+        let mut demands = Vec::new();
+        for (index, shortfall) in shortfalls {
+            let supply = self.program.calls.get(*index).and_then(|call| call.supply.as_ref());
+            demands.extend(shortfall.demands.iter().map(|demand| match supply.map(|supply| supply.given(demand)) {
+                Some((rounds, given)) if rounds >= EXACT_ROUNDS_MAX => demand.with_count(demand.count.max(given)),
+                _ => demand.clone(),
+            }));
+        }
+        demands
+    }
+
+    /// Gives the calls the `values` for those `demands`, and the session's `last_values` to those that have asked.
+    pub(super) fn supply(
+        &mut self,
+        shortfalls: &Shortfalls,
+        demands: &[Demand],
+        values: Vec<Vec<Series>>,
+        last_values: &LastValues,
+    ) {
+        let mut drawn = demands.iter().zip(values);
+        for (index, shortfall) in shortfalls {
+            let Some(call) = self.program.calls.get_mut(*index) else { continue };
+            let supply = call.supply.get_or_insert_default();
+            drawn.by_ref().take(shortfall.demands.len()).for_each(|(demand, values)| supply.add(demand, values));
+            if shortfall.lacks_last_values {
+                supply.last_values = Some(last_values.clone());
+            }
+        }
+        // A run takes back only the writes of the unanswered calls.
+        let undoes_more = self.unanswered().iter().any(|call| call.nesting.is_some_and(|it| it.calls_undone > 0));
+        if let Some(interactive) = &mut self.interactive
+            && (undoes_more || interactive.has_just_replayed)
+        {
+            interactive.require_replay();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! A foreign key's definition. It is stored as it is, so its fields are a disk format.
+
+use minicbor::{Decode, Encode};
+use tidemark_base::OwnerId;
+
+use super::{Table, quoted, shown_name};
+
+/// Part of the *child* table, whose rows refer to those of a *parent*.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ForeignKey {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub columns: Vec<usize>,
+    #[n(2)]
+    pub parent: String,
+    #[n(3)]
+    pub parent_columns: Vec<usize>,
+    #[n(4)]
+    pub rules: ReferenceRules,
+    /// False after `NOT VALID`.
+    #[n(5)]
+    pub is_valid: bool,
+    /// Each pair of different owners, the parent's and the child's, between whose rows there may be a reference. A delete
+    /// must look at all of those children. They follow from the copies that there were when the constraint was made or
+    /// validated, and are kept so that a later change of copies cannot hide a child.
+    #[n(6)]
+    pub crossings: Vec<(OwnerId, OwnerId)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ReferenceRules {
+    #[n(0)]
+    pub on_delete: ReferentialAction,
+    #[n(1)]
+    pub on_update: ReferentialAction,
+    #[n(2)]
+    pub deferral: Deferral,
+    /// `MATCH FULL`: either all the columns are NULL or none is.
+    #[n(3)]
+    pub matches_fully: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum ReferentialAction {
+    #[default]
+    #[n(0)]
+    NoAction,
+    #[n(1)]
+    Restrict,
+    #[n(2)]
+    Cascade,
+    #[n(3)]
+    SetNull,
+    #[n(4)]
+    SetDefault,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Deferral {
+    #[default]
+    #[n(0)]
+    NotDeferrable,
+    #[n(1)]
+    InitiallyImmediate,
+    #[n(2)]
+    InitiallyDeferred,
+}
+
+impl ForeignKey {
+    /// As `pg_get_constraintdef` gives it.
+    pub fn definition(&self, child: &Table, parent: &Table) -> String {
+        let list =
+            |table: &Table, columns| Vec::from_iter(table.column_names(columns).into_iter().map(quoted)).join(", ");
+        let (columns, parent_columns) = (list(child, &self.columns), list(parent, &self.parent_columns));
+        let (clauses, validity) = (self.rules.clauses(), if self.is_valid { "" } else { " NOT VALID" });
+        format!("FOREIGN KEY ({columns}) REFERENCES {}({parent_columns}){clauses}{validity}", shown_name(&parent.name))
+    }
+}
+
+impl ReferenceRules {
+    /// With a space before each.
+    fn clauses(self) -> String {
+        let mut clauses = String::from(if self.matches_fully { " MATCH FULL" } else { "" });
+        for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
+            if action != ReferentialAction::NoAction {
+                clauses += &format!(" ON {event} {}", action.words());
+            }
+        }
+        clauses
+            + match self.deferral {
+                Deferral::NotDeferrable => "",
+                Deferral::InitiallyImmediate => " DEFERRABLE",
+                Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+            }
+    }
+}
+
+impl ReferentialAction {
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::NoAction => "NO ACTION",
+            Self::Restrict => "RESTRICT",
+            Self::Cascade => "CASCADE",
+            Self::SetNull => "SET NULL",
+            Self::SetDefault => "SET DEFAULT",
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! How the catalog names an object, and which object a name in a statement means.
+//!
+//! An object of the schema `public` goes by its own name, and any other by `schema.name`. So does one of `public` whose own
+//! name has a dot. A schema's name has none, so the first dot always divides the two.
+
+use bytes::Bytes;
+use tidemark_base::Access;
+use tidemark_value::quote_identifier;
+
+use super::{Catalog, Dependency};
+use crate::error::{Checked, Result, fail, sqlstate};
+use crate::syntax::NAME_BYTES_MAX;
+use crate::syntax::tree::Name;
+
+pub const PUBLIC: &str = "public";
+/// The key of the search path in the transaction's scratch, where it is only if it is not the default.
+const SEARCH_PATH: &[u8] = b"p";
+
+impl Catalog<'_> {
+    /// The schemas in which to look for a name that has none, whether or not they exist.
+    pub fn search_path(&mut self) -> Vec<String> {
+        let setting = self.fixed_search_path.clone().unwrap_or_else(|| {
+            let setting = search_path(self.access);
+            self.dependencies.insert(Dependency::SearchPath(setting.clone()));
+            setting
+        });
+        setting.map_or_else(|| vec![PUBLIC.to_owned()], |setting| identifiers(&setting, ',').unwrap_or_default())
+    }
+
+    /// The search path to store with a table or a view. It ends in `public`, for what is added to the table later.
+    pub fn search_path_to_store(&mut self) -> Option<String> {
+        let mut schemas = self.search_path();
+        schemas.extend((!schemas.iter().any(|schema| schema == PUBLIC)).then(|| PUBLIC.to_owned()));
+        (schemas != [PUBLIC]).then(|| Vec::from_iter(schemas.iter().map(|schema| quoted(schema))).join(", "))
+    }
+
+    /// The catalog's name for the table, index, view or sequence that `name` means, if there is one.
+    pub fn locate(&mut self, name: &Name) -> Result<Option<String>> {
+        for candidate in self.candidates(name) {
+            if self.is_taken(&candidate)? {
+                return Ok(Some(candidate));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The catalog's names that `name` may stand for, in the order in which to try them.
+    pub fn candidates(&mut self, name: &Name) -> Vec<String> {
+        let schemas = name.qualifier.clone().map_or_else(|| self.search_path(), |schema| vec![schema]);
+        schemas.iter().filter(|schema| !schema.contains('.')).map(|schema| full_name(schema, &name.name)).collect()
+    }
+
+    /// The first schema of the search path that exists.
+    pub fn current_schema(&mut self) -> Result<Option<String>> {
+        for schema in self.search_path() {
+            if self.schema(&schema)?.is_some() {
+                return Ok(Some(schema));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The catalog's name for an object that is to be made.
+    pub fn new_name(&mut self, name: &Name) -> Result<String> {
+        let none = || fail(sqlstate::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+        let schema = match &name.qualifier {
+            Some(schema) => self.existing_schema(schema)?.name,
+            None => self.current_schema()?.ok_or_else(none)?,
+        };
+        Ok(full_name(&schema, &name.name))
+    }
+}
+
+/// Sets the search path for the statements that follow on this `access`. `None` is the default, which is `public`.
+#[inline]
+pub fn set_search_path(setting: Option<&str>, access: &mut dyn Access) {
+    if search_path(access).as_deref() != setting {
+        access.scratch().set(Bytes::from_static(SEARCH_PATH), setting.map(|text| text.as_bytes().to_vec().into()));
+    }
+}
+
+#[inline]
+pub fn search_path(access: &mut dyn Access) -> Option<String> {
+    let setting = access.has_scratch().then(|| access.scratch().get(SEARCH_PATH))??;
+    Some(String::from_utf8_lossy(setting).into_owned())
+}
+
+/// The catalog's name for the object `name` of `schema`.
+pub fn full_name(schema: &str, name: &str) -> String {
+    if schema == PUBLIC && !name.contains('.') { name.to_owned() } else { format!("{schema}.{name}") }
+}
+
+/// The schema and the object's own name, from the catalog's name for it.
+pub fn split_name(full_name: &str) -> (&str, &str) {
+    full_name.split_once('.').unwrap_or((PUBLIC, full_name))
+}
+
+pub fn own_name(full_name: &str) -> &str {
+    split_name(full_name).1
+}
+
+/// The catalog's name for an object `name` in the same schema as `other`.
+pub fn name_beside(other: &str, name: &str) -> String {
+    full_name(split_name(other).0, name)
+}
+
+/// The catalog's name of an object, as SQL that means it under any search path.
+pub fn written_name(full_name: &str) -> String {
+    let (schema, name) = split_name(full_name);
+    format!("{}.{}", quoted(schema), quoted(name))
+}
+
+/// The same without the schema `public`, as PostgreSQL shows it under the default search path.
+pub fn shown_name(full_name: &str) -> String {
+    if let (PUBLIC, name) = split_name(full_name) { quoted(name) } else { written_name(full_name) }
+}
+
+pub fn quoted(name: &str) -> String {
+    quote_identifier(name).expect("a name is short")
+}
+
+pub fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// A name that is given as a string, as to `nextval`.
+pub fn parse_name(text: &str) -> Checked<Name> {
+    match identifiers(text, '.').as_deref() {
+        Some([name]) => Ok(Name::bare(name)),
+        Some([schema, name]) => Ok(Name { qualifier: Some(schema.clone()), name: name.clone() }),
+        _ => Err(fail(sqlstate::INVALID_NAME, "invalid name syntax")),
+    }
+}
+
+/// The names in `text`, each folded to lower case unless it is in quotes. None if it is no such list.
+pub fn identifiers(text: &str, separator: char) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), text.trim_start());
+    while !rest.is_empty() {
+        let mut name = String::new();
+        if rest.starts_with('"') {
+            while let Some(inside) = rest.strip_prefix('"') {
+                let (part, after) = inside.split_once('"')?;
+                name += part;
+                name.extend(after.starts_with('"').then_some('"'));
+                rest = after;
+            }
+        } else {
+            let end = rest.find(|letter: char| letter == separator || letter.is_whitespace()).unwrap_or(rest.len());
+            (name, rest) = (rest[..end].to_ascii_lowercase(), &rest[end..]);
+        }
+        name.truncate(name.floor_char_boundary(NAME_BYTES_MAX));
+        names.push(name);
+        rest = rest.trim_start();
+        if !rest.is_empty() {
+            rest = Some(rest.strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
+        }
+    }
+    Some(names)
+}

@@ -1,0 +1,61 @@
+//! The built-in functions that need the store or the catalog: those of sequences, and the defaults of generated columns.
+
+use std::sync::Arc;
+
+use tidemark_value::{CastContext, Type};
+
+use super::call::is_builtin_schema;
+use super::{Compiler, Typed};
+use crate::catalog::signature;
+use crate::error::{Result, fail, sqlstate};
+use crate::plan::{Expr, Intrinsic, Operation};
+use crate::syntax::tree::{Call, Expr as Written};
+
+impl Compiler<'_> {
+    /// None if it is a call of some other function.
+    pub fn intrinsic(&mut self, call: &Call) -> Result<Option<Typed>> {
+        let is_ours = call.name.qualifier.as_deref() == Some("tidemark");
+        let (names, numbers) = (Type::Text.array()?, Type::Int8.array()?);
+        let (operation, wanted, result): (_, &[Type], _) = match (call.name.name.as_str(), call.arguments.len()) {
+            _ if !call.named.is_empty() => return Ok(None),
+            ("local_site", 0) if is_ours => (Operation::LocalSite, &[], Type::Text),
+            ("new_row_id", 0) if is_ours => (Operation::NewRowId, &[], Type::Uuid),
+            ("restore_sequence", 5) if is_ours => {
+                (Operation::RestoreSequence, &[Type::Text, names, numbers, numbers, Type::Int8], Type::Void)
+            }
+            _ if !is_builtin_schema(&call.name) => return Ok(None),
+            ("nextval", 1) => (Operation::NextValue, &[Type::Text], Type::Int8),
+            ("currval", 1) => (Operation::CurrentValue, &[Type::Text], Type::Int8),
+            ("lastval", 0) => (Operation::LastValue, &[], Type::Int8),
+            ("setval", 2 | 3) => (Operation::SetValue, &[Type::Text, Type::Int8, Type::Bool], Type::Int8),
+            ("pg_get_serial_sequence", 2) => (Operation::SerialSequence, &[Type::Text, Type::Text], Type::Text),
+            _ => return Ok(None),
+        };
+        let mut arguments = Vec::new();
+        for (index, (written, &to)) in call.arguments.iter().zip(wanted).enumerate() {
+            let is_name = index == 0 && operation.names_sequence();
+            let typed = self.expr(if is_name { without_regclass(written) } else { written })?;
+            let (from, context) = (typed.of, if is_name { CastContext::Explicit } else { CastContext::Implicit });
+            arguments.push(self.cast(typed, to, context)?.ok_or_else(|| {
+                let message = format!("function {} does not take {from}", signature(&call.name.name, wanted));
+                fail(sqlstate::UNDEFINED_FUNCTION, message)
+            })?);
+        }
+        let name =
+            arguments.first().and_then(|name| name.as_constant()?.as_str()).filter(|_| operation.names_sequence());
+        let sequence = name.map(|name| self.catalog.sequence_written_as(name)).transpose()?.map(Arc::new);
+        self.volatile_calls += usize::from(operation.is_volatile());
+        self.unit.draws |= operation == Operation::NextValue;
+        self.unit.writes |= matches!(operation, Operation::SetValue | Operation::RestoreSequence);
+        self.unit.sequences.extend(sequence.as_ref().map(|sequence| sequence.name.clone()));
+        Ok(Some(Typed::new(Expr::Intrinsic(Box::new(Intrinsic { operation, sequence, arguments })), result)))
+    }
+}
+
+/// The name in `'name'::regclass`.
+fn without_regclass(written: &Written) -> &Written {
+    match written {
+        Written::Cast(name, to) if to.name == "regclass" && matches!(**name, Written::String(_)) => name,
+        other => other,
+    }
+}

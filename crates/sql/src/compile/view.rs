@@ -1,0 +1,116 @@
+//! Views and sequences in `FROM`, and the foreign keys of a write.
+
+use std::sync::Arc;
+
+use tidemark_base::Access;
+use tidemark_value::Type;
+
+use super::Compiler;
+use crate::Column;
+use crate::catalog::{Table, View};
+use crate::error::{Result, syntax_error, unsupported};
+use crate::plan::{Generator, Reference, References, Select, Source, WriteKind};
+use crate::syntax::parse_data;
+use crate::syntax::tree::{Data, Name};
+
+/// As deep as a subquery counts.
+const VIEW_LEVELS: usize = 8;
+
+/// The view with the columns, the objects and the widths that its query has now.
+pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
+    let mut compiler = Compiler::new(access);
+    let (_, columns) = compiler.view_query(view)?;
+    if compiler.unit.writes {
+        return Err(unsupported("a view that writes", "Use a function.").into());
+    }
+    let (uses, mut widths) = (compiler.catalog.objects_read(), Vec::new());
+    for name in &uses {
+        widths.extend(compiler.catalog.table(name)?.map(|table| (name.clone(), table.columns.len())));
+    }
+    Ok(View { columns, uses, widths, ..view.clone() })
+}
+
+impl Compiler<'_> {
+    /// The rows of a view or a sequence, if `name` means one.
+    pub fn view_or_sequence(&mut self, name: &Name) -> Result<Option<(Source, Vec<Column>)>> {
+        for candidate in self.catalog.candidates(name) {
+            if self.catalog.table(&candidate)?.is_some() {
+                break;
+            }
+            if let Some(view) = self.catalog.view(&candidate)? {
+                let (mut select, _) = self.view_query(&view)?;
+                // A view that it reads with `*` may have gained columns.
+                select.width = view.columns.len();
+                return Ok(Some((Source::Select(Box::new(select)), view.columns)));
+            }
+            if let Some(sequence) = self.catalog.sequence(&candidate)? {
+                let generator = Generator::Sequence(Arc::new(sequence));
+                let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+                let source = Source::Function { generator, arguments: vec![], ordinality: false };
+                return Ok(Some((source, columns.map(|(name, of)| Column::new(name, of)).into())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Hides the columns that are newer than the view whose query is being compiled.
+    pub fn narrow_for_view(&self, table: &mut Arc<Table>) {
+        if let Some(&(_, width)) = self.view_widths.iter().find(|(name, _)| *name == table.name) {
+            for column in Arc::make_mut(table).columns.iter_mut().skip(width).filter(|column| !column.is_hidden) {
+                (column.name, column.is_hidden) = (String::new(), true);
+            }
+        }
+    }
+
+    /// The foreign keys that a write of this `kind` to `table` may bear on.
+    pub fn references(&mut self, table: &Arc<Table>, kind: &WriteKind) -> Result<Option<Box<References>>> {
+        let assigns = |columns: &[usize]| {
+            let assignments = kind.change().map_or(&[][..], |change| &change.assignments);
+            assignments.iter().any(|(column, _)| columns.contains(column) || *column == table.key[0])
+        };
+        let mut references = References::default();
+        for key in table.foreign_keys.iter().filter(|key| matches!(kind, WriteKind::Insert(_)) || assigns(&key.columns))
+        {
+            let parent = self.catalog.named_table(&key.parent)?;
+            references.outbound.push(Arc::new(Reference::new(key, table.clone(), parent)?));
+        }
+        // Only unique columns can be referred to, so most updates need not look at the other tables.
+        let is_key_assigned =
+            assigns(&table.key) || table.indexes.iter().any(|it| it.is_unique() && assigns(&it.columns));
+        for (child, key) in if kind.deletes() || is_key_assigned { self.catalog.references_to(table)? } else { vec![] }
+        {
+            if kind.deletes() || assigns(&key.parent_columns) {
+                let child = self.catalog.named_table(&child)?;
+                references.inbound.push(Arc::new(Reference::new(&key, child, table.clone())?));
+            }
+        }
+        self.count_nodes(16 * (references.outbound.len() + references.inbound.len()))?;
+        Ok((!references.outbound.is_empty() || !references.inbound.is_empty()).then(|| Box::new(references)))
+    }
+
+    /// A view's query sees none of the names of the statement that reads it.
+    fn view_query(&mut self, view: &View) -> Result<(Select, Vec<Column>)> {
+        use std::mem::{replace, take};
+        super::spend_on_parsing(&view.source, self.catalog.access)?;
+        let Data::Select(query) = parse_data(&view.source)? else {
+            return Err(syntax_error("expected a query").into());
+        };
+        let outer = (take(&mut self.scopes), take(&mut self.variables), take(&mut self.parameters));
+        let named = (take(&mut self.named_queries), replace(&mut self.in_named_query, true));
+        let widths = replace(&mut self.view_widths, view.widths.clone());
+        let compiled = self.under_search_path(view.search_path.clone(), |compiler| {
+            compiler.deeper(VIEW_LEVELS, |compiler| compiler.select(&query, &[]))
+        });
+        (self.scopes, self.variables, self.parameters) = outer;
+        ((self.named_queries, self.in_named_query), self.view_widths) = (named, widths);
+        compiled
+    }
+
+    /// Compiles a stored text under the search path that it was written under.
+    pub fn under_search_path<T>(&mut self, setting: Option<String>, compile: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = self.catalog.fixed_search_path.replace(setting);
+        let compiled = compile(self);
+        self.catalog.fixed_search_path = outer;
+        compiled
+    }
+}

@@ -1,0 +1,234 @@
+//! The actions of `ALTER TABLE` on one column.
+//!
+//! Rows that were written under an older definition must stay readable. So a column is added at the end, with the value that
+//! older rows read as; a dropped column keeps its place, hidden; and a type changes in place only if the stored values still fit.
+
+use std::sync::Arc;
+
+use tidemark_value::{Modifier, Type, Value};
+
+use super::dependents::{self, Removal};
+use super::ownership::{Ownership, arrange_key, is_string};
+use super::proof::{self, Rule};
+use super::table::{add_column, check_column_type};
+use super::{Statement, alter, excuse, foreign_key, index, rewrite, sequence};
+use crate::catalog::{Catalog, Check, Table, TableColumn, quoted, resolve_type};
+use crate::compile::{check_table, compile_check_when_absent, compile_steady_default, writable_column};
+use crate::error::{Checked, Error, Result, SqlError, fail, sqlstate, syntax_error, unsupported};
+use crate::run::evaluate;
+use crate::syntax::schema_tree::{ColumnChange, ColumnDefinition, SequenceOptions};
+use crate::syntax::tree::{Expr, Name, TypeName};
+use crate::syntax::{COLUMNS_MAX, parse_expression};
+
+/// A column that users may change.
+pub fn find(table: &Table, name: &str) -> Checked<usize> {
+    match writable_column(table, name)? {
+        at if table.columns[at].is_hidden => Err(unsupported(format!("changing \"{name}\""), "It is internal.")),
+        at => Ok(at),
+    }
+}
+
+pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let (old, added) = (table.clone(), table.columns.len());
+    if added >= COLUMNS_MAX {
+        return Err(too_many_parts().into());
+    }
+    add_column(&mut table, written, catalog)?;
+    table.stored.push(added);
+    check_table(&Arc::new(table.clone()), catalog.access)?;
+    let Some((default, frame_slots)) = compile_steady_default(&table, added, catalog.access)? else {
+        // Each row gets a value of its own.
+        return rewrite::rewrite(&old, table, old.id.layout, &[], statement, catalog);
+    };
+    let absent = evaluate(&[default], frame_slots, statement.context, catalog.access)?.remove(0);
+    let needs_proof = written.not_null && absent.is_null();
+    table.absent.resize(added, Value::Null);
+    table.absent.push(absent);
+    catalog.put_table(table.clone())?;
+    if needs_proof { prove_not_null(&table, added, statement, catalog) } else { Ok(()) }
+}
+
+/// Its indexes, constraints and sequence go with it.
+pub fn drop(mut table: Table, at: usize, cascade: bool, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let name = table.name.clone();
+    if table.key.contains(&at) {
+        alter::drop_stored_key(table, statement, catalog)?;
+        table = catalog.table_to_change(&name)?;
+    }
+    let mut checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?.into_iter();
+    table.checks.retain(|_| checked_columns.next().is_some_and(|columns| !columns.contains(&at)));
+    while let Some(index) = table.indexes.iter().position(|index| index.is_in_force() && index.columns.contains(&at)) {
+        index::remove(&mut table, index, catalog)?;
+    }
+    let (dropped, keys) = (&table.columns[at], table.foreign_keys.clone());
+    table.comments.retain(|(subject, _)| *subject != crate::catalog::Commented::Column(at));
+    table.columns[at] = TableColumn::dropped(table.attribute_number(at), dropped.of);
+    catalog.put_table(table)?;
+    for key in keys.iter().filter(|key| key.columns.contains(&at)) {
+        foreign_key::remove(&name, &key.name, catalog)?;
+    }
+    let sequences = catalog.sequence_of(&name, at)?.into_iter().collect();
+    Removal { sequences, ..Removal::default() }.carry_out(cascade, catalog, statement.notices)?;
+    dependents::settle(&name, cascade, catalog, statement.notices)
+}
+
+pub fn change(
+    mut table: Table,
+    at: usize,
+    change: &ColumnChange,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    let TableColumn { name, not_null, default, identity, .. } = table.columns[at].clone();
+    let table_name = table.name.clone();
+    let about = |problem: &str| format!("column \"{name}\" of relation \"{table_name}\" {problem}");
+    let wrong_state = |problem| fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, about(problem));
+    match change {
+        ColumnChange::SetType { to, using } => return set_type(table, at, to, using.as_deref(), statement, catalog),
+        ColumnChange::SetDefault(_) | ColumnChange::DropNotNull if identity.is_some() => {
+            return Err(syntax_error(about("is an identity column")).into());
+        }
+        ColumnChange::SetDefault(default) => table.columns[at].default.clone_from(default),
+        ColumnChange::SetNotNull if not_null => {}
+        ColumnChange::SetNotNull => {
+            prove_not_null(&table, at, statement, catalog)?;
+            table.columns[at].not_null = true;
+        }
+        ColumnChange::DropNotNull if table.key.contains(&at) || table.key_columns().contains(&at) => {
+            let message = format!("column \"{name}\" is in a primary key");
+            return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+        }
+        ColumnChange::DropNotNull => table.columns[at].not_null = false,
+        ColumnChange::AddIdentity(_) if !not_null => {
+            return Err(wrong_state("must be declared NOT NULL before identity can be added").into());
+        }
+        ColumnChange::AddIdentity(_) if default.is_some() => {
+            return Err(wrong_state("already has a default value or an identity").into());
+        }
+        ColumnChange::AddIdentity(generator) => sequence::attach(&mut table, at, generator, catalog)?,
+        ColumnChange::DropIdentity { if_exists } if identity.is_none() => {
+            excuse(*if_exists, wrong_state("is not an identity column"), statement.notices)?;
+        }
+        ColumnChange::DropIdentity { .. } => {
+            (table.columns[at].identity, table.columns[at].default) = (None, None);
+            catalog.put_table(table)?;
+            let sequences = catalog.sequence_of(&table_name, at)?.into_iter().collect();
+            return Removal { sequences, ..Removal::default() }.carry_out(false, catalog, statement.notices);
+        }
+        ColumnChange::SetIdentity(_) if identity.is_none() => {
+            return Err(wrong_state("is not an identity column").into());
+        }
+        ColumnChange::SetIdentity(generator) => {
+            table.columns[at].identity = generator.identity.or(identity);
+            alter_sequence(&table, at, &generator.options, catalog)?;
+        }
+    }
+    check_table(&Arc::new(table.clone()), catalog.access)?;
+    Ok(catalog.put_table(table)?)
+}
+
+/// Whether `check` reads only columns that this transaction has added, and holds for the values that those have in older rows.
+pub fn satisfies_when_absent(
+    table: &Table,
+    check: &Check,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result<bool> {
+    let Some((expr, frame_slots)) = compile_check_when_absent(&Arc::new(table.clone()), check, catalog.access)? else {
+        return Ok(false);
+    };
+    let outcome = Error::apart(evaluate(&[expr], frame_slots, statement.context, catalog.access))?;
+    Ok(outcome.is_ok_and(|values| values != [Value::Bool(false)]))
+}
+
+pub fn too_many_parts() -> SqlError {
+    fail(sqlstate::TOO_MANY_COLUMNS, format!("tables can have at most {COLUMNS_MAX} columns or constraints"))
+}
+
+fn prove_not_null(table: &Table, at: usize, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let name = &table.columns[at].name;
+    let violation = |_: &[_]| {
+        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
+        fail(sqlstate::NOT_NULL_VIOLATION, message).with_table(&table.name).with_column(name)
+    };
+    let holds_for_older_rows = at >= table.older_columns && !table.is_null_in_older_rows(at);
+    let rule = Rule {
+        predicate: format!("{} IS NOT NULL", quoted(name)),
+        holds_for_older_rows,
+        shown: &[],
+        violation: &violation,
+    };
+    proof::prove(table, &rule, statement, catalog)
+}
+
+fn set_type(
+    mut table: Table,
+    at: usize,
+    written: &TypeName,
+    using: Option<&str>,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    let (old, (of, modifier)) = (table.clone(), resolve_type(written)?);
+    let before = &old.columns[at];
+    check_column_type(&before.name, of)?;
+    let is_indexed = old.key.contains(&at) || old.indexes.iter().any(|index| index.columns.contains(&at));
+    if is_indexed && !of.is_indexable() || at == old.key[0] && !is_string(of) {
+        return Err(unsupported(format!("type {of} for this key or indexed column"), "Use text.").into());
+    }
+    (table.columns[at].of, table.columns[at].modifier) = (of, modifier);
+    if before.identity.is_some() {
+        alter_sequence(&table, at, &SequenceOptions { column_type: Some(of), ..SequenceOptions::default() }, catalog)?;
+    }
+    let checked_columns = check_table(&Arc::new(table.clone()), catalog.access)?;
+    let is_plain = using.map_or(Ok(true), |using| is_plain_cast(using, &before.name, (of, modifier)))?;
+    let is_in_place = is_plain && keeps_values((before.of, before.modifier), (of, modifier));
+    if is_in_place {
+        catalog.put_table(table)?;
+    } else {
+        let key = old.declared_key.clone().unwrap_or_else(|| old.key.clone());
+        arrange_key(&mut table, Some((old.key_name.clone(), key)), Ownership::of(&old), catalog)?;
+        let computed = Vec::from_iter(using.map(|using| (at, using)));
+        rewrite::rewrite(&old, table, old.id.layout, &computed, statement, catalog)?;
+        let table = catalog.named_table(&old.name)?;
+        for (check, _) in table.checks.iter().zip(checked_columns).filter(|(_, columns)| columns.contains(&at)) {
+            alter::prove_check(&table, check, statement, catalog)?;
+        }
+    }
+    let outbound = old.foreign_keys.iter().filter(|key| key.columns.contains(&at));
+    let inbound = catalog.references_to(&old)?.into_iter().filter(|(_, key)| key.parent_columns.contains(&at));
+    for (child, key) in outbound.map(|key| (old.name.clone(), key.clone())).chain(inbound) {
+        foreign_key::refresh(&child, &key.name, key.is_valid && !is_in_place, statement, catalog)?;
+    }
+    dependents::require_views_intact(&old.name, "changing the type of a column that a view uses", catalog)
+}
+
+/// Whether `using` says no more than the change of type does. Most ORMs write `USING id::bigint`.
+fn is_plain_cast(using: &str, column: &str, to: (Type, Modifier)) -> Checked<bool> {
+    let column = Expr::Name(Name::bare(column));
+    Ok(match parse_expression(using)? {
+        Expr::Cast(operand, written) => *operand == column && resolve_type(&written)? == to,
+        other => other == column,
+    })
+}
+
+/// Whether every value of one type is a value of the other, and is stored in the same way.
+fn keeps_values((from, limit): (Type, Modifier), (to, new_limit): (Type, Modifier)) -> bool {
+    let is_same_kind = from == to
+        || is_string(from) && is_string(to)
+        || matches!((from, to), (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8));
+    is_same_kind
+        && match (limit, new_limit) {
+            (Modifier::Length(length), Modifier::Length(new_length)) => {
+                length <= new_length && is_string(to) || length == new_length
+            }
+            (Modifier::Numeric { precision, scale }, Modifier::Numeric { precision: wider, scale: same }) => {
+                precision <= wider && scale == same
+            }
+            _ => new_limit == Modifier::None || new_limit == limit,
+        }
+}
+
+fn alter_sequence(table: &Table, at: usize, options: &SequenceOptions, catalog: &mut Catalog) -> Result {
+    catalog.sequence_of(&table.name, at)?.map_or(Ok(()), |owned| sequence::alter(owned, options, catalog))
+}

@@ -1,0 +1,152 @@
+//! Decides who owns a table's rows, and lays out its key accordingly.
+//!
+//! To the layers below, every table's key is an owner and then some columns. A table without an owner column gets an internal
+//! one, which always names its home site, and a table without a primary key gets an internal row id.
+
+use bytes::Bytes;
+use tidemark_base::{Fragment, LayoutId};
+use tidemark_value::{Modifier, Type, key};
+
+use crate::catalog::{Catalog, HOME_COLUMN, ROW_ID_COLUMN, Table, TableColumn, literal};
+use crate::compile::sequences_in_default;
+use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::syntax::schema_tree::TableOptions;
+
+const LOCAL_SITE: &str = "tidemark.local_site()";
+
+pub enum Ownership {
+    /// This column names each row's owner.
+    Column(usize),
+    /// This site owns all the rows.
+    Home(String),
+}
+
+impl Ownership {
+    pub fn of(table: &Table) -> Self {
+        table.home.clone().map_or(Self::Column(table.key[0]), Self::Home)
+    }
+
+    /// What `WITH (...)` or `SET (...)` asks for, if anything.
+    pub fn declared(table: &Table, options: &TableOptions, catalog: &Catalog) -> Checked<Option<Self>> {
+        let placement = catalog.access.placement();
+        Ok(match (&options.owner_column, options.home.as_deref()) {
+            (None, None) => None,
+            (Some(_), Some(_)) => {
+                return Err(SqlError::invalid_parameter("a table cannot have both an owner column and a home"));
+            }
+            (Some(name), None) => {
+                let missing = || fail(sqlstate::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"));
+                let column = table.column(name).filter(|&at| !table.columns[at].is_hidden).ok_or_else(missing)?;
+                if !is_string(table.columns[column].of) {
+                    return Err(fail(sqlstate::DATATYPE_MISMATCH, "an owner column must be text or varchar"));
+                }
+                Some(Self::Column(column))
+            }
+            (None, Some(site)) if placement.site_named(site).is_some() => Some(Self::Home(site.to_owned())),
+            (None, Some("local")) => Some(Self::Home(placement.site_name(catalog.access.site()).to_owned())),
+            (None, Some(other)) => {
+                let error =
+                    SqlError::invalid_parameter(format!("\"{other:.63}\" is not a site, so it cannot be a home"));
+                return Err(error.with_hint("Name a site in quotes, or write 'local' for this one."));
+            }
+        })
+    }
+
+    /// For a new table that declares neither. `text_names_owner` is the setting of that name.
+    pub fn by_default(table: &Table, primary_key: &[usize], text_names_owner: bool, catalog: &Catalog) -> Self {
+        let placement = catalog.access.placement();
+        if let Some(home) = placement.home_of(&table.name) {
+            return Self::Home(home.to_owned());
+        }
+        let is_listed = placement.lists_owners_of(&table.name);
+        match primary_key.first().map(|&first| (first, table.columns[first].of)) {
+            Some((first, of)) if is_listed && is_string(of) || text_names_owner && of == Type::Text => {
+                Self::Column(first)
+            }
+            _ => Self::Home(placement.site_name(catalog.access.site()).to_owned()),
+        }
+    }
+
+    /// The layout for a table with this name.
+    pub fn layout(&self, name: &str, catalog: &Catalog) -> LayoutId {
+        let placement = catalog.access.placement();
+        match self {
+            Self::Home(site) if placement.home_of(name) != Some(site) => LayoutId::HOME,
+            _ => placement.layout(name),
+        }
+    }
+}
+
+/// Sets the key of a table that has no rows under its present id. `primary_key` is its name and columns, if it has one.
+pub fn arrange_key(
+    table: &mut Table,
+    primary_key: Option<(String, Vec<usize>)>,
+    ownership: Ownership,
+    catalog: &mut Catalog,
+) -> Result {
+    let (name, declared) = primary_key.unwrap_or_default();
+    declared.iter().for_each(|&column| table.columns[column].not_null = true);
+    for column in table.columns.iter_mut().filter(|column| column.is_internal()) {
+        (column.not_null, column.default) = (false, None);
+    }
+    let owner = match ownership {
+        Ownership::Home(site) => {
+            let owner = internal_column(table, HOME_COLUMN, Type::Text, literal(&site));
+            if let Some(marker) = catalog.access.placement().site_named(&site).map(Fragment::home_marker)
+                && catalog.access.get(&marker)?.is_none()
+            {
+                catalog.access.put(marker, Bytes::new())?;
+            }
+            table.home = Some(site);
+            owner
+        }
+        Ownership::Column(owner) => {
+            if !declared.contains(&owner) {
+                require_generated_id(table, &declared, owner, catalog)?;
+                table.columns[owner].default.get_or_insert_with(|| LOCAL_SITE.to_owned());
+            }
+            (table.home, table.columns[owner].not_null) = (None, true);
+            owner
+        }
+    };
+    table.key = [owner].into_iter().chain(declared.iter().copied().filter(|&column| column != owner)).collect();
+    if declared.is_empty() {
+        let row_id = internal_column(table, ROW_ID_COLUMN, Type::Uuid, "tidemark.new_row_id()".to_owned());
+        table.key.push(row_id);
+    }
+    let is_stored = |column: &usize| !table.key.contains(column) || !key::round_trips(table.columns[*column].of);
+    table.stored = (0..table.columns.len()).filter(is_stored).collect();
+    (table.key_name, table.declared_key) = (name, Some(declared).filter(|declared| *declared != table.key));
+    Ok(())
+}
+
+pub fn is_string(of: Type) -> bool {
+    matches!(of, Type::Text | Type::Varchar)
+}
+
+/// No site can see all the keys of such a table, so they are unique only because of where they come from.
+pub fn require_generated_id(table: &Table, key: &[usize], owner: usize, catalog: &mut Catalog) -> Result {
+    if let [id] = key {
+        let column = &table.columns[*id];
+        let is_call =
+            |name| column.default.as_ref().is_some_and(|source| source.to_ascii_lowercase().starts_with(name));
+        let is_drawn = is_call("nextval(") && sequences_in_default(table, column, catalog.access)?.len() == 1;
+        if is_drawn || is_call("gen_random_uuid()") || table.accepts_ids {
+            return Ok(());
+        }
+    }
+    let hint = format!(
+        "No one site could vouch for it. Put {} in the primary key, or make that one serial, identity or gen_random_uuid() column.",
+        table.columns[owner].name
+    );
+    Err(unsupported("a primary key that has neither the owner column nor a generated id", &hint).into())
+}
+
+fn internal_column(table: &mut Table, name: &str, of: Type, default: String) -> usize {
+    let at = table.column(name).unwrap_or_else(|| {
+        table.columns.push(TableColumn { is_hidden: true, ..TableColumn::new(name.to_owned(), of, Modifier::None) });
+        table.columns.len() - 1
+    });
+    (table.columns[at].not_null, table.columns[at].default) = (true, Some(default));
+    at
+}

@@ -1,0 +1,116 @@
+//! Gives a table new storage: empty for `TRUNCATE`, or filled from the old one for a change that stored rows cannot follow.
+//!
+//! The table keeps its name and its columns' places, so all that refers to it stays right. Its rows get a new id, and every site
+//! reclaims the old ones by itself.
+
+use tidemark_base::{LayoutId, TableId};
+
+use super::{Statement, index, proof, sequence};
+use crate::catalog::{Catalog, Table, own_name, quoted, written_name};
+use crate::error::{Result, fail, sqlstate, unsupported};
+use crate::run::require_no_deferred_checks;
+use crate::syntax::tree::Name;
+use crate::{Notice, Severity};
+
+/// The old rows go by this name while they are copied.
+const SOURCE: &str = "public.tidemark.source";
+
+/// Replaces the rows of `old` by rows of `new`, which is the same table under another definition. Each column keeps its
+/// values, unless `computed` has an expression for it. One that is new gets its default.
+pub fn rewrite(
+    old: &Table,
+    mut new: Table,
+    layout: LayoutId,
+    computed: &[(usize, &str)],
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    if !proof::hold_if_here(old, catalog)? {
+        return Err(match &old.home {
+            Some(home) => fail(sqlstate::INSUFFICIENT_PRIVILEGE, format!("only {home} can rewrite table {}", old.name))
+                .with_hint(format!("This change writes every row again. Run it at {home}, the table's home.")),
+            None => unsupported(
+                "a change that writes every row again, in a table that other sites write",
+                "Add a new column or table, and fill it at each site.",
+            ),
+        }
+        .into());
+    }
+    let is_kept =
+        |&at: &usize| at < old.columns.len() && old.is_in_use(at) && new.is_in_use(at) && !new.is_home_column(at);
+    let columns: Vec<_> = (0..new.columns.len()).filter(is_kept).collect();
+    let value = |&at: &usize| match computed.iter().find(|(column, _)| *column == at) {
+        Some((_, expression)) => format!("({expression})"),
+        None => quoted(&old.columns[at].name),
+    };
+    let insert = format!(
+        "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE SELECT {} FROM {} AS {} WHERE {}",
+        written_name(&new.name),
+        new.column_names(&columns).into_iter().map(quoted).collect::<Vec<_>>().join(", "),
+        columns.iter().map(value).collect::<Vec<_>>().join(", "),
+        written_name(SOURCE),
+        quoted(own_name(&old.name)),
+        proof::written_here_condition(old, catalog),
+    );
+    renew(old, &mut new, layout, catalog)?;
+    catalog.put_table(Table { name: SOURCE.to_owned(), indexes: vec![], ..old.clone() })?;
+    // The caller proves those constraints again that the change bears on.
+    catalog.put_table(Table { checks: vec![], foreign_keys: vec![], accepts_ids: true, ..new.clone() })?;
+    statement.query(&insert, &new, catalog)?;
+    catalog.remove_table(SOURCE)?;
+    Ok(catalog.put_table(new)?)
+}
+
+pub fn truncate(
+    names: &[Name],
+    restarts: bool,
+    cascade: bool,
+    statement: &mut Statement,
+    catalog: &mut Catalog,
+) -> Result {
+    let mut tables =
+        names.iter().map(|name| Ok(catalog.existing_table(name)?.name.clone())).collect::<Result<Vec<_>>>()?;
+    let mut next = 0;
+    while let Some(name) = tables.get(next).cloned() {
+        next += 1;
+        let old = catalog.named_table(&name)?;
+        for child in old.referenced_by.iter().filter(|child| !tables.contains(child)).cloned().collect::<Vec<_>>() {
+            if !cascade {
+                let error = fail(
+                    sqlstate::FEATURE_NOT_SUPPORTED,
+                    "cannot truncate a table referenced in a foreign key constraint",
+                );
+                let hint = format!("Truncate table \"{child}\" at the same time, or use TRUNCATE ... CASCADE.");
+                return Err(error
+                    .with_detail(format!("Table \"{child}\" references \"{name}\"."))
+                    .with_hint(hint)
+                    .into());
+            }
+            let fields = fail(sqlstate::SUCCESSFUL_COMPLETION, format!("truncate cascades to table \"{child}\""));
+            statement.notices.push(Notice { severity: Severity::Notice, fields });
+            tables.push(child);
+        }
+        require_no_deferred_checks(&name, catalog.access)?;
+        let mut new = (*old).clone();
+        renew(&old, &mut new, old.id.layout, catalog)?;
+        catalog.put_table(new)?;
+        for owned in if restarts { catalog.sequences_of(&name)? } else { vec![] } {
+            let start = owned.start;
+            sequence::restart_at(owned, start, catalog)?;
+        }
+    }
+    Ok(())
+}
+
+/// Drops the storage of `old`, and gives `new` and its indexes empty storage. The caller must write `new`.
+fn renew(old: &Table, new: &mut Table, layout: LayoutId, catalog: &mut Catalog) -> Result {
+    catalog.drop_table(old)?;
+    new.first_serial = Some(old.oid_serial());
+    new.id = TableId { layout, ..catalog.new_table_id(&new.name)? };
+    (new.older_columns, new.absent) = (0, vec![]);
+    for kept in std::mem::take(&mut new.indexes).into_iter().filter(|index| index.is_in_force()) {
+        index::add(new, kept.name, kept.columns, kept.kind, catalog)?;
+    }
+    new.indexes.iter_mut().for_each(|index| index.always_built = true);
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! `CREATE VIEW`. A view is a stored query, which is compiled into each statement that reads it.
+
+use super::already_exists;
+use super::table::check_column_type;
+use crate::catalog::{Catalog, View, quoted};
+use crate::compile::compile_view;
+use crate::error::{Error, Result, fail, sqlstate, syntax_error};
+use crate::syntax::schema_tree::CreateView;
+use crate::syntax::{Word, words};
+
+/// Columns of these names are put around a `*`, to find what it stands for.
+const BEFORE: &str = "tidemark.before";
+const AFTER: &str = "tidemark.after";
+
+pub fn create(written: &CreateView, catalog: &mut Catalog) -> Result {
+    let name = catalog.new_name(&written.name)?;
+    let old = catalog.view(&name)?.filter(|_| written.or_replace);
+    if old.is_none() && catalog.is_taken(&name)? {
+        return Err(match written.or_replace {
+            true => fail(sqlstate::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view")),
+            false => already_exists(&name),
+        }
+        .into());
+    }
+    let serial = match &old {
+        Some(old) => old.serial,
+        None => catalog.new_table_id(&name)?.serial,
+    };
+    let (source, search_path) = (written.source.clone(), catalog.search_path_to_store());
+    let comment = old.as_ref().and_then(|old| old.comment.clone());
+    let blank = View { name, serial, columns: vec![], source, search_path, uses: vec![], widths: vec![], comment };
+    let mut view = compile_view(&blank, catalog.access)?;
+    view.source = spell_out_stars(&view, catalog)?;
+    if view.uses.contains(&view.name) {
+        let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name);
+        return Err(fail(sqlstate::INVALID_OBJECT_DEFINITION, message).into());
+    }
+    if written.columns.len() > view.columns.len() {
+        return Err(syntax_error("CREATE VIEW specifies more column names than columns").into());
+    }
+    view.columns.iter_mut().zip(&written.columns).for_each(|(column, name)| column.name.clone_from(name));
+    for (at, column) in view.columns.iter().enumerate() {
+        check_column_type(&column.name, column.of)?;
+        if view.columns[..at].iter().any(|earlier| earlier.name == column.name) {
+            let message = format!("column \"{}\" specified more than once", column.name);
+            return Err(fail(sqlstate::DUPLICATE_COLUMN, message).into());
+        }
+    }
+    if old.is_some_and(|old| !view.columns.starts_with(&old.columns)) {
+        let message = "cannot drop, rename or change the type of a view's columns";
+        return Err(fail(sqlstate::INVALID_TABLE_DEFINITION, message).into());
+    }
+    let name = view.name.clone();
+    catalog.put_view(view)?;
+    // The views that read it now use what it uses.
+    for user in catalog.views()?.into_iter().filter(|user| user.uses.contains(&name)) {
+        let uses = compile_view(&user, catalog.access)?.uses;
+        catalog.put_view(View { uses, ..user })?;
+    }
+    Ok(())
+}
+
+/// The query with each `*` of its own select list replaced by the columns that it stands for now. The text then means the same
+/// after a column has been added, also in a backup.
+fn spell_out_stars(view: &View, catalog: &mut Catalog) -> Result<String> {
+    let (words, mut source) = (words(&view.source)?, view.source.clone());
+    let mut columns_of = |source: &str| {
+        let compiled = compile_view(&View { source: source.to_owned(), ..view.clone() }, catalog.access);
+        Ok::<_, Error>(Error::apart(compiled)?.map(|view| view.columns).unwrap_or_default())
+    };
+    for (at, (star, _)) in words.iter().enumerate().rev().filter(|(_, (_, word))| *word == Word::Star) {
+        let is_qualified = at >= 2 && words[at - 1].1 == Word::Dot;
+        let start = if is_qualified { words[at - 2].0.start } else { star.start };
+        let (head, item, tail) = (&source[..start], &source[start..star.end], &source[star.end..]);
+        let marked = columns_of(&format!("{head} 0 AS {}, {item}, 0 AS {} {tail}", quoted(BEFORE), quoted(AFTER)))?;
+        let between =
+            marked.iter().skip_while(|column| column.name != BEFORE).skip(1).take_while(|it| it.name != AFTER);
+        let names: Vec<_> =
+            between.map(|column| format!("{}{}", &item[..item.len() - 1], quoted(&column.name))).collect();
+        let space = |text: &str, edge: Option<char>| {
+            if text.is_empty() || edge.is_some_and(char::is_whitespace) || text.starts_with(',') { "" } else { " " }
+        };
+        let spelled =
+            [head, space(head, head.chars().last()), &names.join(", "), space(tail, tail.chars().next()), tail]
+                .concat();
+        if !names.is_empty() && columns_of(&spelled)? == view.columns {
+            source = spelled;
+        }
+    }
+    Ok(source)
+}

@@ -1,0 +1,308 @@
+//! How a transaction gets the values of sequences.
+//!
+//! A transaction may run many times, and must get the same values each time. Nor may two transactions conflict over a
+//! counter. So a run never touches the counter: it takes its values from a [`Supply`] that is part of its program.
+//!
+//! A run that lacks some goes on with guesses, only to count how many it needs, and ends with a [`Shortfall`]. Its session
+//! then [reserves](Demand::reserve) them in a small transaction of its own, which moves the site's counter and is durable
+//! before any of them is shown. So no value is given twice, whatever becomes of the transaction or of the node.
+//!
+//! The exception is a transaction that has made the sequence or set its counter. Nobody else can see that counter yet, so
+//! the transaction draws from it directly.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Fragment, adapter, encoding};
+
+use crate::catalog::{self, Catalog, Counter, Sequence, Series};
+use crate::error::{Result, SqlError, fail, sqlstate};
+
+/// In the transaction's scratch: that it has written a sequence's counter, and the last value that it was supplied with.
+const OWN_COUNTER: u8 = b'o';
+const LAST_SUPPLIED: u8 = b's';
+
+/// What one statement has been given. Sequences go by the serials of their `counters`.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Supply {
+    #[n(0)]
+    values: Vec<(u32, Series)>,
+    #[n(1)]
+    exhausted: Vec<u32>,
+    /// Its session's, if it has asked for them.
+    #[n(2)]
+    pub last_values: Option<LastValues>,
+}
+
+/// What `currval` and `lastval` answer: each sequence's serial with its last value, and the serial that was last drawn from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LastValues {
+    #[n(0)]
+    by_serial: BTreeMap<u32, i64>,
+    #[n(1)]
+    latest: Option<u32>,
+}
+
+/// What one statement has lacked.
+#[derive(Debug, Default, Encode, Decode)]
+pub struct Shortfall {
+    #[n(0)]
+    pub demands: Vec<Demand>,
+    #[n(1)]
+    pub lacks_last_values: bool,
+}
+
+/// So many values of a sequence.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Demand {
+    #[cbor(n(0), with = "adapter")]
+    sequence: Arc<Sequence>,
+    #[n(1)]
+    pub count: u64,
+}
+
+/// A site's counter. This is a disk format.
+#[derive(Default, Encode, Decode)]
+struct Stored {
+    #[n(0)]
+    counter: Option<Counter>,
+    /// How often it has been set. A node drops the values that it has in stock when this changes.
+    #[n(1)]
+    epoch: u32,
+}
+
+/// What came of reserving values.
+#[derive(Debug, Encode, Decode)]
+pub struct Reserved {
+    #[n(0)]
+    pub values: Vec<Series>,
+    #[n(1)]
+    pub epoch: u32,
+}
+
+/// The sequences' side of one run of a transaction.
+#[derive(Default)]
+pub struct Draws {
+    /// What is left of the current statement's.
+    supply: Supply,
+    shortfall: Shortfall,
+    guesses: BTreeMap<u32, Option<Counter>>,
+    /// Of the earlier statements of this run, and of the current one.
+    earlier: LastValues,
+    current: LastValues,
+    last_supplied: BTreeMap<u32, i64>,
+}
+
+impl Supply {
+    /// Adds the `values` that were reserved for `demand`. If they are too few, the site has no more.
+    pub fn add(&mut self, demand: &Demand, values: Vec<Series>) {
+        if values.iter().map(|series| series.count).sum::<u64>() < demand.count {
+            self.exhausted.push(demand.key());
+        }
+        self.values.extend(values.into_iter().map(|series| (demand.key(), series)));
+    }
+
+    /// How often it has been given values for the sequence of `demand`, and how many in all.
+    pub fn given(&self, demand: &Demand) -> (usize, u64) {
+        let given = self.values.iter().filter(|(key, _)| *key == demand.key());
+        (given.clone().count(), given.map(|(_, series)| series.count).sum())
+    }
+}
+
+impl LastValues {
+    pub fn is_empty(&self) -> bool {
+        self.by_serial.is_empty()
+    }
+
+    pub fn update(&mut self, later: &Self) {
+        self.by_serial.extend(&later.by_serial);
+        self.latest = later.latest.or(self.latest);
+    }
+}
+
+impl Demand {
+    /// Tells its sequence from all others, and from itself before a restart.
+    pub fn key(&self) -> u32 {
+        self.sequence.counters.serial
+    }
+
+    pub fn with_count(&self, count: u64) -> Self {
+        Self { sequence: self.sequence.clone(), count }
+    }
+
+    /// Whether values that were reserved for one will do for the other.
+    pub fn has_same_sequence(&self, other: &Self) -> bool {
+        self.sequence == other.sequence
+    }
+
+    /// How many values its sequence has, at all sites.
+    pub fn capacity(&self) -> u64 {
+        self.sequence.max.abs_diff(self.sequence.min) / self.sequence.increment.unsigned_abs()
+    }
+
+    /// Moves this site's counter past the values that it returns.
+    pub fn reserve(&self, access: &mut dyn Access) -> Result<Reserved> {
+        let mut stored = read(&self.sequence, access)?;
+        let values = self.sequence.draw(access.site(), &mut stored.counter, self.count);
+        write(&self.sequence, &stored, access)?;
+        Ok(Reserved { values, epoch: stored.epoch })
+    }
+
+    /// The epoch and the last reserved value of this site's counter, as far as this node knows.
+    pub fn peek(&self, access: &mut dyn Access) -> Result<(u32, Option<i64>)> {
+        let stored = decode(access.peek(&counter_key(&self.sequence, access))?)?;
+        Ok((stored.epoch, stored.counter.map(|counter| counter.value)))
+    }
+}
+
+impl Draws {
+    #[inline]
+    pub fn begin_statement(&mut self, supply: Option<&Supply>) {
+        if supply.is_some() || !self.supply.values.is_empty() || self.supply.last_values.is_some() {
+            self.supply = supply.cloned().unwrap_or_default();
+        }
+    }
+
+    /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
+    #[inline]
+    pub fn take_shortfall(&mut self) -> Option<Shortfall> {
+        let lacks = self.shortfall.lacks_last_values || !self.shortfall.demands.is_empty();
+        lacks.then(|| std::mem::take(&mut self.shortfall))
+    }
+
+    /// Returns the last values that the statement has drawn or set.
+    #[inline]
+    pub fn end_statement(&mut self, access: &mut dyn Access) -> Option<LastValues> {
+        if self.current.is_empty() {
+            return None;
+        }
+        for (key, value) in std::mem::take(&mut self.last_supplied) {
+            access.scratch().set(scratch_key(LAST_SUPPLIED, key), Some(value.to_be_bytes().to_vec().into()));
+        }
+        self.earlier.update(&self.current);
+        Some(std::mem::take(&mut self.current))
+    }
+
+    /// Notes a value for `currval`, and for `lastval` too if it `was_drawn`.
+    pub(crate) fn note(&mut self, sequence: &Sequence, value: i64, was_drawn: bool) {
+        self.current.by_serial.insert(sequence.serial, value);
+        self.current.latest = if was_drawn { Some(sequence.serial) } else { self.current.latest };
+    }
+
+    /// `currval`, or without a serial `lastval`.
+    pub(crate) fn last_value(&mut self, serial: Option<u32>) -> Option<i64> {
+        let known = || [&self.current, &self.earlier].into_iter().chain(&self.supply.last_values);
+        let serial = serial.or_else(|| known().find_map(|values| values.latest));
+        let value = serial.and_then(|serial| known().find_map(|values| values.by_serial.get(&serial).copied()));
+        self.shortfall.lacks_last_values |= value.is_none() && self.supply.last_values.is_none();
+        value
+    }
+
+    fn take(&mut self, sequence: &Arc<Sequence>, access: &mut dyn Access) -> Result<i64> {
+        let key = sequence.counters.serial;
+        if let Some((_, series)) = self.supply.values.iter_mut().find(|(of, series)| *of == key && series.count > 0) {
+            let value = series.split_off_front(1).first;
+            self.last_supplied.insert(key, value);
+            return Ok(value);
+        }
+        if self.supply.exhausted.contains(&key) {
+            return Err(exhausted(sequence, access).into());
+        }
+        match self.shortfall.demands.iter_mut().find(|demand| demand.key() == key) {
+            Some(demand) => demand.count += 1,
+            None => self.shortfall.demands.push(Demand { sequence: sequence.clone(), count: 1 }),
+        }
+        let mut counter = match self.guesses.get(&key) {
+            Some(&counter) => counter,
+            None => self.first_guess(sequence, access)?,
+        };
+        let guess = sequence.draw(access.site(), &mut counter, 1).pop();
+        self.guesses.insert(key, counter);
+        Ok(guess.ok_or_else(|| exhausted(sequence, access))?.first)
+    }
+
+    /// A counter past every value that this run can see in a row, so that no guess makes a false duplicate.
+    fn first_guess(&self, sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+        let key = sequence.counters.serial;
+        let stored = decode(access.peek(&counter_key(sequence, access))?)?.counter;
+        let earlier = access.scratch().get(&scratch_key(LAST_SUPPLIED, key));
+        let earlier = earlier.and_then(|bytes| Some(i64::from_be_bytes(*bytes.first_chunk()?)));
+        Ok(match self.last_supplied.get(&key).copied().or(earlier) {
+            Some(value) if stored.is_none_or(|stored| !sequence.is_past(stored.value, value)) => {
+                Some(Counter { value, is_called: true })
+            }
+            _ => stored,
+        })
+    }
+}
+
+/// `nextval`. Without `draws`, it moves the counter as part of the transaction.
+pub(crate) fn next_value(sequence: &Arc<Sequence>, draws: Option<&mut Draws>, access: &mut dyn Access) -> Result<i64> {
+    access.check_may_write()?;
+    let is_own = access.scratch().get(&scratch_key(OWN_COUNTER, sequence.counters.serial)).is_some();
+    let mut draws = draws;
+    let value = match draws.as_deref_mut().filter(|_| !is_own) {
+        Some(draws) => draws.take(sequence, access)?,
+        None => {
+            let reserved = Demand { sequence: sequence.clone(), count: 1 }.reserve(access)?;
+            reserved.values.first().ok_or_else(|| exhausted(sequence, access))?.first
+        }
+    };
+    draws.into_iter().for_each(|draws| draws.note(sequence, value, true));
+    Ok(value)
+}
+
+/// `setval`. A value beyond this site's first block may have passed other sites' values, so it moves the floor for all.
+pub(crate) fn set_value(sequence: &Sequence, counter: Counter, access: &mut dyn Access) -> Result {
+    let site = access.site();
+    let mut sequence = sequence.clone();
+    if !sequence.is_local_to(site, counter) {
+        sequence.floor = counter;
+        sequence.divide_rest(site, access.placement());
+        Catalog::new(access).put_sequence(sequence.clone())?;
+    }
+    if sequence.belongs_to(site, counter) { set_counter(&sequence, Some(counter), access) } else { Ok(()) }
+}
+
+/// Sets this site's counter. The transaction draws from it directly from now on.
+pub(crate) fn set_counter(sequence: &Sequence, counter: Option<Counter>, access: &mut dyn Access) -> Result {
+    let epoch = read(sequence, access)?.epoch.wrapping_add(1);
+    access.scratch().set(scratch_key(OWN_COUNTER, sequence.counters.serial), Some(Bytes::new()));
+    write(sequence, &Stored { counter, epoch }, access)
+}
+
+/// This site's counter, if it has been moved.
+pub(crate) fn counter(sequence: &Sequence, access: &mut dyn Access) -> Result<Option<Counter>> {
+    Ok(read(sequence, access)?.counter)
+}
+
+fn read(sequence: &Sequence, access: &mut dyn Access) -> Result<Stored> {
+    decode(access.get(&counter_key(sequence, access))?.map(|row| row.value))
+}
+
+fn write(sequence: &Sequence, stored: &Stored, access: &mut dyn Access) -> Result {
+    Ok(access.put(counter_key(sequence, access), encoding::encode(stored).into()).map(drop)?)
+}
+
+fn decode(value: Option<Bytes>) -> Result<Stored> {
+    let stored = value.map(|value| encoding::decode(&value)).transpose();
+    Ok(stored.map_err(|_| catalog::unreadable())?.unwrap_or_default())
+}
+
+fn counter_key(sequence: &Sequence, access: &dyn Access) -> Bytes {
+    Fragment { table: sequence.counters, owner: access.placement().owner_of(access.site()) }.key(&[0])
+}
+
+fn scratch_key(kind: u8, key: u32) -> Bytes {
+    [&[kind][..], &key.to_be_bytes()].concat().into()
+}
+
+fn exhausted(sequence: &Sequence, access: &dyn Access) -> SqlError {
+    let (end, bound) = if sequence.increment > 0 { ("maximum", sequence.max) } else { ("minimum", sequence.min) };
+    let message = format!("nextval: reached {end} value of sequence \"{}\" ({bound})", sequence.name);
+    fail(sqlstate::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+        .with_detail(format!("Site {} has drawn all of its blocks.", access.placement().site_name(access.site())))
+        .with_hint("Widen the sequence with ALTER SEQUENCE ... AS bigint, and its column too, or raise its bound.")
+}

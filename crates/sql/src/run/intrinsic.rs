@@ -1,0 +1,122 @@
+//! Runs the built-in functions that need the store or the catalog, and shows a sequence as a table.
+
+use std::sync::Arc;
+
+use tidemark_value::{SqlError, Value};
+
+use super::Machine;
+use super::expr::Values;
+use super::generator::Offer;
+use crate::catalog::{Block, Catalog, Counter, Sequence, parse_name, written_name};
+use crate::compile::writable_column;
+use crate::drawing;
+use crate::error::{Result, fail, sqlstate};
+use crate::plan::{Intrinsic, Operation};
+
+impl<'run> Machine<'run> {
+    #[inline(never)]
+    pub fn intrinsic(&mut self, intrinsic: &Intrinsic) -> Result<Value> {
+        let mut values = Values::new();
+        self.values(&intrinsic.arguments, &mut values)?;
+        self.spend(32)?;
+        if values.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let text = |index: usize| values[index].as_str().unwrap_or_default();
+        let sequence = match intrinsic.operation {
+            Operation::LocalSite => return Ok(Value::text(self.access.placement().site_name(self.access.site()))),
+            Operation::NewRowId => return Ok(Value::Uuid(self.context.new_row_id())),
+            Operation::LastValue => return self.last_value(None),
+            Operation::SerialSequence => return self.serial_sequence(text(0), text(1)),
+            _ if let Some(sequence) = &intrinsic.sequence => sequence.clone(),
+            _ => Arc::new(Catalog::new(self.access).sequence_written_as(text(0))?),
+        };
+        match (intrinsic.operation, &values[1..]) {
+            (Operation::NextValue, _) => {
+                Ok(drawing::next_value(&sequence, self.draws.as_deref_mut(), self.access)?.into())
+            }
+            (Operation::SetValue, [Value::Int(value), rest @ ..]) => {
+                let is_called = rest.first().and_then(Value::as_bool).unwrap_or(true);
+                self.set_value(&sequence, Counter { value: *value, is_called })
+            }
+            (Operation::RestoreSequence, [sites, firsts, lasts, Value::Int(divided_through)]) => {
+                let arrays = [sites, firsts, lasts].map(|array| array.as_array().unwrap_or_default());
+                self.restore_sequence(Arc::unwrap_or_clone(sequence), arrays, *divided_through)
+            }
+            _ => self.last_value(Some(&sequence)),
+        }
+    }
+
+    /// The one row of `SELECT * FROM sequence`, which shows this site's counter.
+    pub fn sequence_state(&mut self, sequence: &Sequence, offer: Offer<'_, 'run>) -> Result {
+        let next = sequence.undrawn(self.access.site(), None).first().map(|block| block.first);
+        let unmoved = next.map_or(sequence.floor, |value| Counter { value, is_called: false });
+        let counter = drawing::counter(sequence, self.access)?.unwrap_or(unmoved);
+        offer(self, &mut [counter.value.into(), Value::Int(0), counter.is_called.into()]).map(drop)
+    }
+
+    /// The rows of `tidemark.sequence_blocks`: the values that this site may yet draw, and those that no site has yet.
+    pub fn sequence_blocks(&mut self, offer: Offer<'_, 'run>) -> Result {
+        let site = self.access.site();
+        for sequence in Catalog::new(self.access).sequences()? {
+            let own = sequence.undrawn(site, drawing::counter(&sequence, self.access)?);
+            let (name, placement) = (Value::text(written_name(&sequence.name)), self.access.placement());
+            let own = own.into_iter().map(|block| (Value::text(placement.site_name(site)), block));
+            let unclaimed = sequence.unclaimed(placement).into_iter().map(|block| (Value::Null, block));
+            for (holder, Block { first, last }) in Vec::from_iter(own.chain(unclaimed)) {
+                if !offer(self, &mut [name.clone(), holder, first.into(), last.into()])? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn last_value(&mut self, sequence: Option<&Sequence>) -> Result<Value> {
+        let value = self.draws.as_mut().and_then(|draws| draws.last_value(sequence.map(|sequence| sequence.serial)));
+        value.map(Value::Int).ok_or_else(|| {
+            let what = sequence.map_or("lastval".to_owned(), |it| format!("currval of sequence \"{}\"", it.name));
+            fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("{what} is not yet defined in this session"))
+                .into()
+        })
+    }
+
+    fn set_value(&mut self, sequence: &Sequence, counter: Counter) -> Result<Value> {
+        let (Sequence { name, min, max, .. }, value) = (sequence, counter.value);
+        if !(*min..=*max).contains(&value) {
+            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})");
+            return Err(fail(sqlstate::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
+        }
+        drawing::set_value(sequence, counter, self.access)?;
+        if let Some(draws) = self.draws.as_mut().filter(|_| counter.is_called) {
+            draws.note(sequence, value, false);
+        }
+        Ok(value.into())
+    }
+
+    fn restore_sequence(
+        &mut self,
+        mut sequence: Sequence,
+        arrays: [&[Value]; 3],
+        divided_through: i64,
+    ) -> Result<Value> {
+        let ([sites, firsts, lasts], placement) = (arrays, self.access.placement());
+        let mut undrawn = Vec::new();
+        for ((site, first), last) in sites.iter().zip(firsts).zip(lasts) {
+            let block = first.as_int().zip(last.as_int()).filter(|&(first, last)| !sequence.is_past(first, last));
+            let (first, last) = block.ok_or_else(|| SqlError::invalid_parameter("a block must have a value"))?;
+            undrawn.push((site.as_str().and_then(|name| placement.site_named(name)), Block { first, last }));
+        }
+        sequence.restore(&undrawn, divided_through, placement);
+        self.spend(64 * sequence.blocks.len())?;
+        Catalog::new(self.access).put_sequence(sequence)?;
+        Ok(Value::VOID)
+    }
+
+    fn serial_sequence(&mut self, table: &str, column: &str) -> Result<Value> {
+        let mut catalog = Catalog::new(self.access);
+        let table = catalog.existing_table(&parse_name(table)?)?;
+        let owned = catalog.sequence_of(&table.name, writable_column(&table, column)?)?;
+        Ok(owned.map_or(Value::Null, |sequence| Value::text(written_name(&sequence.name))))
+    }
+}

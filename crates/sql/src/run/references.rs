@@ -1,0 +1,298 @@
+//! Enforces foreign keys.
+//!
+//! A write only notes what it does to the keys. When its statement ends, each note leads to a check or an action, and the
+//! writes of an action add notes to the same queue, so a cascade of any depth needs no recursion.
+//!
+//! Checks are ordinary reads, so the protocol orders an insert of a child and a delete of its parent like any two
+//! transactions that read what the other writes. A deferred check is tried at once all the same. If it passes, only a later
+//! write can break it, and that makes its own check. If not, it waits in the transaction's scratch until COMMIT.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Access, Fragment, OwnerId, encoding};
+use tidemark_value::Value;
+
+use super::{Held, Machine};
+use crate::catalog::{self, Catalog, Deferral, ReferentialAction};
+use crate::error::{Result, fail, sqlstate};
+use crate::plan::{Reference, References, Write};
+
+/// In the transaction's scratch: a check that has been deferred, and what SET CONSTRAINTS has said of a name or of all.
+const DEFERRED: u8 = b'd';
+const MODE: u8 = b'm';
+
+/// The notes of the statements under way, the innermost last.
+pub struct KeyChanges<'run> {
+    pub notes: Vec<KeyChange>,
+    pub held: Held<'run>,
+}
+
+pub struct KeyChange {
+    reference: Arc<Reference>,
+    /// Of the row that was written, and the key's values in it: the new ones in a child, and the old ones in a parent.
+    owner: OwnerId,
+    values: Vec<Value>,
+    kind: Kind,
+}
+
+enum Kind {
+    ChildWritten,
+    ParentDeleted,
+    ParentUpdated(Vec<Value>),
+}
+
+/// That an owner has no child with these values, unless they have a parent.
+#[derive(Encode, Decode)]
+struct DeferredCheck {
+    #[n(0)]
+    child: String,
+    #[n(1)]
+    name: String,
+    #[n(2)]
+    owner: OwnerId,
+    #[n(3)]
+    values: Vec<Value>,
+    #[n(4)]
+    is_for_parent: bool,
+}
+
+/// A row's key and values.
+pub type Written<'row> = (&'row [u8], &'row [Value]);
+
+impl<'run> Machine<'run> {
+    /// Notes that the row in the slots is being deleted from `key`.
+    #[inline]
+    pub fn note_deleted(&mut self, write: &Write, key: &[u8]) -> Result {
+        let Some(references) = &write.references else { return Ok(()) };
+        let changes = key_changes(references, Some((key, self.row(write))), None)?;
+        self.add_key_changes(changes)
+    }
+
+    /// Notes that the row in the slots is being written at `key`, in place of any `old` one.
+    #[inline]
+    pub fn note_written(&mut self, write: &Write, old: Option<Written>, key: &[u8]) -> Result {
+        let Some(references) = &write.references else { return Ok(()) };
+        let changes = key_changes(references, old, Some((key, self.row(write))))?;
+        self.add_key_changes(changes)
+    }
+
+    pub fn add_key_changes(&mut self, changes: Vec<KeyChange>) -> Result {
+        for change in changes {
+            let values = change.values.iter().map(Value::footprint).sum::<usize>();
+            self.key_changes.held.add(size_of::<KeyChange>() + 2 * values)?;
+            self.key_changes.notes.push(change);
+        }
+        Ok(())
+    }
+
+    /// Deals with the notes from number `first` on.
+    #[inline(never)]
+    pub fn enforce_references(&mut self, first: usize) -> Result {
+        let mut queue: VecDeque<_> = self.key_changes.notes.drain(first..).collect();
+        while let Some(KeyChange { reference, owner, values, kind }) = queue.pop_front() {
+            let rules = reference.key.rules;
+            let (action, new) = match &kind {
+                Kind::ChildWritten => {
+                    if !self.has_parent(&reference, owner, &values)? {
+                        self.orphaned(&reference, owner, values, false)?;
+                    }
+                    continue;
+                }
+                Kind::ParentDeleted => (rules.on_delete, &[][..]),
+                // The row has moved to another owner, with the same key.
+                Kind::ParentUpdated(new) if *new == values => (ReferentialAction::NoAction, &new[..]),
+                Kind::ParentUpdated(new) => (rules.on_update, &new[..]),
+            };
+            for child_owner in reference.child_owners(owner, self.access)? {
+                self.act(&reference, action, child_owner, &values, new)?;
+                queue.extend(self.key_changes.notes.drain(first..));
+            }
+        }
+        if first == 0 {
+            self.key_changes.held = Held::new(self.memory);
+        }
+        Ok(())
+    }
+
+    /// `SET CONSTRAINTS`. No names means `ALL`.
+    pub fn set_constraints(&mut self, names: &[String], is_deferred: bool) -> Result {
+        let tables = if names.is_empty() { vec![] } else { Catalog::new(self.access).tables()? };
+        for name in names {
+            if !tables.iter().any(|table| table.constraint_names().any(|other| other == name)) {
+                return Err(fail(sqlstate::UNDEFINED_OBJECT, format!("constraint \"{name}\" does not exist")).into());
+            }
+            let mut keys = tables.iter().flat_map(|table| &table.foreign_keys).filter(|key| key.name == *name);
+            if is_deferred && !keys.any(|key| key.rules.deferral != Deferral::NotDeferrable) {
+                return Err(
+                    fail(sqlstate::WRONG_OBJECT_TYPE, format!("constraint \"{name}\" is not deferrable")).into()
+                );
+            }
+        }
+        let (scratch, mode) = (self.access.scratch(), Some(Bytes::from(vec![u8::from(is_deferred)])));
+        if names.is_empty() {
+            let earlier: Vec<_> = scratch.with_prefix(&[MODE]).map(|(key, _)| key.clone()).collect();
+            earlier.into_iter().for_each(|key| scratch.set(key, None));
+            scratch.set(mode_key(""), mode.clone());
+        }
+        names.iter().for_each(|name| scratch.set(mode_key(name), mode.clone()));
+        if is_deferred { Ok(()) } else { self.check_deferred(names) }
+    }
+
+    /// Makes the deferred checks of these constraints, or of all if none is named.
+    fn check_deferred(&mut self, names: &[String]) -> Result {
+        let mut last: Option<Reference> = None;
+        for (key, check) in deferred_checks(self.access)? {
+            if !names.is_empty() && !names.contains(&check.name) {
+                continue;
+            }
+            self.access.scratch().set(key, None);
+            if last.as_ref().is_none_or(|last| last.child.name != check.child || last.key.name != check.name) {
+                last = Catalog::new(self.access).reference(&check.child, &check.name)?;
+            }
+            if let Some(reference) = &last
+                && !self.has_parent(reference, check.owner, &check.values)?
+            {
+                self.require_no_child(reference, check.owner, &check.values, check.is_for_parent)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For the children that `owner` has of a parent whose key was `values`, and is now `new` unless that is empty.
+    fn act(
+        &mut self,
+        reference: &Reference,
+        action: ReferentialAction,
+        owner: OwnerId,
+        values: &[Value],
+        new: &[Value],
+    ) -> Result {
+        if action == ReferentialAction::Restrict {
+            return self.require_no_child(reference, owner, values, true);
+        }
+        if action != ReferentialAction::NoAction {
+            let (text, types) = reference.action(action, new.is_empty());
+            let parameters = [&self.parameters(values, owner), new].concat();
+            self.run_inner(&text, &types, &parameters[..types.len()])?;
+        }
+        // A default may be the very key that has gone.
+        if matches!(action, ReferentialAction::NoAction | ReferentialAction::SetDefault)
+            && self.has_child(reference, owner, values)?
+            && !self.has_parent(reference, owner, values)?
+        {
+            self.orphaned(reference, owner, values.to_vec(), true)?;
+        }
+        Ok(())
+    }
+
+    /// For `values` that have no parent: fails if they still have a child, or leaves that question until later.
+    fn orphaned(&mut self, reference: &Reference, owner: OwnerId, values: Vec<Value>, is_for_parent: bool) -> Result {
+        let (key, scratch) = (&reference.key, self.access.scratch());
+        let mode = [&key.name, ""].into_iter().find_map(|name| Some(scratch.get(&mode_key(name))?[0] != 0));
+        let is_deferrable = key.rules.deferral != Deferral::NotDeferrable;
+        if !is_deferrable || !mode.unwrap_or(key.rules.deferral == Deferral::InitiallyDeferred) {
+            return self.require_no_child(reference, owner, &values, is_for_parent);
+        }
+        let (child, name) = (reference.child.name.clone(), key.name.clone());
+        let check = encoding::encode(&DeferredCheck { child, name, owner, values, is_for_parent });
+        scratch.set([&[DEFERRED], &check[..]].concat().into(), Some(Bytes::new()));
+        Ok(())
+    }
+
+    fn require_no_child(
+        &mut self,
+        reference: &Reference,
+        owner: OwnerId,
+        values: &[Value],
+        is_for_parent: bool,
+    ) -> Result {
+        match self.has_child(reference, owner, values)? {
+            false => Ok(()),
+            true if is_for_parent => Err(reference.still_referenced(values).into()),
+            true => Err(reference.missing_parent(values).into()),
+        }
+    }
+
+    fn has_parent(&mut self, reference: &Reference, child_owner: OwnerId, values: &[Value]) -> Result<bool> {
+        for owner in reference.parent_owners(child_owner, values, self.access)? {
+            if self.run_inner(&reference.find_parent, &reference.types, &self.parameters(values, owner))? > 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_child(&mut self, reference: &Reference, owner: OwnerId, values: &[Value]) -> Result<bool> {
+        Ok(self.run_inner(&reference.find_child, &reference.types, &self.parameters(values, owner))? > 0)
+    }
+
+    fn parameters(&self, values: &[Value], owner: OwnerId) -> Vec<Value> {
+        [values, &[Value::text(self.access.placement().owner_name(owner))]].concat()
+    }
+}
+
+/// Whether the transaction has deferred any check.
+#[inline]
+pub fn has_deferred_checks(access: &mut dyn Access) -> bool {
+    access.has_scratch() && access.scratch().with_prefix(&[DEFERRED]).next().is_some()
+}
+
+/// Refuses to change a table under a deferred check, as PostgreSQL does.
+pub fn require_no_deferred_checks(table: &str, access: &mut dyn Access) -> Result {
+    if deferred_checks(access)?.iter().any(|(_, check)| check.child == table) {
+        let message = format!("cannot change table \"{table}\" because it has pending trigger events");
+        return Err(fail(sqlstate::OBJECT_IN_USE, message)
+            .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.")
+            .into());
+    }
+    Ok(())
+}
+
+fn deferred_checks(access: &mut dyn Access) -> Result<Vec<(Bytes, DeferredCheck)>> {
+    let keys: Vec<_> = access.scratch().with_prefix(&[DEFERRED]).map(|(key, _)| key.clone()).collect();
+    access.spend(4 * keys.len() as u32)?;
+    let decode = |key: Bytes| Ok((key.clone(), encoding::decode(&key[1..]).map_err(|_| catalog::unreadable())?));
+    keys.into_iter().map(decode).collect()
+}
+
+/// What a change from the `old` row to the `new` one does to foreign keys.
+#[inline(never)]
+fn key_changes(references: &References, old: Option<Written>, new: Option<Written>) -> Result<Vec<KeyChange>> {
+    let (owner_of, mut changes) = (|(key, _): Written| Fragment::of(key).owner, Vec::new());
+    let is_kept = |columns: &[usize]| {
+        old.zip(new).is_some_and(|(old, new)| {
+            owner_of(old) == owner_of(new) && columns.iter().all(|&column| old.1[column] == new.1[column])
+        })
+    };
+    for reference in references.inbound.iter().filter(|reference| !is_kept(&reference.key.parent_columns)) {
+        let Some(old) = old else { break };
+        let values = reference.parent_values(old.1);
+        if !values.iter().any(Value::is_null) {
+            let kind = new.map_or(Kind::ParentDeleted, |new| Kind::ParentUpdated(reference.parent_values(new.1)));
+            changes.push(KeyChange { reference: reference.clone(), owner: owner_of(old), values, kind });
+        }
+    }
+    for reference in references.outbound.iter().filter(|reference| !is_kept(&reference.key.columns)) {
+        let Some(new) = new else { break };
+        let values = reference.child_values(new.1)?;
+        if !values.iter().any(Value::is_null) {
+            changes.push(KeyChange {
+                reference: reference.clone(),
+                owner: owner_of(new),
+                values,
+                kind: Kind::ChildWritten,
+            });
+        } else if reference.key.rules.matches_fully && !values.iter().all(Value::is_null) {
+            let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+            return Err(reference.child_violation().with_detail(detail).into());
+        }
+    }
+    Ok(changes)
+}
+
+fn mode_key(name: &str) -> Bytes {
+    [&[MODE], name.as_bytes()].concat().into()
+}

@@ -1,0 +1,108 @@
+//! Lowers the short statements on the catalog: renames, `TRUNCATE`, views, schemas, comments and `SET CONSTRAINTS`.
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{self as pg, DropBehavior, ObjectType, ViewCheckOption};
+
+use super::names::{given, identifiers, name, qualified, table_name};
+use super::{Lowering, each, function, inner, items, refuse, refused, required};
+use crate::error::Checked;
+use crate::syntax::schema_tree::{CommentSubject, CreateView, RelationKind, Renaming, Schema};
+use crate::syntax::tree::Statement;
+
+impl Lowering<'_> {
+    pub fn rename(self, written: &pg::RenameStmt) -> Checked<Schema> {
+        #[rustfmt::skip]
+        let pg::RenameStmt {
+            relation, subname, newname, missing_ok, rename_type: _, relation_type: _, object: _, behavior: _,
+        } = written;
+        let (old, new) = (subname.clone(), newname.clone());
+        let (kind, renaming) = match written.rename_type() {
+            ObjectType::ObjectColumn => (written.relation_type(), Renaming::Column { old, new }),
+            ObjectType::ObjectTabconstraint => (ObjectType::ObjectTable, Renaming::Constraint { old, new }),
+            kind => (kind, Renaming::To(new)),
+        };
+        let (kind, name) = (self.relation_kind(kind)?, table_name(required(relation)?)?);
+        Ok(Schema::Rename { kind, name, if_exists: *missing_ok, renaming })
+    }
+
+    pub fn set_schema(self, written: &pg::AlterObjectSchemaStmt) -> Checked<Schema> {
+        let pg::AlterObjectSchemaStmt { relation, newschema, missing_ok, object_type: _, object: _ } = written;
+        let (kind, name) = (self.relation_kind(written.object_type())?, table_name(required(relation)?)?);
+        Ok(Schema::Rename { kind, name, if_exists: *missing_ok, renaming: Renaming::ToSchema(newschema.clone()) })
+    }
+
+    pub fn create_view(self, written: &pg::ViewStmt) -> Checked<Schema> {
+        let pg::ViewStmt { view, aliases, query, replace, options, with_check_option: _ } = written;
+        let has_check = written.with_check_option() != ViewCheckOption::NoCheckOption;
+        refuse(&[(has_check, "WITH CHECK OPTION"), (!options.is_empty(), "CREATE VIEW ... WITH")], "Leave it out.")?;
+        self.query(inner(required(query)?)?)?;
+        let start = self.end_of_first(self.rest_from(required(view)?.location), &["as"])?;
+        Ok(Schema::CreateView(CreateView {
+            name: table_name(required(view)?)?,
+            or_replace: *replace,
+            columns: identifiers(aliases)?,
+            source: self.text_until_closed(start..self.text.len()).to_owned(),
+        }))
+    }
+
+    pub fn comment(self, written: &pg::CommentStmt) -> Checked<Schema> {
+        let pg::CommentStmt { object, comment, objtype: _ } = written;
+        let object = required(object)?;
+        let part_of_table = || {
+            let mut parts = identifiers(items(object)?)?;
+            let part = parts.pop().unwrap_or_default();
+            qualified(parts).map(|table| (table, part))
+        };
+        let subject = match (written.objtype(), inner(object)?) {
+            (ObjectType::ObjectSchema, NodeEnum::String(schema)) => CommentSubject::Schema(schema.sval.clone()),
+            (ObjectType::ObjectFunction, NodeEnum::ObjectWithArgs(written)) => {
+                function::signature(written).map(|(name, types)| CommentSubject::Function(name, types))?
+            }
+            (ObjectType::ObjectColumn, _) => {
+                part_of_table().map(|(table, name)| CommentSubject::Column(table, name))?
+            }
+            (ObjectType::ObjectTabconstraint, _) => {
+                part_of_table().map(|(table, name)| CommentSubject::Constraint(table, name))?
+            }
+            (kind, _) => CommentSubject::Relation(self.relation_kind(kind)?, name(items(object)?)?),
+        };
+        Ok(Schema::Comment(subject, given(comment)))
+    }
+
+    pub fn relation_kind(self, kind: ObjectType) -> Checked<RelationKind> {
+        match kind {
+            ObjectType::ObjectTable => Ok(RelationKind::Table),
+            ObjectType::ObjectIndex => Ok(RelationKind::Index),
+            ObjectType::ObjectView => Ok(RelationKind::View),
+            ObjectType::ObjectSequence => Ok(RelationKind::Sequence),
+            _ => Err(refused::statement(self.text)),
+        }
+    }
+}
+
+pub fn truncate(written: &pg::TruncateStmt) -> Checked<Schema> {
+    let pg::TruncateStmt { relations, restart_seqs, behavior: _ } = written;
+    let names = each!(relations, RangeVar).map(|table| table_name(table?)).collect::<Checked<_>>()?;
+    Ok(Schema::Truncate {
+        names,
+        restarts_sequences: *restart_seqs,
+        cascade: written.behavior() == DropBehavior::DropCascade,
+    })
+}
+
+/// Every object belongs to the first administrator, so `AUTHORIZATION` serves only to name the schema.
+pub fn create_schema(written: &pg::CreateSchemaStmt) -> Checked<Schema> {
+    let pg::CreateSchemaStmt { schemaname, authrole, schema_elts, if_not_exists } = written;
+    let name = given(schemaname).or_else(|| given(&authrole.as_ref()?.rolename));
+    let clauses =
+        [(!schema_elts.is_empty(), "objects inside CREATE SCHEMA"), (name.is_none(), "a schema without a name")];
+    refuse(&clauses, "Name the schema, and make each object by a statement of its own.")?;
+    Ok(Schema::CreateNamespace { name: name.unwrap_or_default(), if_not_exists: *if_not_exists })
+}
+
+pub fn set_constraints(
+    pg::ConstraintsSetStmt { constraints, deferred }: &pg::ConstraintsSetStmt,
+) -> Checked<Statement> {
+    let names = each!(constraints, RangeVar).map(|name| Ok(name?.relname.clone())).collect::<Checked<_>>()?;
+    Ok(Statement::SetConstraints { names, is_deferred: *deferred })
+}

@@ -1,0 +1,49 @@
+//! A sequence's values between sites, nodes and runs. `tests/sql/sessions` has what they share with PostgreSQL's.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+const TICKETS: &str = "CREATE TABLE tickets (id serial PRIMARY KEY, port text) WITH (tidemark.owner_column = port)";
+const ISSUE: &str = "INSERT INTO tickets DEFAULT VALUES RETURNING id";
+
+#[test]
+fn blocks_that_draw_side_by_side_keep_their_values_and_do_not_conflict() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check(TICKETS, "CREATE TABLE; idle");
+    assert_eq!(wire.value(&format!("BEGIN; {ISSUE}")), "1");
+    assert_eq!(other.value(&format!("BEGIN; {ISSUE}")), "2");
+    assert_eq!(wire.value(ISSUE), "3");
+    assert_eq!(other.value("SELECT currval('tickets_id_seq')"), "2");
+    other.check("COMMIT", "COMMIT; idle");
+    wire.check("INSERT INTO tickets DEFAULT VALUES; COMMIT", "INSERT 0 1; COMMIT; idle");
+    let named = format!("SET tidemark.request_id = 'one'; {ISSUE}");
+    assert_eq!([wire.value(&named), other.value(&named)], ["5", "5"]);
+    assert_eq!(wire.value("SELECT string_agg(id::text, ' ' ORDER BY id) FROM tickets"), "1 2 3 4 5");
+
+    // A busy node keeps values in stock, which setval must discard.
+    (0..200).for_each(|_| drop(wire.value(ISSUE)));
+    assert_eq!(other.value("SELECT setval('tickets_id_seq', 70000)"), "70000");
+    assert_eq!(other.value(ISSUE), "70001");
+}
+
+#[test]
+fn no_value_repeats_between_sites_that_are_cut_apart_or_after_a_crash() {
+    let cluster = Cluster::start("sites = { A = 3, B = 1 }\nlinks.A.B = 5", TICKETS);
+    let mut seen = BTreeSet::new();
+    let mut draw = |site: &str| {
+        eventually(|| cluster.try_sql(site, "SELECT nextval('tickets_id_seq')"), Result::is_ok).unwrap();
+        let mut wire = Wire::connect(&cluster.dsn(site));
+        for round in 0..60 {
+            // Values count as given even if their transaction does not commit.
+            let id = wire.value(&format!("BEGIN; {ISSUE}"));
+            wire.query(if round % 2 == 0 { "ROLLBACK" } else { "COMMIT" }).replies();
+            assert!(seen.insert(id.parse::<i32>().unwrap()), "{id} was given twice");
+        }
+    };
+    cluster.run("fault partition A B");
+    ["A", "B"].into_iter().for_each(&mut draw);
+    cluster.run("fault kill A");
+    cluster.run("fault start A");
+    ["A", "B"].into_iter().for_each(&mut draw);
+}
