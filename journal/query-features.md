@@ -48,13 +48,19 @@ hides. Without that, two parts would each remove the same old index entries, and
 
 ## What PostgreSQL's regression queries showed
 
-We sent 13,973 statements from 53 files of PostgreSQL 15's `src/test/regress/sql` to both, and compared rows. They found two wrong answers
-that neither our scripts nor the random test had reached. Both are now refused:
+We sent 13,973 statements from 53 files of PostgreSQL 15's `src/test/regress/sql` to both, and compared rows. They found three wrong answers
+that neither our scripts nor the random test had reached. All are now refused:
 
 - With ORDER BY, PostgreSQL expands a set in the select list after `DISTINCT ON`, unless the set is among the keys. We expanded it before.
 - `ARRAY[['a'], ['b']]::text[]` cast each inner array to text.
+- With an infinite offset in a `RANGE` frame, the edge for an infinite key was NaN.
 
-They also showed that a recursive step may use one of its own named queries twice, which inlining had turned into two references.
+They also showed that a recursive step may use one of its own named queries twice, which inlining had turned into two references. And
+`GROUP BY lower(t.c)` did not cover `lower(c)`, because expressions were compared as they were written.
+
+The comparison is rough, since what we refuse to create is missing for the statements after it, and we read the differences only for the files about queries.
+Of those that PostgreSQL ran, about 6,000 gave the same rows and 2,900 got `0A000`. About 2,200 got another error, mostly for a missing table, type or function.
+Some of those functions are PostgreSQL's own, such as `int4range`, and should get `0A000`.
 
 ## NOWAIT and SKIP LOCKED
 

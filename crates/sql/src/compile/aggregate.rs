@@ -12,6 +12,14 @@ use crate::syntax::tree::{Call, Expr as Written};
 impl Compiler<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Typed> {
         if let Some(clause) = self.scopes.last().map_or(Some("this context"), |scope| scope.clause) {
+            // If its arguments are an outer query's columns, it belongs to that query, where it may be allowed.
+            let is_outer = |argument: &Written| {
+                let Written::Name(name) = argument else { return false };
+                matches!(self.find_column(name), Ok(Some(path)) if self.scopes[path.level].clause.is_none())
+            };
+            if call.arguments.iter().any(is_outer) {
+                return Err(unsupported("an aggregate over an outer query's rows", "Move it to that query.").into());
+            }
             let message = format!("aggregate functions are not allowed in {clause}");
             return Err(fail(sqlstate::GROUPING_ERROR, message).into());
         }

@@ -24,7 +24,8 @@ impl Compiler<'_> {
         let candidates = self.variables.len() + self.scopes.last().map_or(0, |scope| scope.grouped_exprs.len());
         pay(self.catalog.access, candidates * CANDIDATE_NANOSECONDS)?;
         if let Some(scope) = self.scopes.last().filter(|scope| scope.clause.is_none())
-            && let Some(&(_, slot, of)) = scope.grouped_exprs.iter().find(|(grouped, ..)| grouped == written)
+            && let Some(&(_, slot, of)) =
+                scope.grouped_exprs.iter().find(|(grouped, ..)| self.is_same(grouped, written))
         {
             return Ok(Typed::new(Expr::Slot(slot), of));
         }

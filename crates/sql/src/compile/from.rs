@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_value::{Cast, CastContext, Type, common_type, is_set_function, resolve_function, resolve_operator};
 
 use super::call::{Invocation, Resolved, is_builtin_schema};
-use super::narrowing::{Narrowing, Outside};
+use super::narrowing::{Outside, Where};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
 use crate::catalog::{Dependency, Table, signature};
@@ -47,8 +47,8 @@ type Generated = (Generator, Vec<Expr>, Vec<Column>);
 impl Compiler<'_> {
     pub fn from(
         &mut self,
-        tree::From { source, alias, column_aliases, .. }: &tree::From,
-        terms: &[Narrowing],
+        written @ tree::From { source, alias, column_aliases, .. }: &tree::From,
+        around: Where,
     ) -> Result<(Source, Relation)> {
         let (source, mut relation) = match source {
             tree::Source::Table(name) if let Some((generator, all)) = view(name) => {
@@ -64,7 +64,9 @@ impl Compiler<'_> {
                     Source::Function { generator: Generator::System(table), arguments: vec![], ordinality: false };
                 (source, self.relation(&name.name, table.columns()))
             }
-            tree::Source::Table(name) if let Some((source, columns)) = self.view_or_sequence(name)? => {
+            tree::Source::Table(name)
+                if let Some((source, columns)) = self.view_or_sequence(name, written, around)? =>
+            {
                 (source, self.relation(&name.name, columns))
             }
             tree::Source::Table(name) => {
@@ -83,6 +85,7 @@ impl Compiler<'_> {
             }
             tree::Source::Join(_) => unreachable!("the caller takes joins apart"),
             tree::Source::Select(select) => {
+                let terms = &self.narrowings(around, alias.as_deref().unwrap_or_default())?;
                 let outside = Outside { column_names: column_aliases, terms, spreads_rows: column_aliases.is_empty() };
                 let (select, columns) = self.query(select, &[], &outside)?;
                 (Source::Select(Box::new(select)), self.relation("", columns))

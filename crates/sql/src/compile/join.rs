@@ -8,6 +8,7 @@ use std::ops::Range;
 use tidemark_value::{CastContext, common_type};
 
 use super::join_order::{Joined, Part, Sources, plan_join};
+use super::narrowing::Where;
 use super::scope::{Relation, Scope, locate};
 use super::{Compiler, Typed};
 use crate::Column;
@@ -100,17 +101,17 @@ impl Compiler<'_> {
         *self.scope() = Names::scope(if written.lateral { place.earlier } else { &[] }, "FROM");
         let (first_slot, first_reference) = (self.allocate(0), self.references.len());
         let calls = (self.volatile_calls, self.uses.calls);
-        let terms = match (&written.source, &written.alias) {
-            (tree::Source::Select(_), Some(name)) => self.narrowings(place.filter, name, place.is_alone)?,
-            _ => vec![],
-        };
-        let (source, relation) = self.from(written, &terms)?;
+        let (source, relation) = self.from(written, Where { filter: place.filter, is_alone: place.is_alone })?;
         self.nullable_rows.extend(place.is_nullable.then_some(relation.first));
         let is_always_the_same = calls == (self.volatile_calls, self.uses.calls)
             && self.references[first_reference..].iter().all(|&slot| slot >= first_slot);
         let may_run_again = self.scopes.len() > 1 || self.in_named_query;
         let memo = (is_always_the_same && may_run_again && is_worth_keeping(&source)).then(|| self.allocate(1));
         self.memos.iter_mut().for_each(|memos| memos.extend(memo));
+        if place.is_nullable && matches!(source, Source::Working(_)) {
+            let message = "recursive reference to a query must not appear within an outer join";
+            return Err(fail(sqlstate::INVALID_RECURSION, message).into());
+        }
         let names_it = |locking: &&Locking| locking.tables.is_empty() || locking.tables.contains(&relation.name);
         let locking = place.locking.filter(names_it);
         if locking.is_some() && place.is_nullable && !matches!(source, Source::Function { .. }) {

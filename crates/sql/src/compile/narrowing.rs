@@ -1,4 +1,4 @@
-//! Repeats the simplest terms of a `WHERE` inside a subquery in its `FROM`, so that the subquery can seek.
+//! Repeats the simplest terms of a `WHERE` inside a subquery or a view in its `FROM`, so that the subquery can seek.
 //!
 //! `SELECT * FROM (SELECT * FROM bookings) b WHERE port = $1` then reads one owner's rows, and waits for no other. The
 //! terms also stay where they were written. None holds for NULL, so this is right on either side of an outer join.
@@ -16,6 +16,14 @@ use crate::syntax::tree::{self, Expr as Written, Set};
 const TERMS_MAX: usize = 16;
 const VALUES_MAX: usize = 16;
 
+/// The `WHERE` of the query that a source is in.
+#[derive(Clone, Copy)]
+pub struct Where<'tree> {
+    pub filter: Option<&'tree Written>,
+    /// Whether there is no other source, to which a column without a table's name might belong.
+    pub is_alone: bool,
+}
+
 /// What the query around a subquery in `FROM` asks of it.
 #[derive(Default)]
 pub struct Outside<'outside> {
@@ -28,15 +36,14 @@ pub struct Outside<'outside> {
 
 /// `column operator value`, for at least one of the values.
 pub struct Narrowing {
-    column: String,
+    pub column: String,
     operator: String,
     values: Vec<(Expr, Type)>,
 }
 
 impl Compiler<'_> {
-    /// The terms of `filter` that concern only the source called `name`. A column without a table's name is surely its
-    /// own only if it `is_alone`.
-    pub fn narrowings(&mut self, filter: Option<&Written>, name: &str, is_alone: bool) -> Result<Vec<Narrowing>> {
+    /// The terms that concern only the source called `name`.
+    pub fn narrowings(&mut self, Where { filter, is_alone }: Where, name: &str) -> Result<Vec<Narrowing>> {
         let (mut written, mut narrowings) = (Vec::from_iter(filter), Vec::new());
         while let Some(term) = written.pop().filter(|_| narrowings.len() < TERMS_MAX) {
             self.count_nodes(1)?;

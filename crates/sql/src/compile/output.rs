@@ -8,7 +8,7 @@ use crate::Column;
 use crate::catalog::resolve_type;
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
 use crate::plan::Expr;
-use crate::syntax::tree::{self, Expr as Written, Name};
+use crate::syntax::tree::{self, Call, Expr as Written, Name};
 
 /// PostgreSQL's limit.
 pub const OUTPUTS_MAX: usize = 1664;
@@ -102,6 +102,37 @@ impl Compiler<'_> {
                 }
             }
             _ => Ok(None),
+        }
+    }
+
+    pub fn is_same_item(&self, one: &Item, other: &Item) -> bool {
+        match (one, other) {
+            (Item::Written(one), Item::Written(other)) => self.is_same(one, other),
+            _ => one == other,
+        }
+    }
+
+    /// Whether two expressions are written alike. In the common forms, a column may be named with or without its table.
+    pub fn is_same(&self, one: &Written, other: &Written) -> bool {
+        let all_same = |one: &[Written], other: &[Written]| {
+            one.len() == other.len() && one.iter().zip(other).all(|(one, other)| self.is_same(one, other))
+        };
+        let is_plain = |call: &Call| {
+            call.named.is_empty() && !call.star && !call.distinct && call.filter.is_none() && call.order_by.is_empty()
+        };
+        match (one, other) {
+            (Written::Name(first), Written::Name(second)) if first.name == second.name && first != second => {
+                self.as_item(one) == self.as_item(other)
+            }
+            (Written::Cast(one, to), Written::Cast(other, also_to)) => to == also_to && self.is_same(one, other),
+            (Written::Call(one), Written::Call(other)) if is_plain(one) && is_plain(other) => {
+                one.name == other.name && all_same(&one.arguments, &other.arguments)
+            }
+            (
+                Written::Binary { operator, left, right },
+                Written::Binary { operator: same, left: one, right: other },
+            ) => operator == same && self.is_same(right, other) && self.is_same(left, one),
+            _ => one == other,
         }
     }
 

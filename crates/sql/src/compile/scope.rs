@@ -45,7 +45,7 @@ pub struct Relation {
 /// Where a column is. Each index is into what the one before it names.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ColumnPath {
-    level: usize,
+    pub level: usize,
     relation: usize,
     column: usize,
 }

@@ -201,10 +201,10 @@ impl Compiler<'_> {
     ) -> Result<(usize, Type)> {
         let item = self.as_item(key);
         let named = self.find_output(key, listed, clause)?;
-        if let Some(index) = named.or_else(|| listed.iter().position(|output| output.item == item)) {
+        if let Some(index) = named.or_else(|| listed.iter().position(|output| self.is_same_item(&output.item, &item))) {
             return Ok((index, columns[index].of));
         }
-        if let Some(at) = outputs.unlisted.iter().position(|(known, _)| *known == item) {
+        if let Some(at) = outputs.unlisted.iter().position(|(known, _)| self.is_same_item(known, &item)) {
             return Ok((listed.len() + at, outputs.unlisted[at].1));
         }
         let typed = self.item(&item)?;

@@ -6,12 +6,13 @@ use tidemark_base::Access;
 use tidemark_value::Type;
 
 use super::Compiler;
+use super::narrowing::{Outside, Where};
 use crate::Column;
 use crate::catalog::{Table, View};
 use crate::error::{Result, syntax_error, unsupported};
 use crate::plan::{Generator, Reference, References, Select, Source, WriteKind};
 use crate::syntax::parse_data;
-use crate::syntax::tree::{Data, Name};
+use crate::syntax::tree::{Data, From, Name};
 
 /// As deep as a subquery counts.
 const VIEW_LEVELS: usize = 8;
@@ -19,7 +20,7 @@ const VIEW_LEVELS: usize = 8;
 /// The view with the columns, the objects and the widths that its query has now.
 pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
     let mut compiler = Compiler::new(access);
-    let (_, columns) = compiler.view_query(view)?;
+    let (_, columns) = compiler.view_query(view, &Outside::default())?;
     if compiler.unit.writes {
         return Err(unsupported("a view that writes", "Use a function.").into());
     }
@@ -32,13 +33,25 @@ pub fn compile_view(view: &View, access: &mut dyn Access) -> Result<View> {
 
 impl Compiler<'_> {
     /// The rows of a view or a sequence, if `name` means one.
-    pub fn view_or_sequence(&mut self, name: &Name) -> Result<Option<(Source, Vec<Column>)>> {
+    pub fn view_or_sequence(
+        &mut self,
+        name: &Name,
+        from: &From,
+        around: Where,
+    ) -> Result<Option<(Source, Vec<Column>)>> {
         for candidate in self.catalog.candidates(name) {
             if self.catalog.table(&candidate)?.is_some() {
                 break;
             }
             if let Some(view) = self.catalog.view(&candidate)? {
-                let (mut select, _) = self.view_query(&view)?;
+                let mut terms = self.narrowings(around, from.alias.as_ref().unwrap_or(&name.name))?;
+                let column_names: Vec<_> = {
+                    let own_names = view.columns.iter().map(|column| &column.name).skip(from.column_aliases.len());
+                    from.column_aliases.iter().chain(own_names).cloned().collect()
+                };
+                terms.retain(|term| column_names.contains(&term.column));
+                let (mut select, _) = self
+                    .view_query(&view, &Outside { column_names: &column_names, terms: &terms, spreads_rows: false })?;
                 // A view that it reads with `*` may have gained columns.
                 select.width = view.columns.len();
                 return Ok(Some((Source::Select(Box::new(select)), view.columns)));
@@ -89,7 +102,7 @@ impl Compiler<'_> {
     }
 
     /// A view's query sees none of the names of the statement that reads it.
-    fn view_query(&mut self, view: &View) -> Result<(Select, Vec<Column>)> {
+    fn view_query(&mut self, view: &View, outside: &Outside) -> Result<(Select, Vec<Column>)> {
         use std::mem::{replace, take};
         super::spend_on_parsing(&view.source, self.catalog.access)?;
         let Data::Select(query) = parse_data(&view.source)? else {
@@ -99,7 +112,7 @@ impl Compiler<'_> {
         let named = (take(&mut self.named_queries), replace(&mut self.in_named_query, true));
         let widths = replace(&mut self.view_widths, view.widths.clone());
         let compiled = self.under_search_path(view.search_path.clone(), |compiler| {
-            compiler.deeper(VIEW_LEVELS, |compiler| compiler.select(&query, &[]))
+            compiler.deeper(VIEW_LEVELS, |compiler| compiler.query(&query, &[], outside))
         });
         (self.scopes, self.variables, self.parameters) = outer;
         ((self.named_queries, self.in_named_query), self.view_widths) = (named, widths);

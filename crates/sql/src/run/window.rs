@@ -12,7 +12,7 @@ use tidemark_value::{Accumulator, Aggregate, Interval, Numeric, Value};
 use super::expr::Values;
 use super::select::compare;
 use super::{Buffer, Held, Machine, Visit};
-use crate::error::{Checked, Result, fail, sqlstate};
+use crate::error::{Checked, Result, fail, sqlstate, unsupported};
 use crate::plan::{SortKey, WindowCall, WindowFunction, WindowPass, Windows};
 use crate::syntax::tree::{FrameBound, FrameUnit};
 
@@ -211,8 +211,11 @@ impl Partition<'_> {
 fn check_offset(offset: &Value) -> Checked<&Value> {
     let zero = match offset {
         Value::Null => return Err(fail(sqlstate::NULL_VALUE_NOT_ALLOWED, "a frame's offset must not be null")),
-        Value::Numeric(_) => Value::Numeric(Numeric::from(0)),
-        Value::Float(_) => Value::Float(0.0),
+        Value::Numeric(number) if number.is_finite() => Value::Numeric(Numeric::from(0)),
+        Value::Float(number) if number.is_finite() => Value::Float(0.0),
+        Value::Numeric(_) | Value::Float(_) => {
+            return Err(unsupported("a frame's offset that is not finite", "Write UNBOUNDED."));
+        }
         Value::Interval(_) => Value::Interval(Interval::default()),
         _ => Value::Int(0),
     };

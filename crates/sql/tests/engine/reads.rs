@@ -21,6 +21,7 @@ fn three_owners() -> Database {
 #[test]
 fn no_more_rows_are_read_than_are_needed() {
     let mut database = three_owners();
+    database.run("CREATE VIEW swapped (p, b, a) AS SELECT * FROM copied").unwrap();
     for (query, answer, rows_read) in [
         ("SELECT n FROM copied WHERE port = 'NLRTM' AND a = 2 AND b = 3", "23", 1),
         ("SELECT count(*) FROM copied WHERE port = 'NLRTM' AND a > 2 AND a <= 4", "20", 20),
@@ -34,6 +35,7 @@ fn no_more_rows_are_read_than_are_needed() {
         ("SELECT min(b), max(b) FROM copied WHERE port = 'NLRTM' AND a = 7", "0,9", 2),
         ("SELECT max(a) FROM copied WHERE port IN ('BEANR', 'NLRTM')", "9", 2),
         ("SELECT count(*) FROM copied WHERE 1 = 0", "0", 0),
+        ("SELECT n FROM swapped s (q) WHERE s.q = 'NLRTM' AND a = 2 AND b = 3", "32", 1),
         ("SELECT n FROM (SELECT * FROM copied) s (p) WHERE p = 'NLRTM' AND a IN (2, 3) AND b = 3", "23;33", 2),
         (
             "SELECT c FROM (SELECT port, a, count(*) c FROM copied GROUP BY 1, 2) s WHERE port = 'NLRTM' AND a = 2",

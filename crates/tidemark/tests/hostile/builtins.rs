@@ -23,7 +23,7 @@ pub fn attacks(round: u64) -> Vec<Attack> {
             (name, _) if is_aggregate(name) => {
                 format!("{name}({}) FROM generate_series(1, 1000000000)", names.join(", "))
             }
-            (name, _) if name.starts_with(char::is_alphabetic) => format!("\"{name}\"({})", names.join(", ")),
+            (name, _) if name.contains(char::is_alphabetic) => format!("\"{name}\"({})", names.join(", ")),
             (name, [only]) => format!("{name} {only}"),
             (name, _) => names.join(&format!(" {name} ")),
         };
