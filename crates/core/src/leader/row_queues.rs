@@ -141,6 +141,13 @@ impl RowQueues {
         true
     }
 
+    /// One that will be first for a row once `locker` has left.
+    pub fn next_after(&self, locker: LockerId) -> Option<LockerId> {
+        let queues = self.places.get(&locker)?.keys.iter().map(|key| &self.queues[key]);
+        let mut others = queues.flat_map(|queue| queue.iter().take(PASSING_MAX).copied());
+        others.find(|&other| other != locker && !self.places[&other].has_stepped_aside)
+    }
+
     pub fn has_had_turn(&self, locker: LockerId) -> bool {
         self.places.get(&locker).is_some_and(|place| place.has_had_turn)
     }

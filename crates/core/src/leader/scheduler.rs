@@ -282,6 +282,9 @@ impl Scheduler {
             let decision = self.attempt(env, taken.id, &mut taken.transaction)?;
             self.carry_out(env, taken, decision);
         }
+        if !self.transactions.waiting.has_woken() {
+            self.late.fences.release_unclaimed(env.pending, &mut self.transactions.waiting);
+        }
         if let Some(runs) = self.execution.exhausted_after().filter(|_| self.has_work()) {
             self.admission.note_cut_short(env.now, runs);
         }
@@ -436,10 +439,13 @@ impl Scheduler {
 
     /// If the transaction is a request to queue for rows: what keeps it from having its place now, other sites aside.
     fn wait_in_queue(&mut self, env: &mut Environment, it: &mut Transaction, clock: Tick) -> Option<Blocker> {
-        it.joining().filter(|_| !it.must_find_rows)?;
+        let (locker, _) = it.joining().filter(|_| !it.must_find_rows)?;
         let waiting = &mut self.transactions.waiting;
         let Some(blocker) = self.row_queues.join(env.now, it, waiting) else {
             let is_too_late = self.leases.has_held_for_long(env.now, it.lane, clock);
+            if !is_too_late && it.lane == Lane::Late {
+                self.late.fences.take_over(locker, &mut it.late_claim);
+            }
             return is_too_late.then(|| Blocker::clock(it.lane, clock.next()));
         };
         // It holds no fence while others are ahead of it.
@@ -565,6 +571,9 @@ impl Scheduler {
             it.queueing = None;
             // The whole queue waits for this entry.
             env.pending.hurry();
+        }
+        if let Some(next) = it.locker().and_then(|locker| self.row_queues.next_after(locker)) {
+            self.late.fences.hand_on(env.now, &mut it.late_claim, next);
         }
         if it.queueing.is_some() && !it.lease.is_zero() && env.clocks.late.is_none() {
             self.leases.linger(env.now, it.lease);

@@ -10,12 +10,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Lane, Position, SiteId, Span, Tick};
+use tidemark_base::{Lane, Moment, Position, SiteId, Span, Tick};
 use tidemark_wire::promises::{FenceId, FenceKind, Sites};
 use tidemark_wire::stream::Notice;
 
 use super::needs::LateNeeds;
 use super::phases::{Order, Phases};
+use crate::LockerId;
 use crate::context::Context;
 use crate::leader::pending::Pending;
 use crate::leader::waiting::{Blocker, Waiting};
@@ -25,6 +26,8 @@ pub(in crate::leader) struct LateFences {
     context: Arc<Context>,
     phases: Phases,
     open: BTreeMap<FenceId, Open>,
+    /// Fences that a COMMIT has finished with, for the blocks that are next in line for its rows.
+    handed_on: BTreeMap<LockerId, FenceId>,
 }
 
 struct Open {
@@ -34,6 +37,8 @@ struct Open {
     /// How many transactions claim it. Only one does, if it covers early rows.
     users: u32,
     covers_early: bool,
+    /// When it was first handed on.
+    used_since: Option<Moment>,
 }
 
 /// One transaction's hold on a late fence.
@@ -53,7 +58,7 @@ impl LateClaim {
 
 impl LateFences {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { phases: Phases::new(&context), context, open: BTreeMap::new() }
+        Self { phases: Phases::new(&context), context, open: BTreeMap::new(), handed_on: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -153,6 +158,31 @@ impl LateFences {
         }
     }
 
+    /// Keeps the claim's fence on early rows for `next`, unless it has held up their readers for long enough. A new fence
+    /// would start only a lead from now, and the queue would move by one block in that time.
+    pub fn hand_on(&mut self, now: Moment, claim: &mut LateClaim, next: LockerId) {
+        let Some(open) = claim.fence.and_then(|fence| self.open.get_mut(&fence)).filter(|open| open.covers_early)
+        else {
+            return;
+        };
+        let is_spent = now.since(*open.used_since.get_or_insert(now)) > self.context.tuning.lease_hold_max;
+        if !is_spent && !self.handed_on.contains_key(&next) {
+            self.handed_on.extend(claim.fence.take().map(|fence| (next, fence)));
+        }
+    }
+
+    /// Gives `locker` the fence that was kept for it, if any was.
+    pub fn take_over(&mut self, locker: LockerId, claim: &mut LateClaim) {
+        claim.fence = claim.fence.or_else(|| self.handed_on.remove(&locker));
+    }
+
+    /// Lifts the fences that were kept for blocks which have not taken them.
+    pub fn release_unclaimed(&mut self, pending: &mut Pending, waiting: &mut Waiting) {
+        while let Some((_, fence)) = self.handed_on.pop_first() {
+            self.release(&mut LateClaim { fence: Some(fence), ..LateClaim::default() }, pending, waiting);
+        }
+    }
+
     /// Lifts the claim's fence if nobody else needs it. What was written behind it must already be recorded.
     pub fn release(&mut self, claim: &mut LateClaim, pending: &mut Pending, waiting: &mut Waiting) {
         let Some(fence) = claim.fence.take() else { return };
@@ -188,8 +218,10 @@ impl LateFences {
         }
         let start = Position::start_of(start, self.context.rank());
         let held = HeldFence { spans, missing: peers.clone(), peers, start };
-        self.open
-            .insert(fence, Open { held, holders: needs.holders.clone(), users: 1, covers_early: needs.writes_early });
+        self.open.insert(
+            fence,
+            Open { held, holders: needs.holders.clone(), users: 1, covers_early: needs.writes_early, used_since: None },
+        );
         fence
     }
 

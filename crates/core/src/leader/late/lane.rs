@@ -66,8 +66,8 @@ impl LateLane {
             return Err(Decision::Again);
         }
         // A client reads at the present, so its early rows can be leased only behind a late fence. That holds up their
-        // readers and the tides. It is kept for a block that has lost, and is not for rows that are leaving this lane in bulk.
-        let fences_queued = it.is_retry && self.terms.wants_late_lane(frontier);
+        // readers and the tides. Only rows that others want too come here. It is not for rows that are leaving this lane in bulk.
+        let fences_queued = it.joining().is_some() && self.terms.wants_late_lane(frontier);
         let needs =
             LateNeeds::of(&self.context, &frontier.own, &written, ran, if fences_queued { queued } else { &[] });
         if needs.writes_early
