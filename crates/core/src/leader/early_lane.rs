@@ -30,7 +30,7 @@ pub(super) struct EarlyLane {
 
 impl EarlyLane {
     pub fn new(context: Arc<Context>, tide: Tick) -> Self {
-        let (fences, turns) = (Fences::new(context.clone(), tide), Turns::new(context.clone()));
+        let (fences, turns) = (Fences::new(context.clone(), tide), Turns::new(context.clone(), Lane::Early));
         Self { fences, tide_demand: TideDemand::default(), turns, context }
     }
 

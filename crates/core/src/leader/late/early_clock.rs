@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, Tick};
+use tidemark_base::{Lane, Moment, Tick};
 
 use super::phases::{Order, Phases};
 use super::turns::Turns;
@@ -23,11 +23,11 @@ pub(in crate::leader) struct EarlyClock {
 
 impl EarlyClock {
     pub fn new(context: &Context) -> Self {
-        Self { phases: Phases::new(context), hold_max: context.tuning.hold_max, floor: Tick::MAX }
+        Self { phases: Phases::of_lane(context, Lane::Early), hold_max: context.tuning.hold_max, floor: Tick::MAX }
     }
 
     pub fn replan(&mut self, context: &Context) {
-        self.phases = Phases::new(context);
+        self.phases = Phases::of_lane(context, Lane::Early);
     }
 
     /// The stop that a clock at `clock` should move to at `early_time`, if it should move.

@@ -199,7 +199,9 @@ impl LateFences {
     fn above_marks(&self, needs: &LateNeeds, pending: &Pending) -> Tick {
         let frontier = &pending.frontier;
         if needs.writes_early {
-            self.phases.stop_for(needs.from.max(frontier.clock(Lane::Early).next()), Order::Either, 1)
+            // Not the stop just after the early clock's own: the holders' early clocks are about to leave that phase.
+            let next_phase = frontier.clock(Lane::Early) + self.phases.length() / 2;
+            self.phases.stop_for(needs.from.max(next_phase), Order::Either, 1)
         } else {
             needs.from.max(frontier.own.marks.summary.next())
         }

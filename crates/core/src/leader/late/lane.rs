@@ -33,7 +33,7 @@ pub(in crate::leader) struct LateLane {
 impl LateLane {
     pub fn new(context: Arc<Context>) -> Self {
         let (fences, terms) = (LateFences::new(context.clone()), Terms::new(context.clone()));
-        Self { fences, terms, turns: Turns::new(context.clone()), phases: Phases::new(&context), context }
+        Self { fences, terms, turns: Turns::new(context.clone(), Lane::Late), phases: Phases::new(&context), context }
     }
 
     /// What it must wait for, if that is known without another run. `limit` is the copy that its last run would lack.

@@ -14,10 +14,13 @@
 //! C's rows in even phases and C reads A's in odd ones, and no wait is a chain. Only a transaction with partners on both
 //! sides has to wait until some of them have left their stops. Those all take even phases, so that a chain of them runs down
 //! the order once, and never back up.
+//!
+//! The early lane's phases begin a few milliseconds before the late lane's. An early answer waits until every late clock has passed
+//! its commit, and late clocks that stand at their stops would otherwise do that only a whole phase later.
 
 use std::time::Duration;
 
-use tidemark_base::Tick;
+use tidemark_base::{Lane, Tick};
 
 use crate::context::Context;
 
@@ -31,6 +34,8 @@ pub(in crate::leader) struct Phases {
     /// In microseconds. A phase is a whole number of steps, and a step a whole number of grains.
     length: u64,
     step: u64,
+    /// How long before the round figure each phase begins. It is a whole number of grains.
+    head_start: u64,
 }
 
 /// Which way the stops must run in the phase in which a transaction takes its turn.
@@ -51,7 +56,14 @@ impl Phases {
             site_count: context.placement().site_count() as u64,
             length: steps * step,
             step,
+            head_start: 0,
         }
+    }
+
+    pub fn of_lane(context: &Context, lane: Lane) -> Self {
+        let late = Self::new(context);
+        let margin = (context.tuning.answer_margin.as_micros() as u64 + late.site_count).next_multiple_of(GRAIN);
+        Self { head_start: if lane == Lane::Early { margin } else { 0 }, ..late }
     }
 
     pub fn length(self) -> Duration {
@@ -79,14 +91,14 @@ impl Phases {
 
     /// This site's last stop at or before `tick`.
     pub fn last_stop(self, tick: Tick) -> Tick {
-        let phase = tick.0 / self.length;
+        let phase = self.phase_of(tick);
         let stop = self.stop(self.index, phase);
         if stop <= tick { stop } else { self.stop(self.index, phase.saturating_sub(1)) }
     }
 
     /// The last stop of any site in the phase that `tick` is in.
     pub fn end_of_stops(self, tick: Tick) -> Tick {
-        Tick((tick.0 / self.length * self.length).saturating_add(self.site_count))
+        Tick(self.start_of(self.phase_of(tick)).saturating_add(self.site_count))
     }
 
     /// The order for a transaction that reads the rows of `partners`.
@@ -99,12 +111,12 @@ impl Phases {
     }
 
     pub fn suits(self, stop: Tick, order: Order) -> bool {
-        order == Order::Either || (order == Order::Down) == (stop.0 / self.length).is_multiple_of(2)
+        order == Order::Either || (order == Order::Down) == self.phase_of(stop).is_multiple_of(2)
     }
 
     /// This site's first stop at or after `from` that suits `order`, counting only one pair of phases in every `stride`.
     pub fn stop_for(self, from: Tick, order: Order, stride: u64) -> Tick {
-        let first = from.0 / self.length;
+        let first = self.phase_of(from);
         let phases = (first..=first.saturating_add(2 * stride + 1)).filter(|phase| (phase / 2).is_multiple_of(stride));
         let mut stops = phases.map(|phase| self.stop(self.index, phase));
         stops.find(|&stop| stop >= from && self.suits(stop, order)).unwrap_or(Tick::MAX)
@@ -113,7 +125,15 @@ impl Phases {
     fn stop(self, index: usize, phase: u64) -> Tick {
         let index = index as u64;
         let place = if phase.is_multiple_of(2) { index } else { self.site_count - 1 - index };
-        Tick(phase.saturating_mul(self.length).saturating_add(1 + place))
+        Tick(self.start_of(phase).saturating_add(1 + place))
+    }
+
+    fn phase_of(self, tick: Tick) -> u64 {
+        tick.0.saturating_add(self.head_start) / self.length
+    }
+
+    fn start_of(self, phase: u64) -> u64 {
+        phase.saturating_mul(self.length).saturating_sub(self.head_start)
     }
 }
 
@@ -121,7 +141,7 @@ impl Phases {
 mod tests {
     use super::*;
 
-    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000 };
+    const MIDDLE: Phases = Phases { index: 1, site_count: 3, length: 100_000, step: 20_000, head_start: 0 };
 
     #[test]
     fn a_transaction_runs_in_the_next_phase_in_which_its_site_comes_before_its_partners() {
@@ -137,6 +157,13 @@ mod tests {
         let stops = |order| [1, 2, 4].map(|stride| MIDDLE.stop_for(Tick(150_000), order, stride).0);
         assert_eq!(stops(Order::Down), [200_002, 400_002, 800_002]);
         assert_eq!(stops(Order::Up), [300_002, 500_002, 900_002]);
+    }
+
+    #[test]
+    fn early_stops_come_just_before_the_late_ones_and_in_the_same_order() {
+        let early = Phases { head_start: 3000, ..MIDDLE };
+        assert_eq!([297_001, 297_002].map(|tick| early.last_stop(Tick(tick)).0), [197_002, 297_002]);
+        assert_eq!([early, MIDDLE].map(|it| it.stop_for(Tick(250_000), Order::Down, 1).0), [397_002, 400_002]);
     }
 
     #[test]

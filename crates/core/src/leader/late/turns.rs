@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{SiteId, Tick};
+use tidemark_base::{Lane, SiteId, Tick};
 
 use super::phases::Phases;
 use crate::context::Context;
@@ -46,9 +46,9 @@ pub(in crate::leader) struct TurnWanted<'a> {
 }
 
 impl Turns {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: Arc<Context>, lane: Lane) -> Self {
         Self {
-            phases: Phases::new(&context),
+            phases: Phases::of_lane(&context, lane),
             context,
             due: BTreeMap::new(),
             recent: (0, Tick(0)),
