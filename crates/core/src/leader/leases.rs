@@ -116,10 +116,14 @@ impl Leases {
         }
     }
 
-    /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance.
-    pub fn hand_over(&mut self, locker: LockerId, commit: &mut Transaction) {
+    /// A COMMIT takes over its block's fences. The rest of the lease lasts until the COMMIT has had its first chance,
+    /// for which a retry gets some more time: its client has done its part, and a busy leader may be slow to run it.
+    pub fn hand_over(&mut self, now: Moment, locker: LockerId, commit: &mut Transaction) {
         if let Some(lease) = self.leases.get_mut(&locker) {
             (commit.claim, commit.late_claim) = std::mem::take(&mut lease.claims);
+            if lease.is_retry {
+                lease.until = lease.until.max(now + self.context.tuning.lease_hold_max);
+            }
             commit.has_left_early = commit.late_claim.has_fence();
         }
     }

@@ -124,7 +124,7 @@ impl Scheduler {
         match transaction.queueing {
             // A locker that goes back to a queue must hold no fence while it waits there.
             Some(Queueing::Join(locker, _)) => self.end_lease(locker, env.pending),
-            Some(Queueing::Leave(locker)) => self.leases.hand_over(locker, &mut transaction),
+            Some(Queueing::Leave(locker)) => self.leases.hand_over(env.now, locker, &mut transaction),
             None => {}
         }
         let program = is_prefetched.then(|| transaction.program.clone());

@@ -16,6 +16,8 @@ use crate::coverage::Path;
 use crate::simulation::Simulation;
 
 const TRIES_MAX: usize = 3;
+/// What the replay of one of these blocks may cost.
+const SHORT_BLOCK_UNITS: u64 = 1000;
 const BLOCKS_PER_CLIENT: usize = 2;
 /// The contest ends after this, whatever is left. Some seeds refuse most blocks for want of time or room.
 const TIME_MAX: Duration = Duration::from_secs(8);
@@ -54,8 +56,10 @@ impl Simulation {
         if self.sql().clients[it.client].sending.is_some() {
             return Ok(());
         }
-        // With a tiny pool, a statement may wait for memory until its block's lease is over.
-        let is_bound = self.mix.tuning.memory_pool_bytes[Workload::Read] > 1 << 20;
+        // The bound is not promised to blocks that are long, or large enough to wait for memory. In some seeds all are.
+        let tuning = &self.mix.tuning;
+        let is_bound =
+            tuning.memory_pool_bytes[Workload::Read] > 1 << 20 && tuning.serial_units_max >= SHORT_BLOCK_UNITS;
         if let Some(number) = it.request.take() {
             let requests = &self.sql().requests;
             let attempt = requests[number].attempts.last();
