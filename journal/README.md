@@ -13,6 +13,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Leaving a fence open while nobody upstream needs a turn](open-fences.md)
 - [One group row, written from four ports](hot-group-rows.md)
 - [Making the retry of a block win](retries.md)
+- [FOR UPDATE on a free row, and fair compare-and-set](free-rows.md)
+- [TPC-C against PostgreSQL](tpcc.md)
 - [Two lanes make bookings local](lanes.md)
 - [Exact reads take turns](turns.md)
 - [How far ahead the early lane runs](lead.md)

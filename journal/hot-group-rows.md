@@ -42,6 +42,8 @@ about as long as its limit of 5 s, and those who give up go on without a place.
 
 ## Compare-and-set
 
+[Free rows](free-rows.md#a-groups-row) says how this was later made fair.
+
 Versions only rise, so a site that has a higher one knows the answer without the read rule, and notes no read. The same
 check runs first at COMMIT, for each compare-and-set that the client saw succeed: the SELECT before it would otherwise
 wait for the fence only to fail.

@@ -29,9 +29,26 @@ that would commit, the block gets a lease instead (`leader/leases.rs`). `FOR UPD
 - **The chooser counts what leases cost the tides.** At 5,000 a second with one lane, cancellations had a p99 of 152 ms and `orm` had
   262. With two, those were 8 and 161. But the period then fell back, so lanes seemed useless and went off again every 10 s.
 
-Two other ways were considered and **not built**. A COMMIT that has lost could keep its turn for the retry. That saves one wait, but
-holds the clock for clients that back off or never return. Or a statement that reads a hot row could wait for a turn before its first
-try. But by then the block has been shown hot plans, which often change during that wait.
+## Three ways compared
+
+- **The retry asks** for its lease at its first statement. This is the design above.
+- **The loser waits.** The block that lost gets the lease before it is told of its `40001`, so that the retry can begin at once. It was built
+  in `7f7dbc1`, and removed in `a649254`.
+- **The first try is spared.** A node remembers which blocks keep losing, by their first statement and its parameters, and has the next few
+  ask for a lease at once (`session/src/forecast.rs`). A block that waited only at the hot row would already have been shown plans that may
+  change meanwhile.
+
+Single runs on 8 cores, with one node a site. The last two rows are blocks on one group's row, with 8 clients at each of four ports.
+
+| | the retry asks | the loser waits | the retry asks, and first tries are spared |
+| --- | --- | --- | --- |
+| `orm` at 4,000 a second: booking p99 in ms; retries in 10 s | 190; 1,800 | 193; 1,872 | 189; 1,325 |
+| commits a second, retrying at once; the slowest port's commits in 5 s | 386; 81 | 120; 83 | 429; 311 |
+| the same, pausing 30 ms before each try | 68; 88 | 10; 26 | 160; 200 |
+
+With prompt clients under freight the first two cannot be told apart. But a loser's lease runs while its client backs off, which most
+clients do, and the whole queue waits with it. So the retry asks. Sparing is kept as well. It leaves freight's p99 alone, since that comes from
+rows too cool to be learnt, but it saves a quarter of the retries and makes a hot row much fairer.
 
 ## What went wrong
 
@@ -58,8 +75,48 @@ Commits a second in runs of 5 s, and in brackets the commits of the slowest and 
 | the same with a plain SELECT | 3 (0, 12) | 47 (32, 116) |
 | Two sites 100 ms apart, 32 clients read the other's row and lock their own: the lower site, and then the upper | 741, 37 | 680, 563 |
 
+## The bound on tries
+
+After the heal of every seed that has SQL clients, they all send blocks on the same few rows, beside writers in one piece
+(`simulator/src/sql/contest.rs`). None may need more than three tries. At first a quarter of those seeds failed, for these reasons:
+
+- A COMMIT whose replay moved to another thread, or had to be staged, gave up its lease. And writers that ran there ignored leases.
+- A block that was spared on another block's rehearsal, and failed early, kept that rehearsal for its retries.
+
+The bound is not checked in seeds whose limits make every block long or short of memory, nor for a try that the leader refused its turn.
+Four of 64,000 seeds failed before the first of those exceptions was made. Reading the code showed two more faults: a writer waited behind
+the whole queue and then broke into a lease, and a retry that sold a voyage out got no fence on the summary.
+
+## Near full CPU
+
+With `orm` at 6,000 a second on 8 cores, we added 16 busy loops for 1.5 s. `8cb1c46` had not recovered 10 s later: it completed 5,082 a second
+and refused 150. Now it completes 5,912 and refuses none, with a booking p99 of 4.8 s for that window. Offered 10,000, which this machine
+cannot do in any stepwise style, it completes 6,250 to 6,600 with `orm`, against 7,250 with `careful`.
+
+A hot row serves one lease at a time, and a lease lasts a dozen round trips to the client. Those took 11 ms in all at a steady load, and 50 to
+190 while the machine was saturated. The row then falls behind, and its queue takes up the port's terminals until the machine has room again.
+These changes were made for it, and were not measured one by one:
+
+- **Lanes went off under congestion.** The chooser counted failed COMMITs as a common kind of transaction that writes nothing and is slower with
+  two lanes. With one lane, each site's leases add to the round, and clocks fell a second behind.
+- **Every block in a queue ran again at every turn.** Now only the first twelve do.
+- **A retry that had outlasted its lease kept the row** while its COMMIT waited for another turn, only to lose. It now gives way, and its next
+  lease may last 300 ms.
+
+These did not help, and were taken out again:
+
+| attempt | result |
+| --- | --- |
+| A late clock that is behind jumps to the latest stop of the right order | 4,891 a second against 10,348. Sites landed in different phases, and waited for each other in chains. |
+| Leases may hold a late clock for 150 or 300 ms instead of 50 | No clear gain, and four to eight times the refusals. |
+| New blocks wait while a lease is open at their node | Leases were no shorter. |
+| A statement that has long waited for a copy tries again less often | 6,247 a second against 6,280. |
+
+For a while we took the load generator's limit for the servers': one worker sent all the statements of 8,000 transactions a second. It
+now takes more for these styles.
+
 ## Left
 
-A retry on another connection, or with other rows, is not recognised or not covered. A retry that sells out gets no fence on the summary with its
-lease. A first `FOR UPDATE` on an early row gets a place but no lease while there are two lanes. A compare-and-set outside a block gets no `40001`, and
-so no help. An uncontended `FOR UPDATE` still costs an entry in the log, and the next in line waits for the last one's sync.
+A retry with other rows than the try before it is not covered, and one on another node's connection is not recognised. A hot row could serve
+about twice as many retries if a lease excluded others only from the statement that reads that row. [Free rows](free-rows.md) has what has
+since been done for `FOR UPDATE` and compare-and-set.
