@@ -4,7 +4,7 @@
 where a SELECT took 0.15, and a whole tide and lead on a row of the early lane. Most rows that applications lock are wanted by nobody else.
 
 Figures are from single runs of `workloads/hot-row/two-sites` and `workloads/hot-row/run` on an 8-core virtual machine, in the `dev`
-profile. [docs/performance.md](../docs/performance.md#bookings-sent-a-statement-at-a-time) has those from the quiet machine.
+profile.
 
 ## Options
 
