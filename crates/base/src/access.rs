@@ -81,12 +81,6 @@ pub trait Access {
         true
     }
 
-    /// For a transaction that changes the schema: keeps all others from `fragment`, which this site must be able to write,
-    /// until they have the change. What it has read there then still holds when the change is in force.
-    fn hold_fragment(&mut self, _fragment: Fragment) -> Result<(), Stop> {
-        Ok(())
-    }
-
     /// The writes that follow belong to this step, and can be undone. Steps must rise. With `None` they cannot be undone,
     /// and no earlier ones can any more.
     fn begin_step(&mut self, _step: Option<usize>) {
@@ -98,10 +92,27 @@ pub trait Access {
         unreachable!("this access keeps no undo log")
     }
 
-    /// Lets every site reclaim the rows of a table that no later transaction can name. This is a write to the schema.
+    /// Lets every site reclaim the rows of a table that no later transaction can name. This is a write to the schema. An earlier
+    /// change must have removed the name, and this one must follow [`SchemaBarrier::AllSites`], unless changes are immediate.
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
         let rest = Fragment { table, owner: OwnerId(0) }.prefix();
         self.put(Fragment::DROPPED.key(&rest), Bytes::new()).map(drop)
+    }
+
+    /// The keys in `fragment` that this transaction has put or deleted, rising.
+    fn keys_written(&self, fragment: Fragment) -> Vec<Bytes>;
+
+    /// Each site adopts a change of the schema when it hears of it, and until then runs transactions under the older schema,
+    /// even at positions after the change. This lets the run commit only above all those that `barrier` names.
+    fn follow_older_schemas(&mut self, barrier: SchemaBarrier);
+
+    /// For a transaction that changes the schema: keeps all others from `fragment`, which this site must be able to write,
+    /// until they have the change. What it has read there then still holds when the change is in force.
+    fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop>;
+
+    /// Whether a change of the schema would be in force everywhere from its own position on, as with one site and one lane.
+    fn is_schema_change_immediate(&self) -> bool {
+        false
     }
 
     /// The changes to `fragment` that follow number `after_seq`, in commit order: at most `limit`, and fewer if they are
@@ -126,6 +137,15 @@ pub trait Access {
     fn hold(&mut self, _bytes: usize) -> Result<(), Stop> {
         Ok(())
     }
+}
+
+/// Whose transactions under older schemas a run must follow. See [`Access::follow_older_schemas`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SchemaBarrier {
+    /// This site's, and with them those of every site that writes rows of which this site is the first writer.
+    ThisSite,
+    /// Every site's. It is only for a transaction that writes the catalog, which is then refused while any site is away.
+    AllSites,
 }
 
 /// Runs programs. To the protocol, programs and answers are only bytes.

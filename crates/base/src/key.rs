@@ -47,6 +47,14 @@ impl Fragment {
     /// A key here is a dropped table's id, which tells every site that it may reclaim the rows.
     pub const DROPPED: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 1 }, owner: OwnerId(0) };
 
+    /// What sites tell each other while they work on the schema, such as that their rows pass a new constraint. Each site
+    /// writes only its own keys ([`Self::note_key`]). Like the catalog, notes are held everywhere and read without waiting.
+    pub const NOTES: Self = Self { table: TableId { layout: LayoutId::SCHEMA, serial: 2 }, owner: OwnerId(0) };
+
+    pub fn note_key(author: SiteId, rest: &[u8]) -> Bytes {
+        Self::NOTES.key(&[&author.0.to_be_bytes(), rest].concat())
+    }
+
     /// Where a site, named as an owner, remembers request ids.
     pub fn requests(owner: OwnerId) -> Self {
         Self { table: TableId { layout: LayoutId::REQUESTS, serial: 0 }, owner }
@@ -57,8 +65,14 @@ impl Fragment {
         Self::SCHEMA.key(&[&b"h"[..], &site.0.to_be_bytes()].concat())
     }
 
+    /// Whether it is the catalog or the notes.
     pub fn is_schema(self) -> bool {
         self.table.layout == LayoutId::SCHEMA
+    }
+
+    /// Whether a write to it is a change of the schema, which a majority of the sites must decide.
+    pub fn is_catalog(self) -> bool {
+        self == Self::SCHEMA || self == Self::DROPPED
     }
 
     pub fn prefix(self) -> [u8; Self::BYTES] {

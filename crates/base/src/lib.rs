@@ -19,7 +19,8 @@ mod summary;
 mod time;
 
 pub use access::{
-    Access, Change, Changes, CopyState, Direction, Executor, LaneTerms, Operation, Page, Row, Stop, Verdict,
+    Access, Change, Changes, CopyState, Direction, Executor, LaneTerms, Operation, Page, Row, SchemaBarrier, Stop,
+    Verdict,
 };
 pub use address::{Address, NodeAddresses};
 pub use key::{Fragment, Keys, Span, TableId};
@@ -28,7 +29,7 @@ pub use names::{Ids, LayoutId, NodeId, OwnerId, Rank, SiteId};
 pub use placement::{Holding, Lineage, Mode, Placement, PlacementSpec, Stage};
 pub use plan::{FencePolicy, LanePolicy, Plan, Settings};
 pub use plan_spec::PlanSpec;
-pub use position::{Lane, Position};
+pub use position::{Lane, Position, Sequence};
 pub use scratch::Scratch;
 pub use summary::{Detail, Summary};
 pub use time::{Moment, Tick};

@@ -43,7 +43,7 @@ pub struct OwnerId(pub u16);
 pub struct LayoutId(pub u16);
 
 impl LayoutId {
-    /// The schema: written anywhere, held everywhere, eager to everyone.
+    /// The schema: held everywhere, and read without the read rule.
     pub const SCHEMA: Self = Self(0);
     /// Request ids: private to each site, and forgotten after a day.
     pub const REQUESTS: Self = Self(1);

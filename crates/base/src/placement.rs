@@ -191,8 +191,7 @@ impl Placement {
         }
         for (site, held) in ids.iter().zip(&mut holdings) {
             let others: Vec<_> = ids.iter().copied().filter(|other| other != site).collect();
-            let schema =
-                Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: others.clone(), audience: others };
+            let schema = Holding { mode: Mode::Group, marked_writers: vec![], eager_peers: vec![], audience: others };
             held.insert((LayoutId::SCHEMA, Fragment::SCHEMA.owner), schema);
         }
 

@@ -58,7 +58,7 @@ impl Plan {
     /// Whether schema, roles and placement may be changed from `site`.
     pub fn may_administer(&self, site: SiteId) -> bool {
         let allowed = &self.settings.admin_sites;
-        allowed.is_empty() || allowed.contains(self.placement.site_name(site))
+        allowed.is_empty() || self.placement.has_site(site) && allowed.contains(self.placement.site_name(site))
     }
 
     pub fn round_trip(&self, from: SiteId, to: SiteId) -> Duration {

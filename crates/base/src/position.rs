@@ -32,7 +32,23 @@ pub enum Lane {
     Late,
 }
 
+/// The three sequences in which a site commits. Within each, its updates are published in position order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Sequence {
+    #[n(0)]
+    Early,
+    #[n(1)]
+    Late,
+    /// Transactions that change the schema. They take a position in a lane, but are published only once the sites have
+    /// decided the change, and by then the lane has gone on.
+    #[n(2)]
+    Prepared,
+}
+
 const LATE_BIT: u32 = 1 << 31;
+/// The counters that are multiples of this are kept for prepared transactions, so a position tells its [`Sequence`].
+const PREPARED_STRIDE: u32 = 1 << 20;
 
 impl Position {
     pub const MIN: Self = Self::start_of(Tick(0), Rank(0));
@@ -56,7 +72,26 @@ impl Position {
     /// The next position in the same tick and lane.
     pub fn next(self) -> Self {
         assert!(self.counter | LATE_BIT != u32::MAX, "a clock moves before its counter runs out");
-        Self { counter: self.counter + 1, ..self }
+        let next = Self { counter: self.counter + 1, ..self };
+        if next.is_prepared() { next.next() } else { next }
+    }
+
+    /// The next position in the same tick and lane that a prepared transaction can have, unless they have run out.
+    pub fn next_prepared(self) -> Option<Self> {
+        let counter = (self.counter | (PREPARED_STRIDE - 1)).wrapping_add(1);
+        (self.counter & !LATE_BIT < LATE_BIT / 2).then_some(Self { counter, ..self })
+    }
+
+    pub fn is_prepared(self) -> bool {
+        self.counter.is_multiple_of(PREPARED_STRIDE) && self.counter & !LATE_BIT != 0
+    }
+
+    pub fn sequence(self) -> Sequence {
+        match self.lane() {
+            _ if self.is_prepared() => Sequence::Prepared,
+            Lane::Early => Sequence::Early,
+            Lane::Late => Sequence::Late,
+        }
     }
 
     /// After everything that any site commits in `tick`.
@@ -116,6 +151,17 @@ impl FromStr for Position {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_prepared_position_is_between_ordinary_ones_and_is_never_given_to_one() {
+        for lane in [Lane::Early, Lane::Late] {
+            let last = Position::start_of_lane(Tick(5), Rank(1), lane).next();
+            let prepared = last.next_prepared().unwrap();
+            assert!(last.next() < prepared && prepared < prepared.next() && prepared.lane() == lane);
+            assert!(prepared.is_prepared() && !last.previous().is_prepared() && !prepared.next().is_prepared());
+            assert_eq!(prepared.previous().next(), prepared.next());
+        }
+    }
 
     #[test]
     fn text_and_bytes_sort_as_positions_do() {

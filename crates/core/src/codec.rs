@@ -63,7 +63,7 @@ mod tests {
             Event::Admit { member: 1, incarnation: Incarnation(9) },
             Event::Advance(Tick(300)),
             Event::Publish(Item::Update(Update::whole(position, vec![write]))),
-            Event::Spread(position),
+            Event::Spread(position, None),
             Event::Receive {
                 writer: SiteId(1),
                 stream_id: StreamId(8),

@@ -4,11 +4,11 @@
 use std::sync::Arc;
 
 use tidemark_base::{
-    Executor, Fragment, Holding, MemoryPool, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
+    Executor, Fragment, Holding, MemoryPool, NodeId, PerWorkload, Placement, PlacementSpec, Plan, Rank, SiteId, Stage,
 };
 use tidemark_wire::change::{Change, Step};
 
-use crate::Tuning;
+use crate::{Notary, Tuning};
 
 #[derive(Clone)]
 pub(crate) struct Context {
@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub site: SiteId,
     pub tuning: Tuning,
     pub executor: Arc<dyn Executor>,
+    /// With the node that it signs for.
+    pub notary: Option<(NodeId, Arc<dyn Notary>)>,
     /// The memory of large statements, from when they start until what they wrote is in the store.
     pub memory: PerWorkload<Arc<MemoryPool>>,
 }
@@ -30,7 +32,17 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(plan: Arc<Plan>, site: SiteId, tuning: Tuning, executor: Arc<dyn Executor>) -> Self {
         let memory = tuning.memory_pool_bytes.map(MemoryPool::with_overdraft);
-        Self { base_plan: plan.clone(), configured: plan.clone(), plan, change: None, site, tuning, executor, memory }
+        Self {
+            base_plan: plan.clone(),
+            configured: plan.clone(),
+            plan,
+            change: None,
+            site,
+            tuning,
+            executor,
+            notary: None,
+            memory,
+        }
     }
 
     /// The context of a site whose log begins with `placement`, or that has no log yet. If this node was started with a

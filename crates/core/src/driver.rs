@@ -44,6 +44,8 @@ pub struct Setup {
     /// An operator's consent that the site goes on without committed entries, unless it has since passed this term.
     pub accepted_loss: Option<Term>,
     pub executor: Arc<dyn Executor>,
+    /// Absent if nodes have no certificates. Any node can then pass for any other, so a signature would prove nothing.
+    pub notary: Option<Arc<dyn crate::Notary>>,
     /// All that both disks hold at the start must be durable.
     pub store: Arc<dyn Store>,
     pub log: Arc<dyn Log>,

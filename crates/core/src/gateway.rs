@@ -3,7 +3,7 @@
 //! A request is sent for one term, and only that term's leader may run it. Its outcome is in the log, beside its
 //! update. So once this node has applied an entry of a later term without seeing the outcome, the request never ran,
 //! and can safely go to the next leader. A failover is then only a delay; an outcome is unknown only to a node that
-//! is cut off from its site.
+//! is cut off from its site. A change of the schema is the exception: the sites decide it, so a cut between them can hide that.
 //!
 //! But the request may be what silenced that leader, and would then silence the next, and leave the site without a
 //! majority. So before a request goes to a second leader, this node *probes* it: it runs the request on a background thread,
@@ -18,14 +18,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position, Tick};
+use tidemark_base::{Moment, Position, SiteId, Tick};
 use tidemark_wire::message::{Forwarded, GatewayMessage};
 
 use self::answers::Answers;
 pub(crate) use self::reach::Reach;
 use crate::background::{Job, ProbeJob, ProbeResult};
 use crate::context::Context;
-use crate::{BackgroundJob, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
+use crate::{BackgroundJob, Finished, Outcome, Output, Queueing, Refusal, Request, Term, Ticket, View};
 
 /// Only a larger request is repeated less and less often: backing off lets a few short cuts hold one up for seconds.
 const CHEAP_REPEAT_BYTES_MAX: usize = 64 << 10;
@@ -39,6 +39,10 @@ pub(crate) struct Gateway {
     next_sequence: u64,
     /// The probes of held requests, with their results once they have finished.
     probes: BTreeMap<Ticket, Option<ProbeResult>>,
+    /// A transaction that changes the schema, from when it is prepared until the sites have decided.
+    undecided: Option<Undecided>,
+    /// The position of the last change that was decided.
+    decided: Position,
     answers: Answers,
     /// Nothing is sent before this, after a leader has returned requests.
     resume_at: Moment,
@@ -54,6 +58,13 @@ struct Open {
     /// The term of the last leader that it was sent to, and how many leaders have had it.
     last_term: Option<Term>,
     leaders: u32,
+}
+
+struct Undecided {
+    open: Open,
+    finished: Finished,
+    /// When its outcome is given up as unknown.
+    deadline: Moment,
 }
 
 /// Whether a held request may go to the current leader.
@@ -79,6 +90,8 @@ impl Gateway {
             sent: BTreeMap::new(),
             next_sequence: 0,
             probes: BTreeMap::new(),
+            undecided: None,
+            decided: Position::MIN,
             answers: Answers::new(&context.tuning),
             resume_at: Moment(0),
             sweep_at: Moment(0),
@@ -87,7 +100,7 @@ impl Gateway {
     }
 
     pub fn open_count(&self) -> usize {
-        self.held.len() + self.sent.len() + self.answers.len()
+        self.held.len() + self.sent.len() + self.undecided.iter().len() + self.answers.len()
     }
 
     pub fn submit(&mut self, now: Moment, began: Tick, ticket: Ticket, request: Request) {
@@ -135,8 +148,9 @@ impl Gateway {
 
     /// Part of the log has been skipped, and with it any outcomes.
     pub fn lose_track(&mut self, outputs: &mut Vec<Output>) {
-        let lost = std::mem::take(&mut self.sent).into_values();
-        outputs.extend(lost.map(|sent| Output::Answer { ticket: sent.open.ticket, outcome: Outcome::Unknown }));
+        let lost = std::mem::take(&mut self.sent).into_values().map(|sent| sent.open);
+        let lost = lost.chain(self.undecided.take().map(|undecided| undecided.open));
+        outputs.extend(lost.map(|open| Output::Answer { ticket: open.ticket, outcome: Outcome::Unknown }));
     }
 
     pub fn note_answer_part(&mut self, sequence: u64, offset: usize, part: &[u8]) {
@@ -156,11 +170,38 @@ impl Gateway {
             answer_start.extend_from_slice(&finished.answer);
             finished.answer = answer_start.into();
         }
-        self.answers.push(now, open.deadline, open.ticket, outcome, is_spreading);
+        match outcome {
+            Outcome::Finished(finished) if finished.position.is_prepared() => {
+                let deadline = open.deadline.max(now + self.context.tuning.wait_max);
+                let is_decided = finished.position == self.decided;
+                self.undecided = Some(Undecided { open, finished, deadline });
+                if is_decided {
+                    self.note_decided(now, self.decided);
+                }
+            }
+            outcome => self.answers.push(now, open.deadline, open.ticket, outcome, is_spreading),
+        }
     }
 
-    pub fn note_spread(&mut self, position: Position) {
-        self.answers.note_spread(position);
+    /// The site has adopted the change of the schema at `position`. A prepared transaction at any other position has lost its
+    /// number to that one, and has had no effect. So it is sent again, with time for another turn.
+    pub fn note_decided(&mut self, now: Moment, position: Position) {
+        self.decided = position;
+        let Some(Undecided { mut open, mut finished, .. }) = self.undecided.take() else { return };
+        if finished.position == position {
+            // Until the leader says otherwise.
+            finished.absent = self.context.placement().sites().filter(|&site| site != self.context.site).collect();
+            return self.answers.push(now, open.deadline, open.ticket, Outcome::Finished(finished), true);
+        }
+        if open.request.timeout.is_none() {
+            open.deadline = open.deadline.max(now + self.context.tuning.wait_max);
+        }
+        (open.last_term, open.leaders) = (None, 0);
+        self.held.push_back(open);
+    }
+
+    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
+        self.answers.note_spread(position, absent);
     }
 
     /// The outcomes to give out with a view whose present is `present`.
@@ -282,6 +323,8 @@ impl Gateway {
             }
             true
         });
+        let unknown = self.undecided.take_if(|undecided| now >= undecided.deadline);
+        outputs.extend(unknown.map(|it| Output::Answer { ticket: it.open.ticket, outcome: Outcome::Unknown }));
         let overdue = self.answers.take_overdue(now, reach);
         outputs.extend(overdue.into_iter().map(|(ticket, outcome)| Output::Answer { ticket, outcome }));
     }

@@ -19,6 +19,7 @@ mod memory;
 mod mistake;
 mod network_time;
 mod node;
+mod notary;
 mod read;
 mod replica;
 mod retention;
@@ -37,6 +38,7 @@ pub use memory::{MemoryLog, MemoryStore};
 #[cfg(debug_assertions)]
 pub use mistake::Mistake;
 pub use node::Node;
+pub use notary::Notary;
 pub use read::{Answer, Attempt, ReadRequest, RowClaim, SchemaVersion, Snapshot, Step, View};
 pub use retention::Retention;
 pub use run::Budget;

@@ -113,6 +113,16 @@ pub enum Mistake {
     NewCopyMissesLateTerms,
     /// A fill leaves out the rows that were last written by a former member of their group.
     FillOnlyOwnRows,
+    /// The rows of an undecided change to the schema are read as if it had never run.
+    ReadPreparedRows,
+    /// A site proposes its own change to the schema, although the votes show that another may have been decided.
+    IgnoreAcceptedChange,
+    /// A change to the schema counts as decided once its own site has accepted it.
+    DecideSchemaAlone,
+    /// A holder takes rows that were written under a schema that it has not adopted.
+    TakeRowsBeforeSchema,
+    /// A run that must follow every transaction under an older schema does not wait for them.
+    SkipSchemaBarrier,
 }
 
 thread_local! {

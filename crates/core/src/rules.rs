@@ -12,6 +12,10 @@
 //! A fence must start above all that its holder may have read. If it starts above the writer's mark, that is known, so
 //! the writer just *announces* it. Where there is no mark, the writer must *ask*, and the holder *grants* a start.
 //!
+//! A transaction that changes the schema passes both rules at its position, but its rows are published only once the sites
+//! have decided the change. Meanwhile they are *prepared*, which stops every reader, at their own site too, as a fence would.
+//! The schema itself is outside these rules: see `leader/schema/mod.rs`.
+//!
 //! # Example: a backedge
 //!
 //! Sites A and B copy each other's rows, and A comes first in the order. So B goes by A's marks, and A by B's fences.
@@ -109,7 +113,18 @@ pub(crate) fn read_rule(promises: &Promises, is_lazy: bool, read: Read, at: Posi
     let fences = promises.fences.iter().filter(in_the_way);
     let by_fences =
         fences.map(|fence| Obstacle { through: fence.start, fence: Some(fence.id), lane: fence.kind.lane() });
-    by_mark.into_iter().chain(by_fences).filter(|obstacle| obstacle.through < at).min_by_key(|it| it.through)
+    let obstacles = by_mark.into_iter().chain(by_fences).chain(prepared_obstacle(promises, read.keys, at));
+    obstacles.filter(|obstacle| obstacle.through < at).min_by_key(|it| it.through)
+}
+
+/// The part of the read rule that binds the writer itself too.
+pub(crate) fn prepared_obstacle(promises: &Promises, keys: Keys, at: Position) -> Option<Obstacle> {
+    let rows = promises.prepared.as_ref().filter(|rows| rows.position <= at && rows.overlaps(keys))?;
+    #[cfg(debug_assertions)]
+    if crate::Mistake::ReadPreparedRows.is_planted() {
+        return None;
+    }
+    Some(Obstacle { through: rows.readable_through(), fence: Some(FenceId::PREPARED), lane: Lane::Early })
 }
 
 /// **The write rule**: at each holder, the site's other lane included, a write at `at` must be above the mark that the
@@ -128,8 +143,9 @@ pub(crate) fn write_rule<'a>(
             let has_begun = at.lane() == Lane::Late && late.missing.is_empty() && at.tick >= late.from;
             return has_begun && (at.tick > own.marks.summary || is_behind_announced());
         }
-        // A request id is looked up at the newest position whatever the lane, and no other site holds it.
-        let is_above_mark = at.tick > own.marks.early || fragment.table.layout == LayoutId::REQUESTS;
+        // A request id is looked up at the newest position whatever the lane, and no other site holds it. No mark
+        // binds the schema.
+        let is_above_mark = at.tick > own.marks.early || fragment.table.layout < LayoutId::PRIVATE;
         let is_granted = |keys| granted.iter().any(|it| it.is_usable(at) && it.covers(keys, eager_peers));
         (is_above_mark || is_behind_announced()) && (eager_peers.is_empty() || keys().all(is_granted))
     };
@@ -217,7 +233,7 @@ mod tests {
     fn two_lanes(fences: &[Fence]) -> Promises {
         let late = LateFragment { id: ID, from: Tick(50), missing: Sites::new(), summary: Some(room_of(1)) };
         let marks = Marks { late: Tick(100), summary: Tick(190), early: Tick(300) };
-        Promises { marks, late: Arc::new([(ROWS, late)].into()), fences: Arc::new(fences.to_vec()) }
+        Promises { marks, late: Arc::new([(ROWS, late)].into()), fences: Arc::new(fences.to_vec()), prepared: None }
     }
 
     fn stop(promises: &Promises, is_lazy: bool, summary: Option<&Summary>, tick: u64) -> Option<Obstacle> {

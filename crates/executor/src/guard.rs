@@ -8,8 +8,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, Scratch,
-    SiteId, Span, Stop, Summary, TableId, adapter,
+    Access, Changes, CopyState, Direction, Fragment, LaneTerms, OwnerId, Page, Placement, Position, Row, SchemaBarrier,
+    Scratch, SiteId, Span, Stop, Summary, TableId, adapter,
 };
 use tidemark_sql::Rights;
 use tidemark_value::SqlError;
@@ -195,6 +195,22 @@ impl Access for Guard<'_> {
 
     fn drop_table(&mut self, table: TableId) -> Result<(), Stop> {
         in_storage(|| self.writable(true)?.drop_table(table))
+    }
+
+    fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
+        in_storage(|| self.inner.keys_written(fragment))
+    }
+
+    fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
+        in_storage(|| self.inner.follow_older_schemas(barrier));
+    }
+
+    fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {
+        in_storage(|| self.writable(true)?.hold_fragment(fragment))
+    }
+
+    fn is_schema_change_immediate(&self) -> bool {
+        in_storage(|| self.inner.is_schema_change_immediate())
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {

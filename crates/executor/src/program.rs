@@ -108,6 +108,9 @@ pub enum Input {
     /// Reserves values of sequences, instead of a statement. Only the node itself makes such a call.
     #[n(3)]
     Reservation(#[n(0)] Vec<Demand>),
+    /// The last step of dropping tables and indexes, instead of a statement. Only the node itself makes such a call.
+    #[n(4)]
+    CleanUp,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -272,7 +275,7 @@ impl Call {
             + match &self.input {
                 Input::Parameters(values) => values.iter().map(Value::footprint).sum(),
                 Input::Copy(copy) => copy.data.len(),
-                Input::Validation(_) | Input::Reservation(_) => 0,
+                Input::Validation(_) | Input::Reservation(_) | Input::CleanUp => 0,
             }
     }
 }

@@ -139,14 +139,16 @@ impl Run<'_> {
                 bad_row.map_or(Ok(answer), |error| Err(error.into()))
             }
             Input::Reservation(_) => Err(errors::internal("a reservation must be a program of its own").into()),
-            Input::Validation(validation) => {
-                let (index, step) = &**validation;
-                index.take(*step, access)?;
-                let (description, rows, notices, unvalidated) = Default::default();
-                Ok(tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated })
-            }
+            Input::Validation(validation) => validation.0.take(validation.1, access).map(|()| empty_answer()),
+            Input::CleanUp => tidemark_sql::clean_up(access).map(|()| empty_answer()),
         }
     }
+}
+
+/// For the node's own work on the schema, whose answer no client sees.
+fn empty_answer() -> tidemark_sql::Answer {
+    let (description, rows, notices, unvalidated) = Default::default();
+    tidemark_sql::Answer { description, rows, tag: Tag::CreateIndex, notices, won: None, unvalidated }
 }
 
 /// Carries out any ROLLBACK TO that follows the last of `calls`. Doing so twice does no harm, so a run may begin anywhere.

@@ -2,7 +2,7 @@
 //!
 //! `listener` accepts a connection and takes it through `protocol::login`. `connection` then runs a
 //! [`tidemark_session::Session`] on it, which decides everything about statements and transactions. `shedding` refuses
-//! work when these threads cannot keep up. `index_builder` and `validation_lease` are the node's own clients.
+//! work when these threads cannot keep up. `index_builder`, `validation_lease` and `schema_cleanup` are the node's own clients.
 
 mod accounts;
 mod backend;
@@ -12,6 +12,7 @@ mod index_builder;
 mod listener;
 mod protocol;
 mod registry;
+mod schema_cleanup;
 mod shared;
 mod shedding;
 mod tally;

@@ -22,6 +22,7 @@ use crate::index_builder::build_indexes;
 use crate::protocol::login::Greeting;
 use crate::protocol::{Hangup, Socket};
 use crate::registry::Registration;
+use crate::schema_cleanup::clean_up_schema;
 use crate::settings::Settings;
 use crate::shared::Front;
 use crate::tally::LoginOutcome;
@@ -55,6 +56,7 @@ pub async fn serve(
     // It ends when the set is dropped.
     let mut background = JoinSet::new();
     background.spawn(build_indexes(front.backend.clone()));
+    background.spawn(clean_up_schema(front.backend.clone()));
     background.spawn(end_abandoned_validations(front.backend.clone()));
     background.spawn(close_sessions_while_not_serving(front.clone()));
     let mut connections = JoinSet::new();

@@ -39,6 +39,7 @@ impl LoneSite {
             node: NodeId { site: SiteId(0), member: 0 },
             tuning: Tuning { background_time_max: STEP, ..Tuning::default() },
             seed: 0,
+            notary: None,
             lost_members: Vec::new(),
             accepted_loss: None,
             executor,

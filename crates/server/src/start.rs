@@ -153,6 +153,7 @@ impl Parts {
             node: self.config.node,
             tuning: tuning(&self.arguments, &self.config),
             seed: u64::from_ne_bytes(random_bytes()),
+            notary: self.config.tls.as_ref().map(|credentials| credentials.notary.clone()),
             lost_members: self.config.lost_members.clone(),
             accepted_loss: self.arguments.accept_loss.map(Term),
             executor,

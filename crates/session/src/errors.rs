@@ -21,6 +21,13 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             SqlError::new(sqlstate::SITE_UNREACHABLE, message)
                 .with_hint("Nothing was written. Retry when that site is back; `tidemark status` shows it.")
         }
+        Refusal::SitesAway(sites) => {
+            let message =
+                format!("this change to the schema or roles needs more sites: {} unreachable", are(sites, placement));
+            SqlError::new(sqlstate::SITE_UNREACHABLE, message).with_hint(
+                "Nothing was written. A change needs a majority of the sites, and one that must check their rows needs them all.",
+            )
+        }
         Refusal::Behind { owner, site, lag } => {
             let subject = match owner {
                 Some(owner) => format!("the copy of {}'s rows at {}", placement.owner_name(*owner), name(&here)),
@@ -43,6 +50,22 @@ pub fn refused(refusal: &Refusal, placement: &Placement, here: SiteId, table: im
             .with_hint("Nothing was written. Writes resume when space is freed."),
         Refusal::TimedOut => timed_out(),
         Refusal::Stopped(stop) => stopped(stop, placement, name(&here), table),
+    }
+}
+
+/// The warning for a change to the schema that has committed without some sites.
+pub fn not_yet_everywhere(absent: &[SiteId], placement: &Placement) -> SqlError {
+    let message = format!("the change is committed, but {} not known to have it yet", are(absent, placement));
+    SqlError::new(sqlstate::WARNING, message).with_detail(
+        "A site that is away keeps its older schema and roles, and takes the change as soon as it is back.",
+    )
+}
+
+/// `site A is`, or `sites A, B are`.
+fn are(sites: &[SiteId], placement: &Placement) -> String {
+    match &sites.iter().map(|&site| placement.site_name(site)).collect::<Vec<_>>()[..] {
+        [only] => format!("site {only} is"),
+        names => format!("sites {} are", names.join(", ")),
     }
 }
 
@@ -124,6 +147,11 @@ fn stopped(stop: &Stop, placement: &Placement, here: &str, table: impl Fn(Fragme
                 "Connect to {}. tidemark.copies lists what is held here; a transaction that reads a report copy may not write.",
                 writers(fragment)
             ))
+        }
+        Stop::NotOwned(fragment) if fragment.is_schema() => {
+            let message = format!("permission denied: the schema and roles may not be changed from site {here}");
+            SqlError::new(sqlstate::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("Connect to one of the sites that `admin_sites` names in the cluster file.")
         }
         Stop::NotOwned(fragment) => {
             let message = format!("permission denied: site {here} may not write {}", rows(fragment));

@@ -84,7 +84,7 @@ pub trait Host {
 
     fn start_lease(&mut self, index: &Validation) -> Self::Lease;
 
-    /// Why the lease cannot be renewed, if it cannot.
+    /// Why the lease cannot be renewed, or does not reach every site, if that has gone on for a while.
     fn lease_refusal(&self, lease: &Self::Lease) -> Option<Refusal>;
 
     /// As dropping the lease, but waits until the validation has been cleared away.

@@ -183,9 +183,11 @@ impl Replies {
         replaced
     }
 
-    /// Puts a warning ahead of the answers that are about to fill the gaps.
-    pub fn warn_before_answers(&mut self, warning: &SqlError) {
-        let Some(&(start, Gap::Answer(AnswerGap { notice_level, .. }))) = self.gaps.first() else { return };
+    /// Puts a warning ahead of the answers that are about to fill the gaps. A lone COMMIT has none, and goes by `level`.
+    pub fn warn_before_answers(&mut self, warning: &SqlError, level: NoticeLevel) {
+        let Some(&(start, Gap::Answer(AnswerGap { notice_level, .. }))) = self.gaps.first() else {
+            return self.warn(warning, level);
+        };
         let rest = self.output.split_off(start);
         self.warn(warning, notice_level);
         let shift = self.output.len() - start;

@@ -159,18 +159,13 @@ impl<H: Host> Runner<H> {
     }
 
     /// Also gives the position that the node had to catch up to, if it had to: the statement will not run before that.
-    pub async fn describe(
-        &mut self,
-        job: Describe,
-        may_write: bool,
-        limit: TimeLimit,
-    ) -> Result<(Arc<Description>, Option<Position>)> {
-        let (job, (found, receipt)) = self.run_job(job, limit).await?;
-        let cause = match found {
+    pub async fn describe(&mut self, job: Describe, limit: TimeLimit) -> Result<(Arc<Description>, Option<Position>)> {
+        let (job, (found, _)) = self.run_job(job, limit).await?;
+        let error = match found {
             Ok(description) => return Ok((description, None)),
-            Err(error) => Cause::of(error, &receipt, may_write),
+            Err(error) => error,
         };
-        if matches!(&cause, Cause::Error(error) if is_missing_name(error)) {
+        if is_missing_name(&error) {
             let again = Describe { request: at_the_present(limit.began), ..job };
             match self.catch_up(again, limit).await {
                 Ok(Some((Ok(description), receipt))) => return Ok((description, Some(receipt.position))),
@@ -178,7 +173,7 @@ impl<H: Host> Runner<H> {
                 Err(Cancelled) => return Err(errors::cancelled()),
             }
         }
-        Err(self.explain(&cause))
+        Err(error)
     }
 
     /// Attempts `job` until it is done or refused, or has waited for as long as it may.
@@ -223,10 +218,6 @@ impl<H: Host> Runner<H> {
         match cause {
             Cause::Error(error) => error.clone(),
             Cause::Refused(refusal) => self.explain_refusal(refusal),
-            Cause::StalledSchema(error, refusal) => self.explain_refusal(refusal).with_detail(format!(
-                "A change to the schema is undecided here. Before that change, {}.",
-                error.message
-            )),
             Cause::AnswerChanged { call, row, .. } => {
                 let row = row.as_ref().and_then(|key| self.peek(|access| tidemark_sql::describe_key(key, access)));
                 errors::answer_changed(call + 1, row)

@@ -1,7 +1,7 @@
 //! Has every site validate its own rows against a new unique index, before the statement that makes the index commits.
 //!
 //! The session adds a provisional index in a transaction of its own, and keeps it alive with a lease. Each site builds
-//! its part and writes a verdict into the catalog, where the session polls for it. [`tidemark_sql::Validation`] has the rest.
+//! its part and sends its verdict to all the others as a note, and the session polls for those. [`tidemark_sql::Validation`] has the rest.
 
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ impl<Lease> Validations<Lease> {
                     (Finding::Passed | Finding::Absent, position) => break position,
                     (Finding::Awaiting, _) => {}
                 }
-                // If a lease cannot be renewed, most likely a site is away, whose verdict would not come either.
+                // A site that does not confirm the lease is away, and its verdict will not come either.
                 if let Some(refusal) = self.0.iter().find_map(|started| runner.host.lease_refusal(&started.lease)) {
                     return Err(runner.explain_refusal(&refusal));
                 }

@@ -18,6 +18,7 @@ macro_rules! paths {
 
 paths! {
     Committed, CommittedAfterWaiting, GroupRowCommitted, SchemaChanged, ProgramFailed, RanInBackground, LostAtOnce, PlaceGiven,
+    RanUnderOlderSchema, SchemaChangedWithoutSome, FollowedAllSites,
     UnknownButCommitted, UnknownAndLost,
     RefusedUnreachable, RefusedBehind, RefusedOverloaded, RefusedDiskFull, RefusedTimedOut, RefusedStopped,
     ReadAnswered, ReadWaited, ReadWentBack, ReadAtPin, ReadOfReportCopy, FeedRead, FeedGone,

@@ -11,6 +11,7 @@ use crate::coverage::Path;
 use crate::disk::{SetAside, saved_in};
 use crate::divergence::RowChange;
 use crate::machine::{Process, Task};
+use crate::notary::NameNotary;
 use crate::rot::Harm;
 use crate::simulation::Simulation;
 
@@ -198,6 +199,7 @@ impl Simulation {
             node,
             tuning,
             seed: self.dice.seed(),
+            notary: Some(std::sync::Arc::new(NameNotary(self.name(node)))),
             lost_members: self.machine(node).lost_members.clone(),
             accepted_loss: self.machine(node).accepted_loss,
             executor: self.new_executor(node),

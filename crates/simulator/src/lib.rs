@@ -37,6 +37,7 @@ mod machine;
 mod mix;
 mod nemesis;
 mod network;
+mod notary;
 mod operator;
 mod program;
 mod readers;

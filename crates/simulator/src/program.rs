@@ -12,8 +12,8 @@ use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder};
 use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{
-    Access, Changes, Detail, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, Span, Stop,
-    Summary, TableId, Verdict, adapter,
+    Access, Changes, Detail, Direction, Executor, Fragment, LayoutId, Operation, OwnerId, Position, Row, SchemaBarrier,
+    Span, Stop, Summary, TableId, Verdict, adapter,
 };
 
 /// Receipts are kept as request ids are, so that writing one ties a transaction to neither lane.
@@ -37,7 +37,7 @@ pub struct Program {
 }
 
 /// Where rows are.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Place {
     /// In a table that always exists.
     #[n(0)]
@@ -150,6 +150,16 @@ pub enum Op {
     /// Ends the program without a commit.
     #[n(14)]
     Fail,
+    #[n(20)]
+    FollowOlderSchemas {
+        #[n(0)]
+        all_sites: bool,
+    },
+    #[n(21)]
+    Hold(#[n(0)] Place),
+    /// Lets the rows of a few dropped tables go. It must come before an [`Op::CreateOrDrop`], in the same program.
+    #[n(22)]
+    ReclaimTables,
 }
 
 /// One call on [`Access`], with its result.
@@ -223,6 +233,13 @@ pub enum Observation {
         #[n(2)]
         through_seq: u64,
     },
+    #[n(10)]
+    Followed {
+        #[n(0)]
+        all_sites: bool,
+    },
+    #[n(11)]
+    Held(#[n(0)] Fragment),
 }
 
 /// A [`Row`], as a transcript holds it.
@@ -290,6 +307,10 @@ impl Program {
         self.ops.iter().any(Op::can_write)
     }
 
+    pub fn changes_schema(&self) -> bool {
+        self.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. }))
+    }
+
     pub fn fails(&self) -> bool {
         self.ops.iter().any(|op| matches!(op, Op::Fail))
     }
@@ -312,6 +333,19 @@ impl Op {
         )
     }
 
+    /// The rows that it uses.
+    pub fn place(&self) -> Option<Place> {
+        match *self {
+            Self::Get(place, _) | Self::Delete(place, _) | Self::StallIfFound(place, ..) | Self::Hold(place) => {
+                Some(place)
+            }
+            Self::Scan { place, .. } | Self::Put { place, .. } | Self::PutDerived { place, .. } => Some(place),
+            Self::Add { place, .. } | Self::Summarize { place, .. } | Self::CompareAndSet { place, .. } => Some(place),
+            Self::Changes { place, .. } => Some(place),
+            _ => None,
+        }
+    }
+
     pub fn scan_all(place: Place) -> Self {
         Self::Scan { place, from: None, to: None, backward: false, limit: 1000 }
     }
@@ -324,7 +358,8 @@ impl Observation {
                 Fragment::of(key)
             }
             Self::Scanned { span, .. } | Self::Summarized { span, .. } => span.fragment(),
-            Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } => *fragment,
+            Self::Fed { fragment, .. } | Self::FeedGone { fragment, .. } | Self::Held(fragment) => *fragment,
+            Self::Followed { .. } => Fragment::SCHEMA,
         }
     }
 
@@ -376,6 +411,8 @@ pub fn decode<T: Decodable>(bytes: &[u8]) -> T {
     encoding::decode(bytes).expect("the bytes come back as they were encoded")
 }
 
+/// The keys of the catalog that start with this list the dropped tables whose rows are still there.
+const GARBAGE: u8 = u8::MAX;
 /// Serials from here on are those of named tables.
 const FIRST_NAMED_SERIAL: u32 = 16;
 
@@ -410,7 +447,9 @@ impl Run<'_> {
                 self.at(place, |run, fragment| run.changes(fragment, after_seq, limit))
             }
             Op::CreateOrDrop { name, layout } => self.create_or_drop(name, layout),
-            Op::ListTables => self.scan(Fragment::SCHEMA.span(), false, 256),
+            Op::ListTables => {
+                self.scan(Span { end: Fragment::SCHEMA.key(&[GARBAGE]), ..Fragment::SCHEMA.span() }, false, 256)
+            }
             Op::Compute(units) => self.access.spend(units),
             Op::Stall(span) => {
                 STALLED.set(STALLED.get() + span);
@@ -423,6 +462,17 @@ impl Run<'_> {
                 })
             }
             Op::Fail => Ok(()),
+            Op::FollowOlderSchemas { all_sites } => {
+                let barrier = if all_sites { SchemaBarrier::AllSites } else { SchemaBarrier::ThisSite };
+                self.access.follow_older_schemas(barrier);
+                self.transcript.push(Observation::Followed { all_sites });
+                Ok(())
+            }
+            Op::ReclaimTables => self.reclaim_tables(),
+            Op::Hold(place) => self.at(place, |run, fragment| {
+                run.transcript.push(Observation::Held(fragment));
+                run.access.hold_fragment(fragment)
+            }),
         }
     }
 
@@ -440,8 +490,21 @@ impl Run<'_> {
         let key = Fragment::SCHEMA.key(&[name]);
         match self.get(key.clone())? {
             None => self.put(key, encode(&TableId { layout, serial: FIRST_NAMED_SERIAL + self.id as u32 })),
-            Some(table) => self.delete(key).and_then(|()| self.access.drop_table(decode(&table))),
+            Some(table) => {
+                self.delete(key)?;
+                self.put(Fragment::SCHEMA.key(&[&[GARBAGE], &table[..]].concat()), table)
+            }
         }
+    }
+
+    fn reclaim_tables(&mut self) -> Result<(), Stop> {
+        self.step(&Op::FollowOlderSchemas { all_sites: true })?;
+        self.scan(Span::prefix(&Fragment::SCHEMA.key(&[GARBAGE])), false, 4)?;
+        let Some(Observation::Scanned { rows, .. }) = self.transcript.last().cloned() else {
+            unreachable!("it has scanned")
+        };
+        rows.into_iter()
+            .try_for_each(|(key, row)| self.delete(key).and_then(|()| self.access.drop_table(decode(&row.value))))
     }
 
     fn compare_and_set(&mut self, fragment: Fragment, short_key: u8, version: u64) -> Result<(), Stop> {

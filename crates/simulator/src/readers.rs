@@ -165,13 +165,9 @@ impl Simulation {
         }
         reader.held += 1;
         if reader.held == reader.statements.len() {
-            let Answer { position, lag, went_back_for, stalled_schema, .. } = snapshot.answer(view);
+            let Answer { position, lag, went_back_for, .. } = snapshot.answer(view);
             self.coverage.reach(Path::SnapshotAnswered);
-            self.record(
-                node,
-                reader,
-                Answer { value: reader.answers.concat(), position, lag, went_back_for, stalled_schema },
-            );
+            self.record(node, reader, Answer { value: reader.answers.concat(), position, lag, went_back_for });
             return Ok(None);
         }
 

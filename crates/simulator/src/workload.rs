@@ -234,7 +234,13 @@ impl Simulation {
             return ops;
         }
         if self.dice.chance(habits.ddl) {
+            ops.extend(self.dice.chance(0.3).then_some(Op::ReclaimTables));
             ops.push(create_or_drop(self.dice.pick(&self.workload.layouts)));
+            if self.dice.chance(0.2) {
+                ops.push(Op::Hold(self.draw_place(site, Mode::is_writable)));
+            }
+        } else if habits.ddl > 0.0 && self.dice.chance(habits.ddl) {
+            ops.extend([Op::ListTables, Op::FollowOlderSchemas { all_sites: false }]);
         }
         let only = self.dice.chance(habits.single_minded).then(|| self.draw_place(site, Mode::is_writable));
         for _ in 0..self.dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2, 2, 3, 7]) {

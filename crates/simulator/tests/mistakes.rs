@@ -3,11 +3,12 @@
 
 use tidemark_core::Mistake;
 use tidemark_simulator::Concern::{
-    self, Availability, Durability, Feed, Membership, Progress, Serializability, Versions,
+    self, Availability, Durability, Feed, Membership, Progress, Schema, Serializability, Versions,
 };
 use tidemark_simulator::{Failure, Mix, Report, run_reshaping_seed, run_seed, run_sql_seed};
 
 const WRONG_ANSWERS: &[Concern] = &[Serializability, Versions, Feed];
+const DIVERGENT_SCHEMAS: &[Concern] = &[Schema, Progress];
 const LOST_WRITES: &[Concern] = &[Durability, Membership, Serializability];
 /// Any change to the core changes what each seed does. So a search, which ends at its first catch, may go on for many
 /// times as long as the rarest mistake needs on average.
@@ -51,6 +52,31 @@ fn writing_under_a_fence_after_postponing_it_is_caught() {
 #[test]
 fn reusing_a_read_that_has_changed_is_caught() {
     check(Mistake::OverlookChanges, WRONG_ANSWERS);
+}
+
+#[test]
+fn reading_the_rows_of_an_undecided_schema_change_is_caught() {
+    check(Mistake::ReadPreparedRows, WRONG_ANSWERS);
+}
+
+#[test]
+fn proposing_over_an_accepted_schema_change_is_caught() {
+    check(Mistake::IgnoreAcceptedChange, DIVERGENT_SCHEMAS);
+}
+
+#[test]
+fn deciding_a_schema_change_without_a_majority_is_caught() {
+    check(Mistake::DecideSchemaAlone, DIVERGENT_SCHEMAS);
+}
+
+#[test]
+fn taking_rows_ahead_of_their_schema_is_caught() {
+    check(Mistake::TakeRowsBeforeSchema, &[Schema]);
+}
+
+#[test]
+fn not_following_older_schemas_is_caught() {
+    check(Mistake::SkipSchemaBarrier, &[Schema]);
 }
 
 #[test]

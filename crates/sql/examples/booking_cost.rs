@@ -111,6 +111,16 @@ impl Access for Rows {
         false
     }
 
+    fn keys_written(&self, _: Fragment) -> Vec<Bytes> {
+        Vec::new()
+    }
+
+    fn follow_older_schemas(&mut self, _: tidemark_base::SchemaBarrier) {}
+
+    fn hold_fragment(&mut self, _: Fragment) -> Result<(), Stop> {
+        Ok(())
+    }
+
     fn changes(&mut self, _: Fragment, _: u64, _: usize) -> Result<Changes, Stop> {
         unreachable!("bookings and quotes read no feed")
     }

@@ -2,7 +2,7 @@
 //!
 //! The caches are never invalidated. Each use of a plan reads the catalog keys that it depends on, through the
 //! transaction's own [`Access`], and compiles again if one has changed. So a plan is right for whichever position it
-//! runs at, and DDL's fences hold it back as they would any reader.
+//! runs at.
 
 use std::collections::HashMap;
 use std::hash::Hash;

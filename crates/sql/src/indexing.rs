@@ -1,7 +1,7 @@
 //! Fills an index that was added to a table with rows, and stands in for it meanwhile.
 //!
-//! The site that runs `CREATE INDEX` cannot write other owners' entries. But from that position on, every write
-//! everywhere keeps its own row's entry right. So all that is missing are the entries of older rows, and each owner
+//! The site that runs `CREATE INDEX` cannot write other owners' entries. But once a site has adopted the change, every
+//! write there keeps its own row's entry right. So all that is missing are the entries of older rows, and each owner
 //! adds those in small transactions of its own, recording its [`Progress`] in a row of the index's fragment.
 //!
 //! The planner does without the index until every part that its site holds [looks built](looks_built), so until then a
@@ -16,7 +16,7 @@ use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
 use crate::error::{Result, fail, sqlstate};
-use crate::validation::give_verdict;
+use crate::validation::{first_duplicate, give_verdict, note_suspect};
 
 /// The rows of one page of a scan, and of the least step. That is short enough for the site's own thread.
 pub const PAGE_ROWS: usize = 256;
@@ -62,7 +62,7 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>>
         let mut owners = table.owners(access.placement());
         owners.retain(|owner| built_here.contains(owner));
         for (index, &owner) in table.indexes.iter().flat_map(|index| owners.iter().map(move |owner| (index, owner))) {
-            if progress(index, owner, access)?.stage == Stage::Building {
+            if !index.always_built && progress(index, owner, access)?.stage == Stage::Building {
                 let at = if index.is_validating() { 0 } else { unbuilt.len() };
                 unbuilt.insert(at, (index.name.clone(), access.placement().owner_name(owner).to_owned()));
             }
@@ -72,10 +72,10 @@ pub fn unbuilt_indexes(access: &mut dyn Access) -> Result<Vec<(String, String)>>
 }
 
 pub fn progress(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result<Progress> {
-    if index.always_built {
-        return Ok(Progress { stage: Stage::Built, ..Progress::default() });
+    match access.get(&index.progress_key(owner))? {
+        None if index.always_built => Ok(Progress { stage: Stage::Built, ..Progress::default() }),
+        stored => decode_progress(stored.map(|row| row.value)),
     }
-    decode_progress(access.get(&index.progress_key(owner))?.map(|row| row.value))
 }
 
 /// Whether the part whose progress is at this key is built, as far as this node knows. This is no read, so a statement
@@ -121,11 +121,21 @@ pub fn build(
             break;
         }
     }
+    if index.is_validating() && progress.stage == Stage::Built {
+        // Writes may have added duplicates meanwhile, or removed those that were found.
+        progress.duplicate = first_duplicate(table, index, owner, access)?;
+    }
     if index.is_validating() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
         give_verdict(index, owner, progress, access)?;
     }
     access.put(index.progress_key(owner), encoding::encode(progress).into())?;
     Ok(())
+}
+
+/// Records that an owner's part lacks an entry, so that whoever still uses the index scans the table instead.
+pub fn give_up(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
+    let progress = Progress { stage: Stage::Failed, ..Progress::default() };
+    Ok(access.put(index.progress_key(owner), encoding::encode(&progress).into()).map(drop)?)
 }
 
 /// The key of a row, other than that at `own_key`, that has the same values as `entry` in a unique index.
@@ -189,8 +199,11 @@ fn build_page(
             progress.stage = Stage::Failed;
             break;
         }
-        if progress.duplicate.is_none() && rival(table, index, &entry, Some(key), access)?.is_some() {
-            progress.duplicate = Some(table.describe_values(&index.columns, &row));
+        if rival(table, index, &entry, Some(key), access)?.is_some() {
+            progress.duplicate.get_or_insert_with(|| table.describe_values(&index.columns, &row));
+            if index.is_validating() {
+                note_suspect(index, &entry, access)?;
+            }
         }
         bytes += entry.key.len() + key.len();
         access.put(entry.key, IndexEntry::value(key))?;

@@ -9,13 +9,14 @@
 //! - `compile` resolves that against the `catalog`, and chooses which keys to read.
 //! - `plan` is the result, which the [`Engine`] caches.
 //! - `run` executes it; `ddl` executes changes to the catalog; `indexing` fills an index that is added to a table,
-//!   and `validation` proves beforehand that a unique one will hold.
+//!   and `validation` proves beforehand that a unique one will hold. `cleanup` finishes what was dropped.
 //!
 //! Beside these, `role` keeps who may log in, `system` shows the catalog as `pg_catalog` and `information_schema`,
 //! and `dump` writes it out for a backup.
 
 mod answer;
 mod catalog;
+mod cleanup;
 mod command;
 mod compile;
 mod ddl;
@@ -36,6 +37,7 @@ mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
 pub use catalog::{Series, summarize};
+pub use cleanup::{clean_up, garbage};
 pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
 pub use compile::spend_on_statement;
 pub use drawing::{Demand, Draws, LastValues, Reserved, Shortfall, Supply};

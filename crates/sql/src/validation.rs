@@ -1,29 +1,31 @@
 //! Proves, before a unique index is made, that no owner's rows break it.
 //!
 //! The site that runs `CREATE UNIQUE INDEX` cannot see most of the rows. So the statement first asks for a *validation*: the
-//! same index under another name, added by a transaction of its own, which no query uses. Each owner builds its part
-//! and writes its *verdict* into the catalog, the one place that every site both writes and reads. Then the statement
-//! runs again and adopts the validation, or fails. Its transaction stays all or nothing, whatever else is in it.
+//! same index under another name, added by a change of its own, which no query uses. Each owner builds its part, and tells
+//! every site its *verdict* in a note. Then the statement runs again and adopts the validation, or fails. Its transaction stays
+//! all or nothing, whatever else is in it.
 //!
-//! A verdict stays true. Of two rows with the same values, whichever gets its entry second finds the other's: the
-//! building then reports a duplicate, or the write is refused.
+//! Of two rows with the same values, whichever gets its entry second finds the other's. Until the owner has built its part,
+//! those values are only listed as *suspects*, and the verdict says whether any is still in two rows. From then on the
+//! verdict must stay true, so such a write is refused. A transaction that has changed an owner's rows, perhaps to mend them,
+//! checks that owner's suspects again itself. So no step reads more than a page of the table, however large that is.
 //!
-//! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a key that the session keeps
+//! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a note that the session keeps
 //! writing. Ending a validation is always safe, since a statement that does not find it asks again.
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::encoding::{self, Decodable, Encodable};
-use tidemark_base::{Access, OwnerId, Position, TableId};
-use tidemark_value::SqlError;
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Position, SiteId, Span, TableId};
+use tidemark_value::{SqlError, Value};
 
-use crate::catalog::{self, Catalog, Index, LEASE, Table, VERDICT};
+use crate::catalog::{self, Catalog, Index, IndexEntry, Table, VALIDATION};
 use crate::ddl;
 use crate::error::{Checked, Result, fail, sqlstate};
-use crate::indexing::{Progress, Stage};
+use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::syntax::schema_tree::IndexKind;
 
-/// The validation that a statement needs. It is also the value of the lease, and so a disk format.
+/// The validation that a statement needs. It is kept in the catalog, and so is a disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Validation {
     /// The same at each run of the statement, and for no other.
@@ -38,12 +40,21 @@ pub struct Validation {
     pub(crate) table_id: TableId,
     #[n(4)]
     pub(crate) columns: Vec<usize>,
-    /// The owners whose rows the statement compares itself, after its own transaction's changes to them.
+    /// The owners whose rows the statement's own transaction has changed.
     #[n(5)]
-    pub(crate) compared: Vec<OwnerId>,
+    pub(crate) changed: Vec<OwnerId>,
+    /// Where its session is.
+    #[cbor(n(6), default)]
+    pub(crate) site: SiteId,
+    /// From [`Self::all`]: where its lease was last written, if it has been.
+    #[n(7)]
+    pub(crate) renewed_at: Option<Position>,
+    /// Once it has begun: the table of its suspects.
+    #[n(8)]
+    pub(crate) suspects: Option<TableId>,
 }
 
-/// A transaction that a session runs for a validation. Each is a change to the schema, and so needs every site.
+/// A transaction that is run for a validation. All but a renewal are changes to the schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
 pub enum ValidationStep {
@@ -54,6 +65,9 @@ pub enum ValidationStep {
     /// Clears away all that the statement has not adopted.
     #[n(2)]
     End,
+    /// The same, unless the lease has been renewed since [`Validation::all`] looked.
+    #[n(3)]
+    Expire,
 }
 
 /// How a validation stands.
@@ -79,12 +93,12 @@ struct Verdict {
 }
 
 impl Validation {
-    /// Every validation, with where its lease was last written.
-    pub fn all(access: &mut dyn Access) -> Result<Vec<(Self, Position)>> {
+    /// Every validation. Two looks give equal values as long as its lease is not renewed.
+    pub fn all(access: &mut dyn Access) -> Result<Vec<Self>> {
         let mut all = Vec::new();
-        for value in catalog::scan(LEASE, access)? {
+        for value in catalog::scan(VALIDATION, access)? {
             let validation: Self = decode(&value)?;
-            all.extend(access.get(&validation.lease_key())?.map(|lease| (validation, lease.position)));
+            all.push(Self { renewed_at: validation.last_renewal(access)?, ..validation });
         }
         Ok(all)
     }
@@ -95,17 +109,16 @@ impl Validation {
     }
 
     pub fn take(&self, step: ValidationStep, access: &mut dyn Access) -> Result {
-        let catalog = &mut Catalog::new(access);
         match step {
-            ValidationStep::Begin => self.begin(catalog)?,
-            ValidationStep::Renew => {}
-            ValidationStep::End => return self.end(catalog),
+            ValidationStep::Begin => self.begin(&mut Catalog::new(access)),
+            ValidationStep::Renew => Ok(access.put(self.lease_key(), Bytes::new()).map(drop)?),
+            ValidationStep::Expire if self.last_renewal(access)? != self.renewed_at => Ok(()),
+            ValidationStep::End | ValidationStep::Expire => self.end(&mut Catalog::new(access)),
         }
-        Ok(access.put(self.lease_key(), encode(self)).map(drop)?)
     }
 
     pub fn finding(&self, access: &mut dyn Access) -> Result<Finding> {
-        let table = Catalog::new(access).table(&self.table)?;
+        let table = Catalog::new(access).indexed_table(&self.name)?;
         table.map_or(Ok(Finding::Absent), |table| self.finding_in(&table, access))
     }
 
@@ -113,9 +126,9 @@ impl Validation {
         let Some(index) = self.place_in(table).map(|at| &table.indexes[at]) else { return Ok(Finding::Absent) };
         let mut finding = Finding::Passed;
         for owner in table.owners(access.placement()) {
-            let stored = access.get(&verdict_key(&self.name, owner))?.map(|row| decode::<Verdict>(&row.value));
+            let stored = access.get(&verdict_key(&self.name, owner, access))?.map(|row| decode::<Verdict>(&row.value));
             match stored.transpose()?.filter(|verdict| verdict.index == index.id) {
-                Some(Verdict { duplicate: Some(values), .. }) if !self.compared.contains(&owner) => {
+                Some(Verdict { duplicate: Some(values), .. }) if !self.changed.contains(&owner) => {
                     return Ok(Finding::Failed(duplicated(&self.index, table, &values)));
                 }
                 Some(Verdict { stage: Stage::Failed, .. }) => {
@@ -128,8 +141,24 @@ impl Validation {
         Ok(finding)
     }
 
+    /// Makes it the index that the statement asked for, once it has passed. The caller must then write `table`.
+    pub(crate) fn adopt(&self, table: &mut Table, kind: IndexKind, catalog: &mut Catalog) -> Result {
+        let mut index = table.indexes.remove(self.place_in(table).expect("it has passed"));
+        for &owner in &self.changed {
+            if let Some(values) = first_duplicate(table, &index, owner, catalog.access)? {
+                return Err(duplicated(&self.index, table, &values).into());
+            }
+        }
+        self.forget(catalog)?;
+        catalog.free_name(&index)?;
+        (index.name, index.kind) = (self.index.clone(), kind);
+        catalog.put_index(&index, table)?;
+        table.indexes.push(index);
+        Ok(())
+    }
+
     /// Which of `table`'s indexes it is.
-    pub(crate) fn place_in(&self, table: &Table) -> Option<usize> {
+    fn place_in(&self, table: &Table) -> Option<usize> {
         table
             .indexes
             .iter()
@@ -137,33 +166,90 @@ impl Validation {
     }
 
     fn begin(&self, catalog: &mut Catalog) -> Result {
-        let table = catalog.table(&self.table)?.filter(|table| table.id == self.table_id);
+        // The statement's transaction may have renamed the table.
+        let table = catalog.tables()?.into_iter().find(|table| table.id == self.table_id);
         let Some(mut table) = table.filter(|table| self.place_in(table).is_none()).map(|table| (*table).clone()) else {
             return Ok(());
         };
+        self.forget(catalog)?;
         ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Validating, catalog)?;
+        catalog.new_table_id(&table.name)?;
+        let suspects = Some(table.indexes.last().expect("it was just added").suspects(OwnerId(0)).table);
+        catalog.access.put(catalog::key(VALIDATION, &self.name), encode(&Self { suspects, ..self.clone() }))?;
         Ok(catalog.put_table(table)?)
     }
 
     fn end(&self, catalog: &mut Catalog) -> Result {
-        if let Some(table) = catalog.indexed_table(&self.name)? {
-            ddl::drop_index((*table).clone(), &self.name, catalog)?;
+        if let Some(mut table) = catalog.indexed_table(&self.name)?.map(|table| (*table).clone())
+            && let Some(at) = self.place_in(&table)
+        {
+            catalog.drop_index(&mut table, at)?;
+            catalog.put_table(table)?;
         }
-        for owner in catalog.access.placement().owners() {
-            catalog.access.delete(verdict_key(&self.name, owner))?;
-        }
-        Ok(catalog.access.delete(self.lease_key())?)
+        self.forget(catalog)
+    }
+
+    /// Removes its entry and its suspects, which outlast the index if that was dropped by other means.
+    fn forget(&self, catalog: &mut Catalog) -> Result {
+        let key = catalog::key(VALIDATION, &self.name);
+        let Some(stored) = catalog.access.get(&key)? else { return Ok(()) };
+        decode::<Self>(&stored.value)?.suspects.map_or(Ok(()), |suspects| catalog.discard_rows(suspects))?;
+        Ok(catalog.access.delete(key)?)
+    }
+
+    fn last_renewal(&self, access: &mut dyn Access) -> Result<Option<Position>> {
+        Ok(access.get(&self.lease_key())?.map(|lease| lease.position))
     }
 
     fn lease_key(&self) -> Bytes {
-        catalog::key(LEASE, &self.name)
+        Fragment::note_key(self.site, format!("lease {}\0", self.name).as_bytes())
     }
 }
 
 /// Tells every site what `owner` has found in building its part of a validation.
 pub fn give_verdict(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
     let verdict = Verdict { index: index.id, stage: progress.stage, duplicate: progress.duplicate.clone() };
-    Ok(access.put(verdict_key(&index.name, owner), encode(&verdict)).map(drop)?)
+    Ok(access.put(verdict_key(&index.name, owner, access), encode(&verdict)).map(drop)?)
+}
+
+/// Lists the values of `entry`, which another entry of the validation has too.
+pub fn note_suspect(index: &Index, entry: &IndexEntry, access: &mut dyn Access) -> Result {
+    let values = &entry.key[Fragment::BYTES..entry.unique_bytes.expect("only such an entry has rivals")];
+    let key = index.suspects(Fragment::of(&entry.key).owner).key(&[values, &[0]].concat());
+    Ok(access.put(key, Bytes::copy_from_slice(values)).map(drop)?)
+}
+
+/// A write has given a second row the values of `entry`. It is refused only if the owner has vouched that none has.
+pub fn note_duplicate_write(table: &Table, index: &Index, entry: &IndexEntry, access: &mut dyn Access) -> Result {
+    match indexing::progress(index, Fragment::of(&entry.key).owner, access)?.stage {
+        Stage::Built => Err(undecided(table, index).into()),
+        Stage::Building | Stage::Failed => note_suspect(index, entry, access),
+    }
+}
+
+/// The first of an owner's suspects that is still in two rows, in words.
+pub fn first_duplicate(
+    table: &Table,
+    index: &Index,
+    owner: OwnerId,
+    access: &mut dyn Access,
+) -> Result<Option<String>> {
+    let mut rest = index.suspects(owner).span();
+    loop {
+        let page = access.scan(&rest, Direction::Forward, PAGE_ROWS)?;
+        for (_, suspect) in &page.rows {
+            let entries = Span::prefix(&Fragment { table: index.id, owner }.key(&suspect.value));
+            let found = access.scan(&index.entries_in(entries), Direction::Forward, 2)?.rows;
+            let [_, (entry, stored)] = &found[..] else { continue };
+            let (key, mut row) = (table.indexed_row(entry, &stored.value), vec![Value::Null; table.columns.len()]);
+            let value = access.get(&key)?.map(|row| row.value).unwrap_or_default();
+            table.decode(&key, &value, access.placement(), &mut row)?;
+            return Ok(Some(table.describe_values(&index.columns, &row)));
+        }
+        if !page.advance(&mut rest, Direction::Forward) {
+            return Ok(None);
+        }
+    }
 }
 
 pub fn duplicated(index: &str, table: &Table, values: &str) -> SqlError {
@@ -174,15 +260,16 @@ pub fn duplicated(index: &str, table: &Table, values: &str) -> SqlError {
 }
 
 /// For a write that would make a duplicate. It is no violation, since the index may never be made.
-pub fn undecided(table: &Table, index: &Index) -> SqlError {
+fn undecided(table: &Table, index: &Index) -> SqlError {
     let columns = table.column_names(&index.columns).join(", ");
     let message = format!("a unique index on {} ({columns}) is being built, and this write would break it", table.name);
     fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
         .with_hint("Nothing was written. Retry when the statement that makes the index has ended.")
 }
 
-fn verdict_key(validation: &str, owner: OwnerId) -> Bytes {
-    catalog::key(VERDICT, &format!("{validation}/{}", owner.0))
+/// It is a note of the site that builds the owner's part.
+fn verdict_key(validation: &str, owner: OwnerId, access: &dyn Access) -> Bytes {
+    Fragment::note_key(access.placement().writers(owner)[0], format!("verdict {validation} {}\0", owner.0).as_bytes())
 }
 
 fn encode(value: &impl Encodable) -> Bytes {

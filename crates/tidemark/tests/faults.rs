@@ -1,5 +1,7 @@
 //! Each fault is in force when `fault` returns, and the cluster gets over it.
 
+#[path = "faults/schema.rs"]
+mod schema;
 mod support;
 
 use std::path::Path;
@@ -146,46 +148,4 @@ fn a_commit_that_needs_a_lost_peer_is_told_so_though_its_answers_have_changed() 
     let _ = eventually(|| cluster.try_sql("C", "INSERT INTO notes VALUES ('C', 2, '')"), is_refused);
     cluster.await_rows("C", "UPDATE own SET n = n + 1", "");
     wire.check("COMMIT", "!55T01; idle");
-}
-
-#[test]
-fn a_site_cut_off_during_ddl_does_not_tell_a_writer_that_the_column_is_missing() {
-    let cluster = Cluster::start("[sites]\nA = 1\nB = 1\n[links]\nA = { B = 20 }", NOTES);
-    cluster.save_note("A", 1);
-    // So that B's fence stands at A for long enough to be seen.
-    cluster.run("fault slow B 300");
-    let is_fenced = || cluster.node_status("A-1")["fences"].as_array().is_some_and(|fences| !fences.is_empty());
-    let mut columns = (0..).map(|number| format!("c{number}"));
-    let mut cut_during_ddl = || {
-        cluster.run("fault heal");
-        let column = columns.next().unwrap();
-        std::thread::scope(|scope| {
-            let ddl = scope.spawn(|| cluster.try_sql("B", &format!("ALTER TABLE notes ADD COLUMN {column} integer")));
-            if eventually(|| (is_fenced(), ddl.is_finished()), |&(is_fenced, is_over)| is_fenced || is_over).0 {
-                cluster.run("fault partition A B");
-            }
-        });
-        column
-    };
-    let lag_ms = || {
-        let mut wire = Wire::connect(&cluster.dsn("A"));
-        wire.value("SELECT count(*) FROM notes");
-        wire.value("SHOW tidemark.lag_ms").parse::<u64>().unwrap()
-    };
-    // No DDL is acknowledged sooner than this without a site. A cut that came too late leaves no fence.
-    let is_frozen = || eventually(|| (is_fenced(), lag_ms()), |&(is_fenced, lag_ms)| !is_fenced || lag_ms > 2000).0;
-    let (column, _) = eventually(|| (cut_during_ddl(), is_frozen()), |(_, is_frozen)| *is_frozen);
-
-    let write = format!("UPDATE notes SET {column} = 1 WHERE owner = 'A'");
-    let mut wire = Wire::connect(&cluster.dsn("A"));
-    let code = |wire: &mut Wire| (wire.replies(), wire.error[&'C'].clone()).1;
-    assert_eq!(code(wire.query(&write)), "55T02");
-    assert_eq!(code(wire.statement(&write, &[]).message(b'S', &[])), "55T02");
-    assert_eq!(code(wire.query(&format!("BEGIN; {write}"))), "55T02");
-    // A reader has the right answer for its prefix.
-    assert_eq!(code(wire.query(&format!("ROLLBACK; BEGIN READ ONLY; SELECT {column} FROM notes"))), "42703");
-
-    cluster.run("fault heal");
-    let is_final = |answer: &Result<String, String>| answer.as_ref().is_err_and(|error| error.starts_with("42703"));
-    eventually(|| cluster.try_sql("A", "UPDATE notes SET never = 1"), is_final).unwrap_err();
 }

@@ -23,8 +23,10 @@ pub struct TagAttempt {
     pub fragment: FragmentIndex,
     pub action: TagAction,
     pub node: NodeIndex,
+    #[serde(default)]
+    pub start: Time,
     pub end: Time,
-    /// A commit has only its view.
+    /// A commit has only its view, and whether it came with a warning.
     pub outcome: Outcome,
     /// Without the owner column.
     pub rows: Vec<Vec<Option<i64>>>,

@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use tidemark_base::{Fragment, Lane, Placement, PlanSpec, SiteId, Stage, TableId, Tick, adapter};
+use tidemark_base::{Fragment, Placement, PlanSpec, Sequence, SiteId, Stage, TableId, Tick, adapter};
 
 use crate::piece::COUNT_MAX;
+use crate::schema::ChangeNumber;
 use crate::stream::{FeedEnd, Item, ReseedProgress};
 
 /// Of two changes, the one with the greater id replaces the other.
@@ -92,6 +93,9 @@ pub struct FillChunk {
     pub items: Vec<Item>,
     #[n(3)]
     pub end: Option<FillEnd>,
+    /// The rows were written under this change of the schema, or earlier ones.
+    #[n(4)]
+    pub schema: ChangeNumber,
 }
 
 /// What a copy needs beside its rows.
@@ -99,7 +103,7 @@ pub struct FillChunk {
 pub struct FillEnd {
     /// Where the changes by the former members of a group end. Each present writer tells of its own in its stream.
     #[n(0)]
-    pub feeds: Vec<((Fragment, SiteId, Lane), FeedEnd)>,
+    pub feeds: Vec<((Fragment, SiteId, Sequence), FeedEnd)>,
     /// The highest `_version` that a deletion in each fragment has had.
     #[n(1)]
     pub deleted: Vec<(Fragment, u64)>,
@@ -130,7 +134,7 @@ impl Change {
 impl FillChunk {
     /// Whether `source` could have sent this to `holder`.
     pub fn is_from(&self, source: SiteId, holder: SiteId, placement: &Placement) -> bool {
-        let is_due = |fragment| placement.fills(source, holder, fragment);
+        let is_due = |fragment: Fragment| !fragment.is_catalog() && placement.fills(source, holder, fragment);
         let is_possible = |item: &Item| match item {
             Item::Update(update) => {
                 placement.sites().any(|site| placement.is_committer(site, update.position))

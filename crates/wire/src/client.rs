@@ -112,6 +112,9 @@ pub struct Finished {
     pub lag: Duration,
     #[n(3)]
     pub waited_for: Vec<SiteId>,
+    /// If it wrote the schema, the sites that have not confirmed that.
+    #[cbor(n(4), default)]
+    pub absent: Vec<SiteId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -119,7 +122,7 @@ pub enum Refusal {
     /// An eager peer, or this site's own majority, is out of reach (`55T01`).
     #[n(0)]
     Unreachable(#[n(0)] SiteId),
-    /// A copy is too far behind, because of `site` (`55T02`). With no owner, it is the schema or the site's own clock.
+    /// A copy is too far behind, because of `site` (`55T02`). With no owner, it is the site's own clock.
     #[n(1)]
     Behind {
         #[n(0)]
@@ -144,4 +147,7 @@ pub enum Refusal {
     /// The position that a reader named is no longer kept (`55T02`).
     #[n(6)]
     Expired(#[n(0)] Position),
+    /// These sites are out of reach, and too few are left to decide a change of the schema (`55T01`).
+    #[n(7)]
+    SitesAway(#[n(0)] Vec<SiteId>),
 }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Position, Span, adapter};
 
+use crate::schema::ChangeNumber;
+
 /// Whoever asks, a node does not read more than this many rows for one question.
 const ROWS_MAX: u32 = 1 << 20;
 
@@ -38,6 +40,9 @@ pub struct Question {
     /// The digest stops after this many rows, or after fewer if they are large. Equal copies stop at the same key.
     #[n(4)]
     pub rows_max: u32,
+    /// A change of the schema arrives after its position has passed, so only nodes with this one can compare catalogs.
+    #[cbor(n(5), default)]
+    pub schema: ChangeNumber,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

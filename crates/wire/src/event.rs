@@ -12,6 +12,7 @@ use crate::client::Outcome;
 use crate::message::Origin;
 use crate::promises::Fence;
 use crate::promises::Marks;
+use crate::schema::SchemaEvent;
 use crate::stream::{Item, ReseedChunk, StreamId, StreamNumber, Update};
 use crate::traffic::LaneChoice;
 
@@ -63,9 +64,10 @@ pub enum Event {
         #[n(2)]
         is_spreading: bool,
     },
-    /// The holders of what was committed at this position can now see it, or have had their time to.
+    /// The holders of what was committed at this position can now see it, or have had their time to. If it wrote the
+    /// schema, the list has the sites that have not confirmed it.
     #[n(9)]
-    Spread(#[n(0)] Position),
+    Spread(#[n(0)] Position, #[n(1)] Option<Vec<SiteId>>),
     /// The next stretch of another site's stream, cut down to what concerns this one.
     #[n(10)]
     Receive {
@@ -115,6 +117,8 @@ pub enum Event {
         #[cbor(n(2), with = "adapter")]
         part: Bytes,
     },
+    #[n(17)]
+    Schema(#[n(0)] SchemaEvent),
     /// The placement with which the site begins. It comes just before [`Self::Found`], so that the log means the same
     /// whichever cluster file a node replays it with.
     #[n(40)]
@@ -174,6 +178,7 @@ impl Event {
             Self::Conclude { outcome: Outcome::Finished(finished), .. } => finished.answer.len(),
             Self::AnswerPart { part, .. } => part.len(),
             Self::Reseed { chunk, .. } => chunk.fences.iter().flatten().map(Fence::bytes).sum(),
+            Self::Schema(event) => event.bytes(),
             _ => 0,
         };
         16 + other_bytes + self.items().iter().map(Item::bytes).sum::<usize>()
@@ -181,7 +186,9 @@ impl Event {
 
     /// The updates that this commits to the site's rows.
     pub fn updates(&self) -> impl Iterator<Item = &Update> {
-        self.items().iter().filter_map(|item| if let Item::Update(update) = item { Some(update) } else { None })
+        let adopted = if let Self::Schema(SchemaEvent::Adopt(it)) = self { Some(&it.change.catalog) } else { None };
+        let items = self.items().iter();
+        items.filter_map(|item| if let Item::Update(update) = item { Some(update) } else { None }).chain(adopted)
     }
 
     pub fn items(&self) -> &[Item] {

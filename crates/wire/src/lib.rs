@@ -10,6 +10,7 @@ pub mod event;
 pub mod message;
 pub mod piece;
 pub mod promises;
+pub mod schema;
 pub mod stream;
 pub mod survey;
 pub mod traffic;

@@ -11,6 +11,7 @@ use tidemark_consensus::{Envelope, Incarnation, Term};
 use crate::change::{Change, FillChunk, PlacementReport, Step};
 use crate::client::{Request, RowRequest};
 use crate::compare::CompareMessage;
+use crate::schema::{ChangeNumber, SchemaMessage};
 use crate::stream::{Packet, ReseedChunk, ReseedProgress, StreamId, StreamNumber};
 use crate::survey::SurveyMessage;
 use crate::traffic::{LaneChoice, Traffic};
@@ -51,6 +52,8 @@ pub enum Body {
     /// To every node of the first site in the order. Only its leader takes it in.
     #[n(7)]
     Traffic(#[n(0)] Traffic),
+    #[n(8)]
+    Schema(#[n(0)] SchemaMessage),
     /// From a change's coordinator to a site that does not know of it yet. Later steps go in pings.
     #[n(40)]
     Change(#[n(0)] Step, #[cbor(n(1), with = "adapter")] Arc<Change>),
@@ -89,6 +92,12 @@ pub struct Ping {
     pub reply: Option<Reply>,
     #[cbor(n(11), default)]
     pub placement: PlacementReport,
+    /// The last change of the schema that the sender has adopted.
+    #[cbor(n(12), default)]
+    pub schema: ChangeNumber,
+    /// The last that every transaction which starts there from now on will see.
+    #[cbor(n(13), default)]
+    pub schema_in_force: ChangeNumber,
 }
 
 /// What sites tell each other of the timetable. Merging takes the greater of everything.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, Position, SiteId, Span, Summary, Tick, adapter};
+use tidemark_base::{Fragment, Keys, Lane, Position, SiteId, Span, Summary, Tick, adapter};
 use tidemark_consensus::Term;
 
 /// What one writer has promised about its future writes. A site also keeps what it has promised itself: the write rule
@@ -22,6 +22,20 @@ pub struct Promises {
     /// The fences that are not lifted. Among a site's own promises, only those that it has announced.
     #[cbor(n(2), with = "adapter")]
     pub fences: Arc<Vec<Fence>>,
+    #[n(3)]
+    pub prepared: Option<PreparedRows>,
+}
+
+/// The rows of a transaction that changes the schema, while the sites have yet to decide it. They may still be written at
+/// `position`, whatever the marks say, so nobody may read them from there on: not even their own site. Unlike a fence, this
+/// outlasts the leader that made it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct PreparedRows {
+    #[n(0)]
+    pub position: Position,
+    /// Rising, and disjoint.
+    #[cbor(n(1), with = "adapter")]
+    pub spans: Arc<[Span]>,
 }
 
 /// A fence as its holder knows it: from `start` on, the holder will not read `spans` until the writer lifts it.
@@ -98,6 +112,23 @@ pub struct FenceId {
     pub serial: u64,
 }
 
+impl FenceId {
+    /// Stands for [`PreparedRows`] where a fence is named. No leader has this term.
+    pub const PREPARED: Self = Self { term: Term(0), serial: u64::MAX };
+}
+
+impl PreparedRows {
+    /// The last position at which the rows may be read.
+    pub fn readable_through(&self) -> Position {
+        self.position.previous()
+    }
+
+    pub fn overlaps(&self, keys: Keys) -> bool {
+        let (Keys::One(start) | Keys::Span(start, _)) = keys;
+        self.spans.get(self.spans.partition_point(|span| &span.end[..] <= start)).is_some_and(|it| keys.overlaps(it))
+    }
+}
+
 impl Marks {
     pub fn all(mark: Tick) -> Self {
         Self { late: mark, summary: mark, early: mark }
@@ -133,14 +164,21 @@ impl Promises {
         let of_late =
             |late: &LateFragment| [self.marks.late, self.marks.summary].map(|it| it.max(late.from.previous()));
         let marks = self.late.values().flat_map(of_late).chain(is_lazy.then_some(self.marks.early));
-        marks.map(Position::end_of).chain(self.fences.iter().map(|fence| fence.start))
+        let prepared = self.prepared.as_ref().map(PreparedRows::readable_through);
+        marks.map(Position::end_of).chain(self.fences.iter().map(|fence| fence.start)).chain(prepared)
     }
 
     /// Only those that bear on the fragments for which `is_held` holds.
     pub fn concerning(&self, is_held: impl Fn(Fragment) -> bool) -> Self {
         let late = self.late.iter().filter(|(fragment, _)| is_held(**fragment)).map(|(&it, late)| (it, late.clone()));
         let fences = self.fences.iter().filter(|fence| fence.spans.iter().any(|span| is_held(span.fragment())));
-        Self { marks: self.marks, late: Arc::new(late.collect()), fences: Arc::new(fences.cloned().collect()) }
+        let prepared = self.prepared.clone().filter(|rows| rows.spans.iter().any(|span| is_held(span.fragment())));
+        Self {
+            marks: self.marks,
+            late: Arc::new(late.collect()),
+            fences: Arc::new(fences.cloned().collect()),
+            prepared,
+        }
     }
 
     pub fn fence(&self, id: FenceId) -> Option<&Fence> {

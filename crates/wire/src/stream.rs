@@ -10,16 +10,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Lane, LayoutId, Moment, Operation, Placement, Plan, Position, Rank, SiteId, Span, Tick, adapter,
+    Fragment, LayoutId, Moment, Operation, Placement, Plan, Position, Rank, Sequence, SiteId, Span, Tick, adapter,
 };
 use tidemark_consensus::Term;
 
 use crate::piece::{COUNT_MAX, FragmentSummary, Manifest, Piece, StageId};
-use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, Promises, Sites};
+use crate::promises::{Fence, FenceId, FenceKind, LateFragment, Marks, PreparedRows, Promises, Sites};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
 pub struct StreamNumber(pub u64);
+
+/// Changes of the schema are numbered from 1, without gaps. As a site's state, 0 means that it has adopted none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct ChangeNumber(pub u64);
+
+impl ChangeNumber {
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
 
 /// Drawn at random when a site first starts. A site that has lost every disk draws another, and so cannot pass off
 /// its new stream as the old one. A site that was founded later has a greater one.
@@ -162,9 +173,15 @@ pub enum Notice {
     },
     #[n(7)]
     MoveToEarly(#[n(0)] Fragment),
+    /// It comes before any mark or lift that passes the rows' position.
+    #[n(8)]
+    Prepare(#[n(0)] PreparedRows),
+    /// The prepared rows have been written, or never will be.
+    #[n(9)]
+    Resolve,
     /// To a site with new copies of the writer's rows: where their change feeds stand at this point of the stream.
     #[n(40)]
-    FeedEnds(#[n(0)] Vec<(Fragment, Lane, FeedEnd)>),
+    FeedEnds(#[n(0)] Vec<(Fragment, Sequence, FeedEnd)>),
 }
 
 /// A stretch of one writer's stream, cut down to what its destinations hold.
@@ -188,6 +205,9 @@ pub struct Packet {
     /// The writer's next tide. Only a hint.
     #[n(7)]
     pub tide: Tick,
+    /// The last change of the schema that the writer had adopted. A holder takes the packet only once it has too.
+    #[cbor(n(8), default)]
+    pub schema: ChangeNumber,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -214,6 +234,9 @@ pub struct ReseedChunk {
     /// The end's fences, which may be too many for one chunk, are spread over the last few. They count from the end on.
     #[n(4)]
     pub fences: Option<Vec<Fence>>,
+    /// As in a [`Packet`].
+    #[cbor(n(5), default)]
+    pub schema: ChangeNumber,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -246,10 +269,10 @@ pub struct ReseedEnd {
     pub exact_from: Position,
     /// Where the writer's change feeds stood there.
     #[n(5)]
-    pub feeds: Vec<(Fragment, Lane, FeedEnd)>,
+    pub feeds: Vec<(Fragment, Sequence, FeedEnd)>,
 }
 
-/// How many changes one lane of one writer has made to a fragment up to some point, and where the last of them is.
+/// How many changes one sequence of one writer has made to a fragment up to some point, and where the last of them is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct FeedEnd {
     #[n(0)]
@@ -284,6 +307,16 @@ impl Write {
 
     pub fn bytes(&self) -> usize {
         self.key.len() + self.value.len() + 8
+    }
+}
+
+impl Notice {
+    /// The keys that it keeps its holder from reading.
+    fn spans(&self) -> &[Span] {
+        match self {
+            Self::Ask { spans, .. } | Self::Announce { spans, .. } | Self::Prepare(PreparedRows { spans, .. }) => spans,
+            _ => &[],
+        }
     }
 }
 
@@ -334,10 +367,9 @@ impl Item {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Update(update) => update.bytes(),
-            Self::Notice { notice: Notice::Ask { spans, .. } | Notice::Announce { spans, .. }, .. } => {
-                64 + spans.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
+            Self::Notice { notice, .. } => {
+                64 + notice.spans().iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
             }
-            Self::Notice { .. } => 64,
             Self::Piece { piece, .. } => piece.bytes(),
             Self::Discard { fragments, .. } => 16 + size_of_val(&fragments[..]),
         }
@@ -347,9 +379,6 @@ impl Item {
     fn is_from(&self, writer: SiteId, placement: &Placement) -> bool {
         match self {
             Self::Update(update) => update.is_from(writer, placement),
-            Self::Notice { notice: Notice::Ask { spans, .. } | Notice::Announce { spans, .. }, .. } => {
-                spans.iter().all(|span| is_writable(&span.start, writer, placement))
-            }
             Self::Piece { piece, .. } => may_be_staged(piece.fragment(), writer, placement),
             Self::Notice { notice: Notice::MoveToLate { fragment, .. }, .. } => {
                 may_be_late(*fragment, writer, placement)
@@ -357,7 +386,10 @@ impl Item {
             Self::Notice { notice: Notice::FeedEnds(ends), .. } => {
                 ends.iter().all(|&(fragment, _, end)| end.count <= COUNT_MAX && placement.may_write(writer, fragment))
             }
-            Self::Notice { .. } | Self::Discard { .. } => true,
+            Self::Notice { notice, .. } => {
+                notice.spans().iter().all(|span| is_writable(&span.start, writer, placement))
+            }
+            Self::Discard { .. } => true,
         }
     }
 }
@@ -404,7 +436,9 @@ impl ReseedChunk {
             fences.iter().flat_map(|fence| fence.spans.iter()).all(|span| is_writable(&span.start, writer, placement))
         };
         let is_possible = |promises: &Promises| {
+            let mut prepared = promises.prepared.iter().flat_map(|rows| rows.spans.iter());
             are_possible(&promises.fences)
+                && prepared.all(|span| is_writable(&span.start, writer, placement))
                 && promises.late.keys().all(|&fragment| may_be_late(fragment, writer, placement))
         };
         self.items.iter().all(|item| item.is_from(writer, placement))
@@ -446,8 +480,11 @@ pub fn may_be_late(fragment: Fragment, writer: SiteId, placement: &Placement) ->
     fragment.table.layout >= LayoutId::PRIVATE && is_writable(&fragment.prefix(), writer, placement)
 }
 
+/// Of the schema, a stream carries only its writer's own notes, and never the catalog.
 fn is_writable(key: &[u8], writer: SiteId, placement: &Placement) -> bool {
-    key.len() >= Fragment::BYTES && placement.may_write(writer, Fragment::of(key))
+    key.len() >= Fragment::BYTES
+        && placement.may_write(writer, Fragment::of(key))
+        && (!Fragment::of(key).is_schema() || key.starts_with(&Fragment::note_key(writer, &[])))
 }
 
 fn may_be_staged(fragment: Fragment, writer: SiteId, placement: &Placement) -> bool {
@@ -461,13 +498,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_stream_may_write_its_own_notes_but_neither_another_sites_nor_the_catalog() {
+        let sites = vec![("A".into(), 1), ("B".into(), 1)];
+        let placement = Placement::new(PlacementSpec { sites, ..PlacementSpec::default() });
+        let [own, other] = [0, 1].map(|site| Fragment::note_key(SiteId(site), b"n"));
+        let keys = [own, other, Fragment::SCHEMA.key(b"t"), Fragment::DROPPED.key(b"t")];
+        assert_eq!(keys.map(|key| is_writable(&key, SiteId(0), &placement)), [true, false, false, false]);
+    }
+
+    #[test]
     fn counts_that_would_overflow_at_the_holder_are_refused() {
         let placement = Placement::new(PlacementSpec { sites: vec![("A".into(), 1)], ..PlacementSpec::default() });
         let is_taken = |number, count| {
-            let key = Fragment::SCHEMA.key(b"t");
+            let key = Fragment::note_key(SiteId(0), b"t");
             let writes = vec![Write { key, operation: Operation::Delete, number, value: Bytes::new() }];
             let (position, feeds) =
-                (Position::MIN, vec![(Fragment::SCHEMA, Lane::Early, FeedEnd { count, ..FeedEnd::default() })]);
+                (Position::MIN, vec![(Fragment::SCHEMA, Sequence::Early, FeedEnd { count, ..FeedEnd::default() })]);
             let chunk = ReseedChunk {
                 fences: None,
                 stream_id: StreamId(0),
@@ -481,6 +527,7 @@ mod tests {
                     exact_from: position,
                     feeds,
                 }),
+                schema: ChangeNumber(0),
             };
             chunk.is_from(SiteId(0), &placement)
         };
@@ -509,6 +556,7 @@ mod tests {
                 through: StreamNumber(0),
                 marks: Marks::default(),
                 tide: Tick(0),
+                schema: ChangeNumber(0),
             };
             packet.may_come_from(sender, &plan)
         };

@@ -16,6 +16,9 @@ pub struct Lineage {
     /// For each group, the sites that were its members in earlier placements.
     #[n(1)]
     earlier_members: BTreeMap<OwnerId, BTreeSet<SiteId>>,
+    /// The sites of the first placement, unless this is the first.
+    #[n(2)]
+    founders: Vec<SiteId>,
 }
 
 impl Lineage {
@@ -44,15 +47,23 @@ impl Lineage {
 
     /// Whether it names only the sites in `known`, and has room for a new rank for each of them.
     pub(crate) fn fits(&self, known: &BTreeSet<SiteId>) -> bool {
-        let mut named = self.ranks.iter().chain(self.earlier_members.values().flatten());
+        let mut named = self.ranks.iter().chain(&self.founders).chain(self.earlier_members.values().flatten());
         self.ranks.len() + known.len() < usize::from(u16::MAX) && named.all(|site| known.contains(site))
     }
 }
 
 impl Placement {
+    /// The sites with which the cluster began.
+    pub fn founders(&self) -> Vec<SiteId> {
+        match &self.lineage.founders[..] {
+            [] => self.sites().filter(|&site| !self.is_joining(site)).collect(),
+            founders => founders.to_vec(),
+        }
+    }
+
     /// The placement that `spec` describes, as the next after this one.
     pub fn followed_by(&self, spec: PlacementSpec) -> Self {
-        let mut lineage = self.lineage.clone();
+        let mut lineage = Lineage { founders: self.founders(), ..self.lineage.clone() };
         for group in self.owners().filter(|&owner| !self.has_site(SiteId(owner.0))) {
             lineage.earlier_members.entry(group).or_default().extend(self.writers(group));
         }

@@ -159,7 +159,18 @@ mod tests {
         let store = MemoryStore::default();
         store.write(&Batch { versions: versions.iter().map(version).collect(), ..Batch::default() });
         let at = Position::end_of(Tick(10));
-        answer(&store, &Question { id: 0, span: FRAGMENT.span(), at, written_from: Position::MIN, rows_max }).unwrap()
+        answer(
+            &store,
+            &Question {
+                id: 0,
+                span: FRAGMENT.span(),
+                at,
+                written_from: Position::MIN,
+                rows_max,
+                schema: Default::default(),
+            },
+        )
+        .unwrap()
     }
 
     #[test]

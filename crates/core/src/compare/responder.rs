@@ -67,7 +67,11 @@ impl Responder {
         let fragment = task.question.fragment();
         let answer = match answer? {
             _ if view.has_lost(fragment) => Answer::Unavailable,
-            _ if node.site.frontier.is_dropped(fragment.table) => Answer::Dropped,
+            // Notes arrive after their positions have passed, and soon cease to matter.
+            _ if node.site.frontier.is_dropped(fragment.table) || fragment == Fragment::NOTES => Answer::Dropped,
+            _ if fragment.is_catalog() && node.site.frontier.changes.adopted != task.question.schema => {
+                Answer::Unavailable
+            }
             _ if task.question.written_from < written_from(node, fragment) => Answer::Unavailable,
             answer => answer,
         };
@@ -101,7 +105,9 @@ impl Responder {
 
     fn try_to_start(&mut self, node: NodeState, task: Task, deadline: Moment, effects: &mut Vec<Effect>) {
         let (view, at) = (node.view, task.question.at);
-        let is_ready = node.is_serving && is_complete(view, task.question.fragment(), at);
+        let has_schema =
+            !task.question.fragment().is_catalog() || view.frontier.changes.adopted >= task.question.schema;
+        let is_ready = node.is_serving && has_schema && is_complete(view, task.question.fragment(), at);
         if is_ready && let Some(pin) = view.readers.pin(at) {
             self.jobs_running += 1;
             effects.push(Effect::Digest(DigestJob { task, view: view.clone(), pin }));

@@ -103,8 +103,9 @@ impl Walk {
         let complete = view.frontier.complete_through(context.placement(), holding, fragment);
         // A copy that has stalled can be read only at its pin.
         let at = view.retention.readable_at_or_before(complete).unwrap_or(complete);
+        let schema = view.frontier.changes.adopted;
         let rows_max = context.tuning.compare_step_rows;
-        let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max };
+        let question = Question { id, span, at, written_from: written_from(node, fragment), rows_max, schema };
 
         let asked = context.placement().nodes(node.id.site).chain(self.nodes_to_ask_at_writer(context.placement(), id));
         let answers: BTreeMap<_, _> = asked.map(|asked| (asked, None)).collect();

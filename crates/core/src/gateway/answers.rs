@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Moment, Position};
+use tidemark_base::{Moment, Position, SiteId};
 
 use super::Reach;
 use crate::{Outcome, Ticket, Tuning};
@@ -51,13 +51,20 @@ impl Answers {
         #[cfg(debug_assertions)]
         let position = if crate::Mistake::AnswerBeforePresent.is_planted() { Position::MIN } else { position };
         // One that commits at the last moment still gets the time that an election takes, but not a whole second wait.
+        // The leader's word on the holders comes within a wait, and takes a moment to pass through the log.
         let latest = now + self.wait_max;
-        let deadline = if is_spreading { latest } else { due.clamp(now + self.wait_max / 2, latest) };
+        let deadline =
+            if is_spreading { latest + self.wait_max / 8 } else { due.clamp(now + self.wait_max / 2, latest) };
         self.new.push(Held { ticket, outcome, position, awaited: position, is_spreading, deadline, due });
     }
 
-    pub fn note_spread(&mut self, position: Position) {
-        self.new.iter_mut().chain(&mut self.waiting).for_each(|held| held.is_spreading &= held.position != position);
+    pub fn note_spread(&mut self, position: Position, absent: Option<&[SiteId]>) {
+        for held in self.new.iter_mut().chain(&mut self.waiting).filter(|held| held.position == position) {
+            held.is_spreading = false;
+            if let (Outcome::Finished(finished), Some(absent)) = (&mut held.outcome, absent) {
+                finished.absent = absent.to_vec();
+            }
+        }
     }
 
     /// Those to give out with a view whose present is `present`.

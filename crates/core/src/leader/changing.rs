@@ -47,6 +47,7 @@ impl Leader {
         };
         let is_due = self.context.step().is_some_and(|step| step.change == chunk.change && step.stage == Stage::Fill);
         let is_genuine = || chunk.is_from(source, self.context.site, self.context.placement());
+        let is_due = is_due && !self.lacks_schema(chunk.schema);
         if is_due && follows_on && !fill.is_done && is_genuine() && !self.must_drop(host, &chunk.items) {
             self.pending.record(Event::Fill { source, chunk });
         }
@@ -58,6 +59,7 @@ impl Leader {
         self.contacts.replan(context.clone(), now);
         self.sender.replan(context.clone(), now, &replica.state.outbox);
         self.recognition.replan(context.clone());
+        self.schema.replan(context.clone());
         (self.readiness, self.fills) = (Readiness::new(context), Fills::default());
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Fragment, Moment, NodeId, SiteId, Tick};
+use tidemark_wire::schema::ChangeNumber;
 
 use self::clock_offset::ClockOffset;
 use super::interest::Interest;
@@ -44,6 +45,7 @@ struct Contact {
     round_trip: Option<Duration>,
     clock_offset: ClockOffset,
     visible_through: Tick,
+    schema_in_force: ChangeNumber,
     /// The stamps of its latest packet that left a gap, and of its latest that came through relays.
     gap: (Term, Moment),
     relayed: (Term, Moment),
@@ -226,6 +228,23 @@ impl Contacts {
     /// Whether every transaction that starts at `site` from now on sees what this site committed in `tick`.
     pub fn can_see(&self, site: SiteId, tick: Tick) -> bool {
         self.sites.get(&site).is_some_and(|contact| contact.visible_through >= tick)
+    }
+
+    /// The same for a change of the schema.
+    pub fn has_in_force(&self, site: SiteId, number: ChangeNumber) -> bool {
+        self.sites.get(&site).is_some_and(|contact| contact.schema_in_force >= number)
+    }
+
+    /// The sites that are being pinged.
+    pub fn active(&self, now: Moment) -> impl Iterator<Item = SiteId> {
+        self.sites.iter().filter(move |(_, contact)| contact.is_active(now)).map(|(&site, _)| site)
+    }
+
+    /// Where a message for the leader of `site` should go: to all its nodes, unless one has lately been heard to lead.
+    pub fn addresses(&self, now: Moment, site: SiteId) -> impl Iterator<Item = NodeId> {
+        let heard = self.sites.get(&site).and_then(|contact| contact.heard.as_ref());
+        let current = heard.filter(|heard| now.since(heard.at) < 4 * self.context.tuning.heartbeat);
+        self.context.placement().nodes(site).filter(move |&node| current.is_none_or(|heard| heard.leader == node))
     }
 
     fn contact(&mut self, site: SiteId) -> &mut Contact {

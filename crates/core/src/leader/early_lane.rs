@@ -166,7 +166,7 @@ impl EarlyLane {
     }
 
     /// An early transaction that holds a fence may wait only for early fences of sites lower in the order. Any other is a
-    /// change to the schema or a late fence, whose owner may in turn be waiting for this one's.
+    /// late fence, whose owner may in turn be waiting for this one's.
     fn must_give_way(&self, limit: Limit) -> bool {
         limit.fence.is_some() && (self.context.is_below(limit.writer) || limit.lane == Lane::Late)
     }

@@ -9,6 +9,7 @@ use super::clocks::Clocks;
 use super::contacts::Contacts;
 use super::pending::Pending;
 use super::refusals::Outlook;
+use super::schema::proposer::Proposer;
 use super::sender::Sender;
 use super::transaction::Transaction;
 use super::waiting::Blocker;
@@ -26,6 +27,7 @@ pub(super) struct Environment<'a> {
     pub contacts: &'a mut Contacts,
     pub clocks: &'a mut Clocks,
     pub sender: &'a Sender,
+    pub proposer: &'a Proposer,
     pub outputs: &'a mut Vec<Output>,
 }
 
@@ -36,7 +38,7 @@ pub(super) enum Decision {
     /// It runs again at once, perhaps in the other lane.
     Again,
     End(Outcome),
-    /// It has committed, and its answer waits for other sites. See [`super::spreading`].
+    /// It has committed or is prepared, and its answer waits for other sites. See [`super::spreading`].
     Spread(Finished),
 }
 

@@ -162,7 +162,7 @@ impl Fences {
             return None;
         }
         let policy = self.context.plan.settings.fences;
-        let may_share = policy == FencePolicy::Adaptive && !needs.changes_schema();
+        let may_share = policy == FencePolicy::Adaptive;
         if may_share && !std::mem::replace(&mut claim.is_counted, true) {
             self.contention.note(now, &needs.keys, &needs.fragments, claim.has_queued || self.prefers_standing);
         }

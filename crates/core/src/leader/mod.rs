@@ -36,6 +36,7 @@ mod reseed;
 mod route;
 mod row_queues;
 mod scheduler;
+mod schema;
 mod sender;
 mod spreading;
 mod tally;
@@ -56,6 +57,7 @@ use tidemark_wire::change::Step;
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::message::{Body, GatewayMessage, Origin, Ping};
 use tidemark_wire::promises::Sites;
+use tidemark_wire::schema::{ChangeNumber, SchemaMessage};
 use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
@@ -75,6 +77,7 @@ use self::pacing::Installer;
 use self::pending::Pending;
 use self::recognition::Recognition;
 use self::scheduler::Scheduler;
+use self::schema::SchemaAgreement;
 use self::sender::Sender;
 use crate::background::Done;
 use crate::context::Context;
@@ -92,6 +95,7 @@ pub(crate) struct Leader {
     recognition: Recognition,
     sender: Sender,
     scheduler: Scheduler,
+    schema: SchemaAgreement,
     installer: Installer,
     /// Only at the first site in the order does it hear anything.
     decider: Decider,
@@ -125,13 +129,18 @@ impl Leader {
         }
         pending.discard_abandoned_pieces();
         let clocks = Clocks::new(context.clone(), now, time, &pending.frontier);
+        // The client of a recent change may still be waiting to hear that it has spread, so the scheduler takes it as news.
+        let adopted = state.frontier.changes.adopted;
+        let is_recent = time.since(state.frontier.changes.last_position().tick) < context.tuning.window;
+        let noted = ChangeNumber(adopted.0.saturating_sub(is_recent.into()));
         Self {
             term,
+            schema: SchemaAgreement::new(context.clone(), term, now, adopted),
             recognition: Recognition::new(context.clone(), now, &pending.frontier),
             pending,
             contacts: Contacts::new(context.clone(), term, now),
             sender: Sender::new(context.clone(), term),
-            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next),
+            scheduler: Scheduler::new(context.clone(), term, clocks.tides.next, noted),
             clocks,
             decider: Decider::new(context.clone()),
             adopter: Adopter::default(),
@@ -247,6 +256,7 @@ impl Leader {
             self.adopt(host.now, &ping.lanes);
         }
         self.scheduler.note_ping();
+        self.schema.note_adopted_at(from.site, ping.schema);
         let Some(progress) = self.contacts.hear(host.now, host.time.wall(host.now), from, ping) else { return Ok(()) };
         self.hear_placement(host, from.site, &ping.placement);
         // An emptied site says why it waits. The progress of its lost stream would only make it stop.
@@ -254,6 +264,14 @@ impl Leader {
             self.sender.note_progress(host.now, from.site, progress, &host.replica.state.outbox);
         }
         Ok(())
+    }
+
+    /// A site that may have lost its data may have lost its votes too, so it casts none.
+    pub fn handle_schema_message(&mut self, host: &Host, from: NodeId, message: SchemaMessage) {
+        let is_known = self.context.placement().has_site(from.site);
+        if is_known && !self.recognition.is_waiting() && !host.is_disk_full && !self.has_full_entry() {
+            self.schema.handle(host.now, from, message, &mut self.pending);
+        }
     }
 
     /// Makes `late` the choice of lanes, here and soon at every site.
@@ -300,6 +318,7 @@ impl Leader {
             self.wake_at = self.pending.seal_at(&self.context.tuning).min(now + self.context.tuning.entry_interval / 4);
             return Ok(entry);
         }
+        self.agree_on_schema(host);
         self.with_scheduler(host, Scheduler::begin_poll);
         if self.recognition.is_waiting() {
             let until = now + 2 * self.context.tuning.heartbeat;
@@ -314,6 +333,7 @@ impl Leader {
                 self.with_scheduler(host, Scheduler::run)?;
             }
         }
+        self.agree_on_schema(host);
         let replica = host.replica;
         let is_staging = self.with_scheduler(host, |scheduler, env| scheduler.stage(env, replica));
         let is_installing = self.installer.poll(replica, &mut self.pending, &self.context.tuning);
@@ -369,6 +389,9 @@ impl Leader {
             self.contacts.need_those_with_business(host.now, &host.replica.state);
             self.coordinate(host);
         }
+        if self.schema.publish(host, &self.contacts, &self.pending) && host.can_propose {
+            self.wake_at = host.now;
+        }
         let (now, replica) = (host.now, host.replica);
         let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);
@@ -419,6 +442,10 @@ impl Leader {
             *late.entry(fragment.table).or_default() |= terms.summary.is_some();
         }
         lanes.late_tables = replica.view.late_tables(now, &late);
+    }
+
+    fn agree_on_schema(&mut self, host: &mut Host) {
+        self.schema.poll(host, self.scheduler.schema_demand(), &mut self.contacts, &mut self.pending);
     }
 
     /// Reports this site's traffic to the site that chooses lanes, and there, looks at the choice.
@@ -545,6 +572,7 @@ impl Leader {
             contacts: &mut self.contacts,
             clocks: &mut self.clocks,
             sender: &self.sender,
+            proposer: &self.schema.proposer,
             outputs: host.outputs,
         };
         act(&mut self.scheduler, &mut env)

@@ -25,7 +25,7 @@ pub(in crate::leader) struct Needs {
 }
 
 impl Needs {
-    /// For the early lane, where the writes that need a fence are those with eager peers. `keys` must be rising, and `ranges` in later fragments than they are.
+    /// For the early lane, where the writes that need a fence are those with eager peers. `keys` must be rising.
     pub fn of<'a>(context: &Context, keys: impl Iterator<Item = &'a Bytes>, ranges: &[Span]) -> Self {
         let mut needs = Self::default();
         for key in keys {
@@ -59,17 +59,12 @@ impl Needs {
         })
     }
 
-    pub fn changes_schema(&self) -> bool {
-        self.fragments.iter().any(|fragment| fragment.is_schema())
-    }
-
-    /// Rows if they are few, else each fragment's range, or after two wrong guesses each fragment whole. The schema is
-    /// always fenced by name, so that a change to one table never holds up another.
+    /// Rows if they are few, else each fragment's range, or after two wrong guesses each fragment whole.
     pub fn spans(&self, wrong_guesses: u8) -> Vec<Span> {
         let mut spans = Vec::new();
         for keys in self.keys.chunk_by(|one, other| Fragment::of(one) == Fragment::of(other)) {
             let fragment = Fragment::of(&keys[0]);
-            if fragment.is_schema() || wrong_guesses < 2 && self.keys.len() <= ROW_SPANS_MAX {
+            if wrong_guesses < 2 && self.keys.len() <= ROW_SPANS_MAX {
                 spans.extend(keys.iter().map(|key| Span::prefix(key)));
             } else if wrong_guesses < 2 {
                 spans.push(Span { start: keys[0].clone(), end: Span::after(&keys[keys.len() - 1]) });
@@ -83,10 +78,10 @@ impl Needs {
 
     /// Says whether `fragment` has eager peers.
     fn note_fragment(&mut self, context: &Context, fragment: Fragment) -> bool {
-        if self.all_fragments.last() != Some(&fragment) {
+        if self.all_fragments.last() != Some(&fragment) && !self.all_fragments.contains(&fragment) {
             self.all_fragments.push(fragment);
         }
-        if self.fragments.last() != Some(&fragment) {
+        if self.fragments.last() != Some(&fragment) && !self.fragments.contains(&fragment) {
             let peers = eager_peers(context, fragment);
             if peers.is_empty() {
                 return false;

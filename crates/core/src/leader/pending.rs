@@ -1,15 +1,16 @@
 //! The site as it will be once all that the leader has decided is committed, and the log entry being filled.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_base::{Moment, Position, Rank, Reservation};
+use tidemark_base::{Moment, Position, Rank, Reservation, Span};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::Event;
 use tidemark_wire::piece::Manifest;
-use tidemark_wire::promises::{FenceId, Sites};
+use tidemark_wire::promises::{FenceId, PreparedRows, Sites};
+use tidemark_wire::schema::{Attested, SchemaEvent};
 use tidemark_wire::stream::{Item, Notice, Update, Write};
 
 use crate::context::Context;
@@ -123,13 +124,46 @@ impl Pending {
         self.awaits_outcome = true;
     }
 
+    /// Logs a transaction that changes the schema. Nobody may read the spans in `held` until it is decided.
+    pub fn prepare(&mut self, proposal: Attested, rows: Update, held: Vec<Span>) {
+        let held = PreparedRows { position: rows.position, spans: held.into() };
+        self.record(Event::Schema(SchemaEvent::Prepare { proposal, rows }));
+        self.awaits_outcome = true;
+        if !held.spans.is_empty() {
+            self.give_notice(self.holders_of(&held), Notice::Prepare(held));
+        }
+    }
+
+    /// Adopts the next change of the schema. In the same entry, the site's prepared rows commit if the change is theirs, and
+    /// are dropped if it is not.
+    pub fn adopt_schema(&mut self, decided: Attested) {
+        let prepared = self.frontier.changes.prepared.as_ref().map(|(_, rows)| rows.clone());
+        let position = decided.change.position();
+        self.record(Event::Schema(SchemaEvent::Adopt(decided)));
+        let mut lost_stage = None;
+        match prepared {
+            Some(rows) if rows.position == position => self.record(Event::Publish(Item::Update(rows))),
+            Some(rows) => lost_stage = rows.manifest,
+            None => {}
+        }
+        if let Some(held) = &self.frontier.own.prepared {
+            self.give_notice(self.holders_of(held), Notice::Resolve);
+        }
+        if let Some(manifest) = lost_stage {
+            let fragments = manifest.fragments.iter().map(|summary| summary.fragment).collect();
+            self.record(Event::Publish(Item::Discard { stage: manifest.stage, fragments }));
+        }
+    }
+
     /// Discards the pieces that earlier leaders logged and did not commit.
     pub fn discard_abandoned_pieces(&mut self) {
         #[cfg(debug_assertions)]
         if crate::Mistake::KeepAbandonedPieces.is_planted() {
             return;
         }
-        let own = self.stages.of(self.frontier.site());
+        let prepared = self.frontier.changes.prepared.as_ref().and_then(|(_, rows)| rows.manifest.as_ref());
+        let own =
+            self.stages.of(self.frontier.site()).filter(|(stage, _)| prepared.is_none_or(|it| it.stage != *stage));
         let discards: Vec<_> = own.map(|(stage, open)| Item::Discard { stage, fragments: open.fragments() }).collect();
         discards.into_iter().for_each(|discard| self.record(Event::Publish(discard)));
     }
@@ -212,6 +246,12 @@ impl Pending {
         while self.large_entries.pop_front_if(|index| *index <= stored).is_some() {
             self.overlay.large_updates.remove(0);
         }
+    }
+
+    fn holders_of(&self, rows: &PreparedRows) -> Sites {
+        let holdings = rows.spans.iter().filter_map(|span| self.context.holding(span.fragment()));
+        let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
+        holders.into_iter().collect()
     }
 
     fn close(&mut self) {

@@ -9,6 +9,7 @@ use tidemark_base::{Lane, SiteId};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::Body;
 use tidemark_wire::promises::{FenceKind, Sites};
+use tidemark_wire::schema::ChangeNumber;
 use tidemark_wire::stream::{Destination, Item, Notice, Packet, ReseedChunk, ReseedProgress, Update};
 
 use super::{Host, Leader};
@@ -38,7 +39,7 @@ impl Leader {
         let has_news =
             packet.through > inbox.received || packet.marks.raised_to(inbox.promises.marks) != inbox.promises.marks;
         let is_too_much = self.must_drop(host, packet.records.iter().flat_map(|record| &record.items));
-        if !has_news || is_too_much || self.has_full_entry() {
+        if !has_news || is_too_much || self.lacks_schema(packet.schema) || self.has_full_entry() {
             return;
         }
         let mut items = Vec::with_capacity(packet.records.iter().map(|record| record.items.len()).sum());
@@ -79,6 +80,7 @@ impl Leader {
             || !is_genuine
             || progress.base <= inbox.received
             || self.must_drop(host, &chunk.items)
+            || self.lacks_schema(chunk.schema)
         {
             return;
         }
@@ -105,6 +107,15 @@ impl Leader {
         }
     }
 
+    /// Whether rows that were written under this change of the schema must wait until it has come. They will be sent again.
+    pub(super) fn lacks_schema(&self, number: ChangeNumber) -> bool {
+        #[cfg(debug_assertions)]
+        if crate::Mistake::TakeRowsBeforeSchema.is_planted() {
+            return false;
+        }
+        number > self.pending.frontier.changes.adopted
+    }
+
     /// Whether the site has too much to do to take `items` now. They will be sent again. An entry stays full only while
     /// the leader cannot propose.
     pub(super) fn must_drop<'a>(&self, host: &Host, items: impl IntoIterator<Item = &'a Item>) -> bool {
@@ -126,9 +137,7 @@ impl Leader {
             Notice::Ask { wanted, .. } if self.clocks.tides.is_starving(now) => {
                 *wanted = self.clocks.tides.next.max(*wanted)
             }
-            Notice::Ask { kind: FenceKind::Early, spans, .. }
-                if !spans.iter().any(|span| span.fragment().is_schema()) =>
-            {
+            Notice::Ask { kind: FenceKind::Early, .. } => {
                 let is_news = self.clocks.tides.timetable.use_fine_steps(time, time + self.context.tuning.window);
                 if is_news {
                     self.contacts.ping_all_soon(now);

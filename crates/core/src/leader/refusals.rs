@@ -61,6 +61,11 @@ impl Outlook<'_> {
             {
                 Some(Refusal::Behind { owner: None, site: self.site, lag: self.clocks.mark_delay.current() })
             }
+            State::Waiting(Blocker::Adoption) => Some(self.behind(self.site)),
+            State::Waiting(Blocker::Ballot) => {
+                let unheard = self.sites_unheard_since(transaction.arrived);
+                (!unheard.is_empty()).then_some(Refusal::SitesAway(unheard))
+            }
             State::Waiting(Blocker::Mark(_) | Blocker::Lift(..) | Blocker::LateLift(_)) => {
                 transaction.limit.map(|it| it.refusal(self.time))
             }
@@ -99,11 +104,15 @@ impl Outlook<'_> {
     pub fn is_dormant(&self, transaction: &Transaction) -> bool {
         match *transaction.state() {
             State::InBackground | State::Waiting(Blocker::Row(_) | Blocker::RowQueue(_)) => true,
-            State::Waiting(Blocker::Capacity | Blocker::Staging(_)) => true,
+            State::Waiting(Blocker::Capacity | Blocker::Staging(_) | Blocker::Ballot | Blocker::Adoption) => true,
             State::Waiting(Blocker::Mark(site) | Blocker::Lift(site, _)) => self.contacts.is_too_slow(site),
             State::Waiting(Blocker::Grants(_)) => transaction.peers.iter().any(|&peer| self.contacts.is_too_slow(peer)),
             _ => false,
         }
+    }
+
+    fn sites_unheard_since(&self, moment: Moment) -> Vec<SiteId> {
+        self.contacts.active(self.now).filter(|&site| !self.contacts.was_reachable_at(moment, site)).collect()
     }
 
     /// The site's own clock is behind, because of `site`.

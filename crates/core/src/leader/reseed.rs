@@ -213,7 +213,7 @@ impl Pass {
                 exact_from: state.history.retention.horizon,
                 feeds: state.feed.ends_of(context.site).filter(|&(fragment, ..)| is_held(fragment)).collect(),
             };
-            self.end = Some((end.through, end.position));
+            self.end = Some((end.through, state.frontier.unpublished_from()));
             self.close_chunk(state, Some(end));
         }
         Ok(())
@@ -235,8 +235,13 @@ impl Pass {
 
     fn close_chunk(&mut self, state: &SiteState, end: Option<ReseedEnd>) {
         let stream_id = state.frontier.stream_id.expect("a site that has a stream has a stream id");
+        let schema = state.frontier.changes.adopted;
         let Gathered { items, fences, bytes } = std::mem::take(&mut self.gathered);
-        self.window.push(self.progress, ReseedChunk { stream_id, progress: self.progress, items, end, fences }, bytes);
+        self.window.push(
+            self.progress,
+            ReseedChunk { stream_id, progress: self.progress, items, end, fences, schema },
+            bytes,
+        );
         self.progress.chunk += 1;
     }
 }

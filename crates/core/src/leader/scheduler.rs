@@ -13,7 +13,8 @@ use tidemark_base::{Lane, Moment, Position, SiteId, Span, Stop, Tick};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::{Forwarded, Origin};
 use tidemark_wire::piece::Manifest;
-use tidemark_wire::stream::Notice;
+use tidemark_wire::schema::ChangeNumber;
+use tidemark_wire::stream::{Notice, Update};
 
 use super::admission::Admission;
 use super::chooser::sampler::Sampler;
@@ -31,6 +32,8 @@ use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::refusals::Outlook;
 use super::row_queues::RowQueues;
+use super::schema::proposer::Demand;
+use super::schema::queue::SchemaQueue;
 use super::spreading::Spreading;
 use super::tally::Tally;
 use super::transaction::{State, Transaction};
@@ -41,7 +44,7 @@ use crate::context::Context;
 use crate::replica::Replica;
 use crate::rules::Covered;
 use crate::run::Ran;
-use crate::site::Frontier;
+use crate::site::{Frontier, Limit};
 use crate::{DiskError, Finished, LockerId, Outcome, Output, Queueing, Refusal, RowRequest, Status, Term};
 
 pub(super) struct Scheduler {
@@ -58,11 +61,12 @@ pub(super) struct Scheduler {
     pub sampler: Sampler,
     tally: Tally,
     spreading: Spreading,
+    schema_queue: SchemaQueue,
     sweep_at: Moment,
 }
 
 impl Scheduler {
-    pub fn new(context: Arc<Context>, term: Term, tide: Tick) -> Self {
+    pub fn new(context: Arc<Context>, term: Term, tide: Tick, schema: ChangeNumber) -> Self {
         Self {
             admission: Admission::new(&context.tuning),
             transactions: Transactions::default(),
@@ -74,6 +78,7 @@ impl Scheduler {
             sampler: Sampler::new(context.clone()),
             tally: Tally::default(),
             spreading: Spreading::new(context.clone()),
+            schema_queue: SchemaQueue::new(context.clone(), schema),
             row_queues: RowQueues::new(context.clone()),
             leases: Leases::new(context.clone()),
             sweep_at: Moment(0),
@@ -102,6 +107,10 @@ impl Scheduler {
 
     pub fn oldest_overlaid(&self) -> Position {
         self.execution.long.oldest_overlaid()
+    }
+
+    pub fn schema_demand(&self) -> Demand {
+        self.schema_queue.demand()
     }
 
     pub fn submit(&mut self, env: &mut Environment, origin: Origin, forwarded: Forwarded) {
@@ -189,6 +198,8 @@ impl Scheduler {
         let waiting = &mut self.transactions.waiting;
         match *notice {
             Notice::Ask { .. } | Notice::Announce { .. } | Notice::MoveToEarly(_) | Notice::FeedEnds(_) => {}
+            // Those that wait for prepared rows are woken by anything from their writer.
+            Notice::Prepare(_) | Notice::Resolve => {}
             // Early transactions that read the fragment must now leave their lane.
             Notice::MoveToLate { .. } => waiting.wake_lifts(from),
             Notice::Grant { fence, start } => {
@@ -237,6 +248,7 @@ impl Scheduler {
         self.execution.begin_poll(env.pending);
         self.end_leases(env.now, env.pending);
         self.follow_choice(env);
+        self.follow_schema(env);
         self.spreading.poll(env.now, env.contacts, env.pending);
         if env.now >= self.sweep_at {
             self.sweep(env);
@@ -375,6 +387,40 @@ impl Scheduler {
         join.into_iter().for_each(|event| env.pending.record(event));
     }
 
+    /// Acts on the changes of the schema that have been adopted since the last poll, and on the site's ballot.
+    fn follow_schema(&mut self, env: &mut Environment) {
+        let news = self.schema_queue.review(env);
+        if news.may_go_on {
+            self.transactions.waiting.wake(Blocker::Ballot);
+        }
+        for change in &news.adopted {
+            self.transactions.waiting.wake(Blocker::Adoption);
+            self.transactions.waiting.wake(Blocker::Mark(self.context.site));
+            if change.origin == self.context.site {
+                self.spreading.note_change(env.now, change);
+            }
+            // Changes take their turns, and time spent in a queue that moves is no wait for a lost site.
+            for id in self.schema_queue.ids() {
+                let it = self.transactions.get_mut(id).expect("it leaves the queue when it ends");
+                let deadline = env.now.min(it.arrived + self.context.tuning.background_time_max);
+                it.extend_deadline((deadline + self.context.tuning.wait_max).since(it.deadline));
+            }
+        }
+    }
+
+    /// A wait for a majority of the sites may be long, so the transaction gives up its fences and holds up no clock.
+    fn stand_aside(&mut self, env: &mut Environment, it: &mut Transaction, decision: Decision) -> Decision {
+        self.early.fences.release(&mut it.claim, env.pending, &mut self.transactions.waiting);
+        self.late.fences.release(&mut it.late_claim, env.pending, &mut self.transactions.waiting);
+        self.late.turns.leave(&mut it.turn);
+        decision
+    }
+
+    fn wait_for_prepared_rows(&mut self, env: &mut Environment, it: &mut Transaction, limit: Limit) -> Decision {
+        it.note_limit(limit);
+        self.stand_aside(env, it, Decision::Wait(Blocker::Mark(limit.writer)))
+    }
+
     fn may_run_more(&self, env: &Environment) -> bool {
         let is_log_behind = env.is_congested || env.pending.is_full(&self.context.tuning);
         self.execution.exhausted_after().is_none() && !is_log_behind && !self.execution.long.has_site()
@@ -399,11 +445,20 @@ impl Scheduler {
         if at <= it.floor {
             return Ok(Decision::Wait(Blocker::clock(it.lane, it.floor.tick.next())));
         }
+        if env.pending.frontier.changes.lacks(it.after) {
+            return Ok(Decision::Wait(Blocker::Adoption));
+        }
         if let Some(blocker) = self.wait_in_queue(env, it, at.tick) {
             return Ok(Decision::Wait(blocker));
         }
         // Looking at what the last run needed is much cheaper than another run.
         let limit = it.last_run.reads.row_limit(&self.context, &env.pending.frontier, at);
+        if let Some(limit) = limit.filter(|limit| limit.is_prepared()) {
+            return Ok(self.wait_for_prepared_rows(env, it, limit));
+        }
+        if let Some(decision) = self.schema_queue.known_wait(env, id) {
+            return Ok(self.stand_aside(env, it, decision));
+        }
         let known = match it.lane {
             Lane::Early => {
                 self.early.known_wait(env, it, limit, self.execution.long.contains(id), &mut self.transactions.waiting)
@@ -463,6 +518,13 @@ impl Scheduler {
         if ran.result == Err(Stop::OutOfTime) {
             return Decision::End(Outcome::Refused(Refusal::TimedOut));
         }
+        // It is valid only as the very next change, and a run on another thread may have missed one.
+        if ran.schema_change.is_some_and(|it| it.ran_under != env.pending.frontier.changes.adopted) {
+            self.execution.long.forget(id);
+            self.stager.discard(id, env.pending);
+            it.last_run = LastRun::default();
+            return Decision::Again;
+        }
         // Staging comes before the fences, so that no other site's readers wait for it. But a run that has the site to
         // itself is lost if it must wait for them, so that one is staged last.
         if ran.packed.is_some() && ran.limit.is_none() && self.execution.long.is_prepared(id) {
@@ -474,8 +536,15 @@ impl Scheduler {
                 return self.wait_for_staging(id, ran);
             }
         }
+        let for_schema = match ran.limit.filter(|limit| limit.is_prepared()) {
+            Some(limit) => Some(self.wait_for_prepared_rows(env, it, limit)),
+            None => {
+                self.schema_queue.judge(env, (id, it), ran.schema_change).map(|wait| self.stand_aside(env, it, wait))
+            }
+        };
         let waiting = &mut self.transactions.waiting;
         let verdict = match it.lane {
+            _ if let Some(decision) = for_schema => Err(decision),
             _ if std::mem::take(&mut it.must_find_rows) => {
                 self.row_queues.add_rows(it, &ran.discarded);
                 Err(Decision::Again)
@@ -544,7 +613,7 @@ impl Scheduler {
         mut ran: Ran,
         covered: Covered,
     ) -> Decision {
-        let position = covered.position();
+        let mut position = covered.position();
         assert!(ran.limit.is_none(), "a run commits only if the read rule allows all that it read");
         // A block that has lost says nothing of what it writes. Its retry will.
         if ran.result.as_ref().is_ok_and(|verdict| verdict.commit) {
@@ -556,12 +625,19 @@ impl Scheduler {
             Err(stop) => return Decision::End(Outcome::Refused(Refusal::Stopped(stop.clone()))),
         };
         assert!(ran.newest_seen < position, "a run commits only above every version that it read");
-        let written = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
-        let is_spreading = self.spreading.note_commit(env.now, position, written);
+        let written = || ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment));
+        let is_spreading = ran.schema_change.is_some() || self.spreading.note_commit(env.now, position, written());
+        let held = ran.schema_change.map(|_| ran.spans_held());
         env.pending.keep_until_stored(ran.writes.reservation.take());
         let manifest = ran.packed.map(|packed| Manifest { stage: self.stager.finish(id), fragments: packed.fragments });
         let manifest = manifest.filter(|manifest| !manifest.fragments.is_empty()).map(Box::new);
-        env.pending.commit(covered, ran.writes.into_writes(), manifest);
+        let writes = ran.writes.into_writes();
+        match held {
+            None => env.pending.commit(covered, writes, manifest),
+            Some(held) => {
+                position = self.schema_queue.prepare(env, covered, Update { position, writes, manifest }, held)
+            }
+        }
         if let Some((locker, _)) = it.joining() {
             // An early answer waits for the present, and a lease would be over before its client had heard of it.
             let is_at_present = it.lane == Lane::Late || env.clocks.late.is_none();
@@ -583,7 +659,8 @@ impl Scheduler {
             late.note_early_commit(position.tick);
         }
         let waited_for = self.tally.count(env.now, self.context.site, env.clocks.late.is_some(), it);
-        let finished = Finished { answer, position, lag: it.began.since(position.tick), waited_for };
+        let finished =
+            Finished { answer, position, lag: it.began.since(position.tick), waited_for, absent: Vec::new() };
         if is_spreading { Decision::Spread(finished) } else { Decision::End(Outcome::Finished(finished)) }
     }
 
@@ -643,6 +720,7 @@ impl Scheduler {
         self.execution.long.forget(id);
         self.stager.discard(id, pending);
         self.prefetch.forget(id);
+        self.schema_queue.forget(id);
         transaction
     }
 
@@ -651,6 +729,10 @@ impl Scheduler {
         self.row_queues.expire(env.now, &mut self.transactions.waiting);
         self.sweep_at = env.now + 2 * self.context.tuning.mark_interval;
         self.transactions.waiting.wake(Blocker::Capacity);
+        for (id, refusal) in self.schema_queue.hopeless(env) {
+            let taken = self.transactions.take(id).expect("it leaves the queue when it ends");
+            self.carry_out(env, taken, Decision::End(Outcome::Refused(refusal)));
+        }
         self.refuse_where(env, |this, outlook, it| {
             let has_queued_too_long = || outlook.now >= it.deadline && this.stager.is_overdue(outlook.now, it.origin);
             outlook

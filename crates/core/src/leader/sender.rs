@@ -243,6 +243,7 @@ impl Sender {
             through,
             marks: Marks::default(),
             tide: self.tide,
+            schema: host.replica.state.frontier.changes.adopted,
         })
     }
 }

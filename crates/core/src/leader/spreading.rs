@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidemark_base::{Fragment, LayoutId, Moment, Position};
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::Sites;
+use tidemark_wire::schema::{ChangeNumber, SchemaChange};
 
 use super::contacts::Contacts;
 use super::pending::Pending;
@@ -26,6 +27,10 @@ struct Commit {
     position: Position,
     /// Those that cannot see it yet.
     holders: Sites,
+    /// Whether the client is told which of them were given up on.
+    names_absent: bool,
+    /// Set if it is a change of the schema, which does not travel in the stream.
+    change: Option<ChangeNumber>,
     deadline: Moment,
 }
 
@@ -44,28 +49,47 @@ impl Spreading {
 
     /// A transaction has written to `fragments` at `position`. Returns whether its answer must wait.
     pub fn note_commit(&mut self, now: Moment, position: Position, fragments: impl Iterator<Item = Fragment>) -> bool {
-        let awaited =
-            fragments.filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout));
+        let mut names_absent = false;
+        let awaited = fragments
+            .filter(|fragment| fragment.is_schema() || self.layouts.contains(&fragment.table.layout))
+            .inspect(|fragment| names_absent |= fragment.is_schema());
         let holdings = awaited.filter_map(|fragment| self.context.holding(fragment));
         let holders: BTreeSet<_> = holdings.flat_map(|holding| holding.audience.iter().copied()).collect();
         if holders.is_empty() {
             return false;
         }
         let deadline = now + self.context.tuning.wait_max;
-        self.commits.push(Commit { position, holders: holders.into_iter().collect(), deadline });
+        self.commits.push(Commit {
+            position,
+            holders: holders.into_iter().collect(),
+            names_absent,
+            change: None,
+            deadline,
+        });
         true
+    }
+
+    /// A change of the schema that this site ran has been decided.
+    pub fn note_change(&mut self, now: Moment, change: &SchemaChange) {
+        self.commits.push(Commit {
+            position: change.position(),
+            holders: self.context.placement().sites().filter(|&site| site != self.context.site).collect(),
+            names_absent: true,
+            change: Some(change.number),
+            deadline: now + self.context.tuning.wait_max,
+        });
     }
 
     /// Lets the answers go that have waited enough.
     pub fn poll(&mut self, now: Moment, contacts: &mut Contacts, pending: &mut Pending) {
-        self.commits.retain_mut(|Commit { position, holders, deadline }| {
+        self.commits.retain_mut(|Commit { position, holders, names_absent, change, deadline }| {
             holders.retain(|&mut holder| {
                 contacts.need(now, holder);
-                !contacts.can_see(holder, position.tick) && !contacts.is_silent(now, holder)
+                !change.map_or(contacts.can_see(holder, position.tick), |number| contacts.has_in_force(holder, number))
             });
-            let is_over = holders.is_empty() || now >= *deadline;
+            let is_over = holders.iter().all(|&holder| contacts.is_silent(now, holder)) || now >= *deadline;
             if is_over {
-                pending.record(Event::Spread(*position));
+                pending.record(Event::Spread(*position, names_absent.then(|| holders.to_vec())));
             }
             !is_over
         });

@@ -29,6 +29,8 @@ pub(super) struct Transaction {
     pub program: Bytes,
     /// It must run after this position.
     pub floor: Position,
+    /// The position that its client named. If that is a change of the schema, the site must have adopted it too.
+    pub after: Position,
     /// When the client sent it, in the time that the sites share.
     pub began: Tick,
     pub arrived: Moment,
@@ -90,6 +92,7 @@ impl Transaction {
             origin,
             program: request.program,
             floor: request.freshness.floor(began),
+            after: request.freshness.after.unwrap_or_default(),
             began,
             arrived: now,
             deadline: now + time_left,

@@ -52,6 +52,10 @@ impl Transactions {
         self.open.iter().map(|(&id, transaction)| (id, transaction))
     }
 
+    pub fn get_mut(&mut self, id: TransactionId) -> Option<&mut Transaction> {
+        self.open.get_mut(&id)
+    }
+
     pub fn add(&mut self, transaction: Transaction) -> TransactionId {
         let id = self.next_id;
         self.next_id.0 += 1;

@@ -46,6 +46,10 @@ pub(super) enum Blocker {
     Capacity,
     /// The last of this transaction's pieces entering the log.
     Staging(TransactionId),
+    /// A majority of the sites letting this one propose the next change of the schema.
+    Ballot,
+    /// The site's adopting a change of the schema.
+    Adoption,
 }
 
 impl Blocker {

@@ -53,6 +53,9 @@ impl Node {
                 self.leader.iter_mut().for_each(|leader| leader.handle_change(from.site, step, change.clone()));
             }
             Body::Fill(chunk) => drop(self.with_leader(now, |leader, host| leader.handle_fill(host, from.site, chunk))),
+            Body::Schema(message) => {
+                self.with_leader(now, |leader, host| leader.handle_schema_message(host, from, message));
+            }
             Body::Reseed(chunk) => {
                 self.with_leader(now, |leader, host| leader.handle_reseed(host, from.site, chunk));
             }

@@ -14,6 +14,7 @@ use tidemark_base::{Moment, NodeId, Plan, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
+use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::StreamId;
 
 use crate::background::Done;
@@ -64,7 +65,9 @@ pub struct Node {
 
 impl Node {
     pub fn start(setup: Setup) -> Result<Self, DiskError> {
-        let context = Context::new(setup.plan.clone(), setup.node.site, setup.tuning.clone(), setup.executor.clone());
+        let mut context =
+            Context::new(setup.plan.clone(), setup.node.site, setup.tuning.clone(), setup.executor.clone());
+        context.notary = setup.notary.clone().map(|notary| (setup.node, notary));
         let time = NetworkTime::from_wall(setup.now, setup.wall);
         let (replica, damage) = load_replica(&context, setup.store.clone(), time)?;
         let context = replica.context.clone();
@@ -371,7 +374,8 @@ impl Node {
             Event::AnswerPart { origin, offset, part } if origin.incarnation == self.consensus.incarnation() => {
                 self.gateway.note_answer_part(origin.sequence, *offset, part);
             }
-            Event::Spread(position) => self.gateway.note_spread(*position),
+            Event::Spread(position, absent) => self.gateway.note_spread(*position, absent.as_deref()),
+            Event::Schema(SchemaEvent::Adopt(decided)) => self.gateway.note_decided(now, decided.change.position()),
             &Event::Admit { member, incarnation } => {
                 if let Some(leader) = &mut self.leader {
                     leader.note_admitted(member, incarnation, id);

@@ -35,9 +35,6 @@ pub struct Answer<T> {
     pub lag: Duration,
     /// The site whose stalled copy made the position go below the connection's last. The client must be warned.
     pub went_back_for: Option<SiteId>,
-    /// What a write would be told, if the read stands before a change to the schema whose outcome is overdue here.
-    /// That change may have been acknowledged.
-    pub stalled_schema: Option<Refusal>,
 }
 
 impl View {
@@ -81,6 +78,9 @@ impl View {
         let lag = self.time.at(now).since(at.tick);
         let has_stalled = self.has_stalled(now, at);
         let floor = request.freshness.floor(self.time.at(request.began));
+        if request.freshness.after.is_some_and(|after| self.frontier.changes.lacks(after)) {
+            return Err(Refusal::Behind { owner: None, site: self.site(), lag });
+        }
         if at > Position::MIN && at >= floor && (at >= request.previous || has_stalled) && self.readers.is_kept(at) {
             return Ok(());
         }
@@ -98,9 +98,6 @@ impl View {
     pub(super) fn answer<T>(&self, request: ReadRequest, at: Position, limit: Option<Limit>, value: T) -> Answer<T> {
         let went_back_for = (at < request.previous).then(|| limit.map_or(self.site(), |limit| limit.writer));
         let began = self.time.at(request.began);
-        let stalled =
-            limit.filter(|limit| limit.fragment.is_schema() && self.has_stalled(request.began, limit.through));
-        let stalled_schema = stalled.map(|limit| limit.refusal(began));
-        Answer { value, position: at, lag: began.since(at.tick), went_back_for, stalled_schema }
+        Answer { value, position: at, lag: began.since(at.tick), went_back_for }
     }
 }

@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use tidemark_base::{Access, Moment, Placement, Position, SiteId, Stop, Workload};
+use tidemark_wire::schema::ChangeNumber;
 
 use super::{Answer, Pin, ReadRequest, View};
 use crate::run::{Run, Usage, WriteSet};
@@ -34,6 +35,9 @@ struct Anchor {
     pin: Option<Pin>,
     /// The newest version that a finished statement has read at this position.
     newest_answered: Position,
+    /// The last change of the schema that its statements could see. A change arrives after its position has passed, so
+    /// this can move while the position does not.
+    schema: Option<ChangeNumber>,
 }
 
 /// What came of one statement on a [`Snapshot`].
@@ -115,6 +119,11 @@ impl Snapshot {
             let refusal = view.accept(now, self.request, at, before.anchor.limit).err();
             return refusal.filter(|_| before.anchor.position.is_none()).map_or(Step::Replay, Step::Wait);
         };
+        let schema_at = |at| Some(view.frontier.changes.in_force_at(at));
+        if before.anchor.schema.is_some() && before.anchor.schema != schema_at(at) {
+            self.anchor = Anchor { pin: Some(pin), schema: None, ..before.anchor };
+            return Step::Replay;
+        }
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);
         (run.can_write, run.pin, run.limit) = (self.can_write, Some(pin), before.anchor.limit);
         (run.writes, run.newest_seen, run.seen) = (before.writes, before.newest_seen, Some(before.seen));
@@ -141,13 +150,19 @@ impl Snapshot {
             }
             (_, Err(refusal)) => Step::Wait(refusal),
             (Err(Stop::Incomplete), Ok(())) => {
-                self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered: Position::MIN };
+                self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, ..Anchor::default() };
                 Step::Replay
             }
             (Err(stop), Ok(())) => Step::Refused(Refusal::Stopped(stop)),
             (Ok(value), Ok(())) => {
                 let newest_answered = run.newest_seen.max(before.anchor.newest_answered.min(run.at));
-                self.anchor = Anchor { position: Some(run.at), limit: run.limit, pin, newest_answered };
+                self.anchor = Anchor {
+                    position: Some(run.at),
+                    limit: run.limit,
+                    pin,
+                    newest_answered,
+                    schema: schema_at(run.at),
+                };
                 self.usage = run.usage;
                 self.may_miss_commit = run.may_miss_commit && run.at.tick < view.time.at(self.request.began);
                 (self.writes, self.newest_seen, self.seen) =
@@ -205,13 +220,14 @@ impl Snapshot {
         budget: Budget,
         statement: &mut dyn FnMut(&mut dyn Access) -> Result<T, Stop>,
     ) -> Step<T> {
-        if view.position() < at {
+        if view.position() < at || view.frontier.changes.lacks(at) {
             let lag = view.time.at(now).since(view.position().tick);
             return Step::Wait(Refusal::Behind { owner: None, site: view.site(), lag });
         }
         // Taken anew each time, since a new store knows nothing of the old pin.
         self.anchor.pin = view.readers.pin(at).filter(|_| at > Position::MIN);
-        if self.anchor.pin.is_none() {
+        let schema = view.frontier.changes.in_force_at(at);
+        if self.anchor.pin.is_none() || *self.anchor.schema.get_or_insert(schema) != schema {
             return Step::Refused(Refusal::Expired(at));
         }
         let mut run = Run::on_snapshot(view, now, at, self.request.workload, budget);

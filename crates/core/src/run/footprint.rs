@@ -120,7 +120,7 @@ impl Reads {
         self.limits(context, frontier, frontier.next_position(Lane::Early), Lane::Late).any(Limit::is_late_mark)
     }
 
-    /// Those that the read rule might forbid. Up to the present, a site has all of its own rows. And a long run's reads
+    /// Those that the read rule might forbid. Up to the present, a site has all of its own rows, unless some are prepared. And a long run's reads
     /// need not be looked at one by one if their hulls pass.
     fn to_check<'a>(
         &'a self,
@@ -128,10 +128,10 @@ impl Reads {
         frontier: &Frontier,
         at: Position,
     ) -> impl Iterator<Item = (Read<'a>, &'a Holding)> + use<'a> {
-        let is_ahead = at.tick > frontier.present().tick;
+        let checks_own = at.tick > frontier.present().tick || frontier.own.prepared.is_some();
         let with_holding = move |read: Read<'a>| {
             let holding = context.holding(read.keys.fragment())?;
-            (is_ahead || holding.mode != Mode::Own).then_some((read, holding))
+            (checks_own || holding.mode != Mode::Own).then_some((read, holding))
         };
         let mut hulls =
             self.hulls.iter().filter_map(|hull| with_holding(Read::whole(Keys::Span(&hull.start, &hull.end))));
@@ -355,13 +355,18 @@ impl WriteSet {
         std::iter::successors(self.keys().next().map(|key| Fragment::of(key)), after)
     }
 
+    /// The catalog's keys are the lowest of all.
+    pub(super) fn changes_schema(&self) -> bool {
+        self.keys().next().is_some_and(|key| Fragment::of(key).is_catalog())
+    }
+
     pub fn into_writes(self) -> Vec<Write> {
         self.rows.into_iter().map(|(key, pending)| pending.into_write(key)).collect()
     }
 
     /// In key order. Each row's memory is given back as it is passed.
     pub(super) fn take_all_but_schema(&mut self) -> impl Iterator<Item = Write> + use<> {
-        let rest = self.rows.split_off(&Fragment::DROPPED.span().end);
+        let rest = self.rows.split_off(&Fragment::NOTES.span().end);
         self.bytes = self.rows.iter().map(|(key, row)| key.len() + row.value.as_ref().map_or(0, Bytes::len)).sum();
         self.index_entries = 0;
         rest.into_iter().map(|(key, pending)| pending.into_write(key))

@@ -13,10 +13,12 @@ mod ran;
 mod rows;
 mod summary_changes;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tidemark_base::{
     Access, Changes, CopyState, Direction, Fragment, Holding, Keys, LaneTerms, LayoutId, Mode, Moment, OwnerId, Page,
-    Placement, Position, Row, Scratch, SiteId, Span, Stop, Summary, TableId, Workload,
+    Placement, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Workload,
 };
 
 pub(crate) use self::changed::Changed;
@@ -24,7 +26,7 @@ pub(crate) use self::footprint::{ReadIndex, Reads, WriteSet};
 pub(crate) use self::memo::Memo;
 use self::memo::Scan;
 pub(crate) use self::overlay::Overlay;
-pub(crate) use self::ran::{Packed, Ran};
+pub(crate) use self::ran::{ChangesSchema, Packed, Ran};
 use self::rows::Rows;
 pub(crate) use self::summary_changes::SummaryChanges;
 use crate::context::Context;
@@ -99,6 +101,10 @@ pub(crate) struct Run<'a> {
     /// Keeps a long run's versions from being collected.
     pub pin: Option<Pin>,
     pub spent: u64,
+    /// Whether it must follow every site's transactions under older schemas.
+    needs_all_sites: bool,
+    /// The fragments that it keeps others from, whether or not it writes them.
+    held_fragments: BTreeSet<Fragment>,
     /// What the executor has last said that it holds.
     held_bytes: usize,
     feed: Option<Box<OpenFeed>>,
@@ -158,6 +164,8 @@ impl<'a> Run<'a> {
             limit: None,
             pin: None,
             spent: 0,
+            needs_all_sites: false,
+            held_fragments: BTreeSet::new(),
             held_bytes: 0,
             feed: None,
             failure: None,
@@ -187,10 +195,26 @@ impl<'a> Run<'a> {
             discarded.extend(self.writes.keys().take(DISCARDED_MAX).cloned());
             self.writes = WriteSet::default();
         }
+        let (needs_all_sites, ran_under) = (self.needs_all_sites, self.frontier.changes.adopted);
+        let schema_change = self.writes.changes_schema().then_some(ChangesSchema { ran_under, needs_all_sites });
+        let ranges = self.held_fragments.iter().filter(|_| schema_change.is_some()).map(|held| held.span()).collect();
         let is_serial = self.discipline == Discipline::Serial;
         let limit = is_serial.then(|| self.reads.limit(context, self.frontier, self.at)).flatten();
         let Self { writes, reads, memo, newest_seen, spent, .. } = self;
-        Ok(Ran { result, writes, discarded, packed: None, summary_changes, reads, memo, newest_seen, limit, spent })
+        Ok(Ran {
+            result,
+            writes,
+            discarded,
+            packed: None,
+            ranges,
+            schema_change,
+            summary_changes,
+            reads,
+            memo,
+            newest_seen,
+            limit,
+            spent,
+        })
     }
 
     /// A report copy is outside the copy graph, so only a transaction that writes nothing may read it. A snapshot shows
@@ -206,10 +230,16 @@ impl<'a> Run<'a> {
         Ok(holding)
     }
 
+    fn writable(&self, fragment: Fragment) -> Result<&'a Holding, Stop> {
+        let context = &self.view.context;
+        let is_allowed = !fragment.is_catalog() || context.plan.may_administer(context.site);
+        context.holding(fragment).filter(|holding| holding.is_writable() && is_allowed).ok_or(Stop::NotOwned(fragment))
+    }
+
     /// Notes a read, and keeps the read rule for it.
     fn note_read(&mut self, holding: &Holding, read: Read) -> Result<(), Stop> {
         match self.discipline {
-            Discipline::Snapshot if holding.mode == Mode::Own => {}
+            Discipline::Snapshot if holding.mode == Mode::Own && self.frontier.own.prepared.is_none() => {}
             Discipline::Serial | Discipline::Optimistic => self.reads.push(read),
             Discipline::Snapshot => {
                 let (fragment, limit) =
@@ -253,6 +283,11 @@ impl<'a> Run<'a> {
         // The first try at a request may have committed in the early lane, above the position of its repeat. The leader
         // then runs the repeat again once its clock has passed what this found.
         let is_request_id = fragment.table.layout == LayoutId::REQUESTS && self.discipline != Discipline::Snapshot;
+        if let Some(rows) =
+            self.frontier.own.prepared.as_ref().filter(|it| is_request_id && it.overlaps(Keys::One(key)))
+        {
+            self.newest_seen = self.newest_seen.max(rows.position);
+        }
         let read = || self.rows.get(key, if is_request_id { Position::MAX } else { self.at });
         let version = match &mut self.memo {
             Some(memo) if !fragment.is_schema() => memo.get(key, read),
@@ -341,8 +376,10 @@ impl<'a> Run<'a> {
         if !self.can_write {
             return Err(Stop::ReadOnly);
         }
-        let holding = self.view.context.holding(fragment).filter(|holding| holding.is_writable());
-        let holding = holding.ok_or(Stop::NotOwned(fragment))?;
+        let holding = self.writable(fragment)?;
+        if fragment == Fragment::NOTES && !key.starts_with(&Fragment::note_key(self.site(), &[])) {
+            return Err(Stop::NotOwned(fragment));
+        }
         if let Usage::ReadsReportCopy(report_copy) = self.usage {
             return Err(Stop::NotHeld(report_copy));
         }
@@ -471,6 +508,35 @@ impl Access for Run<'_> {
 
     fn undo_from(&mut self, first: usize) {
         self.writes.undo_from(first);
+    }
+
+    fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
+        self.writes.within(fragment).map(|(key, ..)| key.clone()).collect()
+    }
+
+    /// A run commits only above all that it has seen. Another writer of a group's rows needs this site's mark to get that far,
+    /// and that mark comes with the schema.
+    fn follow_older_schemas(&mut self, barrier: SchemaBarrier) {
+        self.needs_all_sites |= barrier == SchemaBarrier::AllSites;
+        #[cfg(debug_assertions)]
+        if crate::Mistake::SkipSchemaBarrier.is_planted() {
+            return;
+        }
+        if self.discipline != Discipline::Snapshot {
+            self.newest_seen = self.newest_seen.max(Position::end_of(self.frontier.changes.adopted_by));
+        }
+    }
+
+    fn hold_fragment(&mut self, fragment: Fragment) -> Result<(), Stop> {
+        self.writable(fragment)?;
+        self.held_fragments.insert(fragment);
+        Ok(())
+    }
+
+    fn is_schema_change_immediate(&self) -> bool {
+        self.frontier.changes.voters(self.placement()) == [self.site()]
+            && self.placement().site_count() == 1
+            && !self.frontier.has_late_lane()
     }
 
     /// Any write to the fragment adds to its feed, so this counts as a read of all its keys. The read rule then makes the

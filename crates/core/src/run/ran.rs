@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use tidemark_base::{Fragment, Position, Span, Stop, Verdict};
 use tidemark_wire::piece::{FragmentSummary, Packer, Piece, ROW_WEIGHT, RowRef};
+use tidemark_wire::schema::ChangeNumber;
 
 use super::{Memo, Reads, SummaryChanges, WriteSet};
 use crate::Tuning;
@@ -22,6 +23,9 @@ pub(crate) struct Ran {
     pub discarded: Vec<Bytes>,
     /// The writes that have been taken out of `writes`, and the start of the answer, if they are too large for one entry.
     pub packed: Option<Box<Packed>>,
+    /// Rising, and at most one in each fragment: the least span that has all its packed writes, or all of one that it holds.
+    pub ranges: Vec<Span>,
+    pub schema_change: Option<ChangesSchema>,
     pub summary_changes: SummaryChanges,
     pub reads: Reads,
     pub memo: Option<Memo>,
@@ -31,13 +35,20 @@ pub(crate) struct Ran {
     pub spent: u64,
 }
 
+/// A run that can commit only if a majority of the sites agree.
+#[derive(Clone, Copy)]
+pub(crate) struct ChangesSchema {
+    /// The last change that the site had adopted when the run began.
+    pub ran_under: ChangeNumber,
+    /// See [`tidemark_base::SchemaBarrier::AllSites`].
+    pub needs_all_sites: bool,
+}
+
 pub(crate) struct Packed {
     pub pieces: Vec<Piece>,
     /// All of the answer but its end, which stays in the run's verdict.
     pub answer_parts: Vec<Bytes>,
     pub fragments: Vec<FragmentSummary>,
-    /// For each of `fragments`, the least span that has all the keys written.
-    pub spans: Vec<Span>,
 }
 
 impl Ran {
@@ -47,9 +58,17 @@ impl Ran {
         self.writes.bytes() + ROW_WEIGHT * self.writes.len() + answer_bytes > tuning.piece_bytes
     }
 
-    /// For each fragment whose writes have been packed, the least span that has them all.
     pub fn ranges(&self) -> &[Span] {
-        self.packed.as_ref().map_or(&[], |packed| &packed.spans)
+        &self.ranges
+    }
+
+    /// Disjoint spans, rising, that have all the rows that it writes or holds.
+    pub fn spans_held(&self) -> Vec<Span> {
+        let is_apart = |key: &&Bytes| !Fragment::of(key).is_schema() && !self.ranges.iter().any(|it| it.contains(key));
+        let mut spans: Vec<_> = self.writes.keys().filter(is_apart).map(|key| Span::prefix(key)).collect();
+        spans.extend_from_slice(&self.ranges);
+        spans.sort_unstable();
+        spans
     }
 
     /// Moves all its writes but those to the schema, and most of a long answer, into [`Self::packed`].
@@ -70,9 +89,12 @@ impl Ran {
         }
         spans.iter_mut().for_each(|span| span.end = Span::after(&span.end));
         if self.writes.bytes() > SCHEMA_BYTES_MAX {
-            (self.result, self.writes) = (Err(Stop::TooLarge), WriteSet::default());
+            (self.result, self.writes, self.schema_change) = (Err(Stop::TooLarge), WriteSet::default(), None);
             return;
         }
+        spans.retain(|span| !self.ranges.iter().any(|held| held.overlaps(span)));
+        self.ranges.extend(spans);
+        self.ranges.sort_unstable();
         let mut answer_parts = Vec::new();
         while verdict.answer.len() > piece_bytes {
             answer_parts.push(verdict.answer.split_to(piece_bytes));
@@ -82,7 +104,7 @@ impl Ran {
         let bytes = pieces.iter().map(Piece::weight).sum::<usize>() + self.reads.memory_to_validate();
         self.writes.reservation.iter_mut().for_each(|held| held.force(held.bytes().min(2 * bytes)));
         if !pieces.is_empty() || !answer_parts.is_empty() {
-            self.packed = Some(Box::new(Packed { pieces, answer_parts, fragments, spans }));
+            self.packed = Some(Box::new(Packed { pieces, answer_parts, fragments }));
         }
     }
 }

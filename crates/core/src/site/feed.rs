@@ -1,6 +1,6 @@
 //! Keeps the change feed. [`super::feed_reader`] reads it.
 //!
-//! The changes that each lane of each writer makes to a fragment are counted and kept apart, in the order that they arrive, which is position
+//! The changes that each [`Sequence`] of each writer makes to a fragment are counted and kept apart, in the order that they arrive, which is position
 //! order. A change's `seq` is how many changes by all writers are at or before it. That is worked out when the feed is
 //! read, as far as the fragment is complete, so it is the same at every copy and costs a write almost nothing.
 //!
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use smallvec::SmallVec;
-use tidemark_base::{Fragment, Lane, LayoutId, Placement, Position, SiteId, Span};
+use tidemark_base::{Fragment, LayoutId, Placement, Position, Sequence, SiteId, Span};
 use tidemark_wire::event::{Event, GarbageCollection};
 use tidemark_wire::stream::{FeedEnd, Item, Notice, Update, Write};
 
@@ -28,8 +28,8 @@ const PAGE_BYTES_MAX: usize = 32 << 10;
 /// The feed is trimmed in this many steps.
 const SEGMENTS: u32 = 8;
 
-/// The changes that one lane of one writer makes to one fragment.
-pub(super) type Strand = (Fragment, SiteId, Lane);
+/// The changes that one sequence of one writer makes to one fragment.
+pub(super) type Strand = (Fragment, SiteId, Sequence);
 
 /// Consecutive changes of a strand, stored under the end that they reach.
 #[derive(Encode, Decode)]
@@ -96,8 +96,8 @@ impl Feed {
         for event in events {
             match event {
                 Event::Reseed { writer, chunk, .. } => {
-                    for &(fragment, lane, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
-                        skip(self, &mut updates, (fragment, *writer, lane), end);
+                    for &(fragment, sequence, end) in chunk.end.iter().flat_map(|end| &end.feeds) {
+                        skip(self, &mut updates, (fragment, *writer, sequence), end);
                     }
                 }
                 Event::Fill { chunk, .. } => {
@@ -110,9 +110,10 @@ impl Feed {
                         match item {
                             Item::Update(update) => updates.push(update),
                             Item::Notice { notice: Notice::FeedEnds(ends), .. } => {
-                                for &(fragment, lane, end) in ends.iter().filter(|it| placement.is_new_copy(site, it.0))
+                                for &(fragment, sequence, end) in
+                                    ends.iter().filter(|it| placement.is_new_copy(site, it.0))
                                 {
-                                    skip(self, &mut updates, (fragment, *writer, lane), end);
+                                    skip(self, &mut updates, (fragment, *writer, sequence), end);
                                 }
                             }
                             _ => {}
@@ -133,9 +134,9 @@ impl Feed {
     ) {
         let mut changes = Vec::new();
         for update in updates {
-            let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.lane());
-            let strands = update.writes.iter().map(|write| (strand_in(Fragment::of(&write.key)), write));
-            changes.extend(strands.filter(|(it, _)| has_feed(it.0)).map(|(it, write)| (it, (update.position, write))));
+            let strand_in = |fragment| (fragment, placement.committer(update.position), update.position.sequence());
+            let fed = update.writes.iter().map(|write| (Fragment::of(&write.key), write)).filter(|it| has_feed(it.0));
+            changes.extend(fed.map(|(fragment, write)| (strand_in(fragment), (update.position, write))));
             for summary in update.staged().iter().filter(|summary| has_feed(summary.fragment)) {
                 self.extend(std::mem::take(&mut changes), writes);
                 self.reserve(strand_in(summary.fragment), update.position, summary.row_count.into(), writes);
@@ -148,7 +149,7 @@ impl Feed {
     pub fn fill(&mut self, writer: SiteId, position: Position, changes: &[Write], writes: &mut Vec<RecordWrite>) {
         let fragment = Fragment::of(&changes[0].key);
         let Some(left) = self.reserved.remove(&(position, fragment)) else { return };
-        let (strand, filled) = ((fragment, writer, position.lane()), left.start + changes.len() as u64);
+        let (strand, filled) = ((fragment, writer, position.sequence()), left.start + changes.len() as u64);
         if self.gone.get(&strand).is_none_or(|gone| gone.count < left.end) {
             let changes: Vec<_> = changes.iter().map(|write| (position, write)).collect();
             self.put_pages(strand, left.start, &changes, writes);
@@ -159,12 +160,12 @@ impl Feed {
     }
 
     /// Where the strands of `writer` stand.
-    pub fn ends_of(&self, writer: SiteId) -> impl Iterator<Item = (Fragment, Lane, FeedEnd)> {
+    pub fn ends_of(&self, writer: SiteId) -> impl Iterator<Item = (Fragment, Sequence, FeedEnd)> {
         self.ends.iter().filter(move |(strand, _)| strand.1 == writer).map(|(strand, end)| (strand.0, strand.2, *end))
     }
 
     /// Where every strand stands.
-    pub fn ends(&self) -> impl Iterator<Item = ((Fragment, SiteId, Lane), FeedEnd)> {
+    pub fn ends(&self) -> impl Iterator<Item = (Strand, FeedEnd)> {
         self.ends.iter().map(|(&strand, &end)| (strand, end))
     }
 
@@ -300,6 +301,6 @@ pub(super) fn gone_key(strand: Strand) -> Bytes {
     Bytes::copy_from_slice(&strand_key(b'g', strand))
 }
 
-fn strand_key(kind: u8, (fragment, writer, lane): Strand) -> SmallVec<[u8; 16]> {
-    [kind].into_iter().chain(fragment.prefix()).chain(writer.0.to_be_bytes()).chain([lane as u8]).collect()
+fn strand_key(kind: u8, (fragment, writer, sequence): Strand) -> SmallVec<[u8; 16]> {
+    [kind].into_iter().chain(fragment.prefix()).chain(writer.0.to_be_bytes()).chain([sequence as u8]).collect()
 }

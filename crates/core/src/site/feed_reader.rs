@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Change, Changes, Direction, Fragment, Lane, Placement, Position, SiteId, Stop, Tick};
+use tidemark_base::{Change, Changes, Direction, Fragment, Placement, Position, Sequence, SiteId, Stop, Tick};
 use tidemark_wire::stream::{FeedEnd, Write};
 
 use super::feed::{self, Page, Strand};
@@ -41,7 +41,7 @@ pub(crate) struct FeedRequest<'a> {
 /// The changes to one fragment that the leader has proposed, and does not know to be in the store.
 pub(crate) struct UnstoredChanges {
     fragment: Fragment,
-    /// By writer and lane, and then in the feed's order.
+    /// By writer and sequence, and then in the feed's order.
     changes: Vec<(Position, Write)>,
 }
 
@@ -76,7 +76,7 @@ struct Cursor<'a> {
 impl UnstoredChanges {
     /// `changes` must be in key order, which is also their order within a transaction.
     pub fn new(placement: &Placement, fragment: Fragment, mut changes: Vec<(Position, Write)>) -> Self {
-        changes.sort_by_key(|(position, _)| (placement.committer(*position), position.lane(), *position));
+        changes.sort_by_key(|(position, _)| (placement.committer(*position), position.sequence(), *position));
         Self { fragment, changes }
     }
 
@@ -87,12 +87,12 @@ impl UnstoredChanges {
     fn of_strand_after(
         &self,
         placement: &Placement,
-        (_, writer, lane): Strand,
+        (_, writer, sequence): Strand,
         after: Position,
     ) -> &[(Position, Write)] {
         let end_of = |last| {
             self.changes.partition_point(|(position, _)| {
-                (placement.committer(*position), position.lane(), *position) <= (writer, lane, last)
+                (placement.committer(*position), position.sequence(), *position) <= (writer, sequence, last)
             })
         };
         &self.changes[end_of(after)..end_of(Position::MAX)]
@@ -128,7 +128,9 @@ impl<'a> Reader<'a> {
             let unstored = unstored.of_strand_after(placement, strand, gone.position);
             Ok(Cursor { strand, gone, unstored, page: Cow::Borrowed(&[]), count_before: 0, index: 0 })
         };
-        let strands = |&writer: &SiteId| [Lane::Early, Lane::Late].map(|lane| (unstored.fragment, writer, lane));
+        let strands = |&writer: &SiteId| {
+            [Sequence::Early, Sequence::Late, Sequence::Prepared].map(|it| (unstored.fragment, writer, it))
+        };
         writers.iter().flat_map(strands).map(open).collect()
     }
 

@@ -14,6 +14,7 @@ use tidemark_base::{
 use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
 use tidemark_wire::promises::{FenceId, Marks, Promises};
+use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::{Item, Notice, ReseedChunk, StreamId, Update};
 use tidemark_wire::traffic::LaneChoice;
 
@@ -21,7 +22,8 @@ use super::inboxes::{Inbox, Inboxes};
 use super::new_copies::NewCopies;
 use super::notices::{Holder, take_grant, take_own_notice};
 use super::placing::{is_purged, starts_joining};
-use crate::rules::{Obstacle, Read, read_rule};
+use super::schema::SchemaState;
+use crate::rules::{Obstacle, Read, prepared_obstacle, read_rule};
 use crate::{Refusal, Version};
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -40,9 +42,6 @@ pub(crate) struct Frontier {
     pub stream_id: Option<StreamId>,
     #[n(5)]
     pub inboxes: Inboxes,
-    /// The writers with a fence on part of the schema. Nearly always there are none, and every transaction reads it.
-    #[n(6)]
-    fencing_schema: Vec<SiteId>,
     /// The highest `_version` that a deletion in each fragment has had. A new row starts above it.
     #[cbor(n(7), with = "adapter")]
     deleted: Arc<BTreeMap<Fragment, u64>>,
@@ -50,6 +49,8 @@ pub(crate) struct Frontier {
     site: SiteId,
     #[cbor(n(9), with = "adapter")]
     pub new_copies: Arc<NewCopies>,
+    #[cbor(n(10), with = "adapter", default)]
+    pub changes: Arc<SchemaState>,
     /// Every version of every row of the schema, oldest first. The store has them too.
     #[cbor(skip)]
     pub schema: Arc<BTreeMap<Bytes, Vec<Version>>>,
@@ -81,7 +82,7 @@ impl Frontier {
             choice: LaneChoice::default(),
             stream_id: None,
             inboxes: Inboxes::default(),
-            fencing_schema: Vec::new(),
+            changes: Arc::default(),
             deleted: Arc::default(),
             new_copies: Arc::default(),
             schema: Arc::default(),
@@ -110,6 +111,11 @@ impl Frontier {
 
     pub fn clock(&self, lane: Lane) -> Tick {
         self.position(lane).tick
+    }
+
+    /// All that the site publishes from now on is after this position.
+    pub fn unpublished_from(&self) -> Position {
+        self.own.prepared.iter().map(|rows| rows.readable_through()).fold(self.present(), Position::min)
     }
 
     /// Where the next transaction in `lane` stands.
@@ -150,12 +156,13 @@ impl Frontier {
         at: Position,
     ) -> impl Iterator<Item = Limit> {
         let fragment = read.keys.fragment();
-        let writers = if fragment.is_schema() { &self.fencing_schema } else { placement.authors(fragment.owner) };
+        // The schema is read as this site has it, and so never keeps a transaction waiting.
+        let writers = if fragment.is_schema() { &[] } else { placement.authors(fragment.owner) };
         // To the early lane, the site's late lane is another writer. Up to the present, the site has all of its own.
         let is_ahead = self.late.is_some_and(|late| at.tick > late.tick);
         #[cfg(debug_assertions)]
         let is_ahead = is_ahead && !crate::Mistake::EarlyLaneIgnoresLate.is_planted();
-        let before_fill = self.new_copies.is_newer_than(at, fragment) && at > Position::MIN;
+        let before_fill = self.new_copies.is_newer_than(at, fragment) && at > Position::MIN && !fragment.is_schema();
         let before_fill = before_fill.then(|| Limit {
             through: Position::MIN,
             writer: writers[0],
@@ -163,10 +170,12 @@ impl Frontier {
             lane: Lane::Early,
             fragment,
         });
+        let own = prepared_obstacle(&self.own, read.keys, at).filter(|_| !is_ahead);
+        let own =
+            own.map(|Obstacle { through, fence, lane }| Limit { through, writer: self.site, fence, lane, fragment });
         let of_writers =
             writers.iter().filter(move |&&writer| is_ahead || writer != self.site()).flat_map(move |&writer| {
-                // The schema's history is never collected, so a reseed brings all of it.
-                let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at && !fragment.is_schema());
+                let gap = self.inbox(writer).exact_before(at).filter(|&through| through < at);
                 let gap = gap.map(|through| Obstacle { through, fence: None, lane: Lane::Early });
                 let summary = read.summary.filter(|_| self.may_rely_on_summaries_of(writer, writers));
                 let read = Read { summary, ..read };
@@ -176,7 +185,7 @@ impl Frontier {
                 let limit = move |Obstacle { through, fence, lane }| Limit { through, writer, fence, lane, fragment };
                 gap.into_iter().chain(obstacle).map(limit)
             });
-        of_writers.chain(before_fill)
+        of_writers.chain(own).chain(before_fill)
     }
 
     /// Whether each row that `writer` has updated is here in that version, or in the one that the update replaced. A read of
@@ -231,17 +240,21 @@ impl Frontier {
                 (self.late, self.own.marks) = (None, Marks::all(self.own.marks.early));
             }
             Event::Choose(choice) => self.choice = choice.clone(),
+            // It took its position when it was prepared.
+            Event::Publish(Item::Update(update)) if update.position.is_prepared() => {}
             Event::Publish(Item::Update(update)) => self.note_own_commit(update.position),
-            Event::Publish(Item::Notice { notice, rank, .. }) => {
-                take_own_notice(*rank, &mut self.own, notice);
-                self.note_fences_changed(self.site());
+            Event::Publish(Item::Notice { notice, rank, .. }) => take_own_notice(*rank, &mut self.own, notice),
+            Event::Schema(event) => {
+                if let SchemaEvent::Prepare { rows, .. } = event {
+                    self.note_own_commit(rows.position);
+                }
+                // Other members of a group may write without this site's marks until a late fragment's start.
+                let reached = self.own.late.values().map(|late| late.from).fold(self.early.tick, Tick::max);
+                Arc::make_mut(&mut self.changes).apply(event, reached);
             }
             Event::Receive { writer, stream_id, items, through, marks } => {
                 for item in items {
                     self.receive(placement, *writer, item, grants);
-                }
-                if items.iter().any(|item| matches!(item, Item::Notice { .. })) {
-                    self.note_fences_changed(*writer);
                 }
                 let inbox = self.inboxes.get_mut(*writer);
                 inbox.stream_id = Some(*stream_id);
@@ -336,14 +349,19 @@ impl Frontier {
 
     fn note_own_commit(&mut self, position: Position) {
         let lane = self.late.as_mut().filter(|_| position.lane() == Lane::Late).unwrap_or(&mut self.early);
-        assert_eq!(position, lane.next(), "each lane commits in position order");
-        *lane = position;
+        let next = if position.is_prepared() { lane.next().next_prepared() } else { Some(lane.next()) };
+        assert_eq!(Some(position), next, "each lane commits in position order");
+        // So no reader has a prepared position, and a client that names one means the change.
+        *lane = if position.is_prepared() { position.next() } else { position };
     }
 
     fn receive(&mut self, placement: &Placement, writer: SiteId, item: &Item, grants: &mut Vec<Item>) {
         let inbox = self.inboxes.get_mut(writer);
         match item {
-            Item::Update(update) => inbox.last_update[update.position.lane() as usize] = update.position,
+            Item::Update(update) => {
+                let last = &mut inbox.last_update[update.position.lane() as usize];
+                *last = update.position.max(*last);
+            }
             Item::Notice { notice: Notice::Grant { fence, start }, .. } => {
                 take_grant(&mut self.own, writer, *fence, start.tick);
             }
@@ -355,15 +373,6 @@ impl Frontier {
                 );
             }
             Item::Piece { .. } | Item::Discard { .. } => {}
-        }
-    }
-
-    fn note_fences_changed(&mut self, writer: SiteId) {
-        let mut spans = self.promises(writer).fences.iter().flat_map(|fence| fence.spans.iter());
-        match (spans.any(|span| span.fragment().is_schema()), self.fencing_schema.binary_search(&writer)) {
-            (true, Err(place)) => self.fencing_schema.insert(place, writer),
-            (false, Ok(place)) => drop(self.fencing_schema.remove(place)),
-            _ => {}
         }
     }
 
@@ -404,7 +413,6 @@ impl Frontier {
         if placement.sources(self.site).contains(&writer) {
             Arc::make_mut(&mut self.new_copies).note_reseed(writer, end.exact_from);
         }
-        self.note_fences_changed(writer);
     }
 
     fn note_writes(&mut self, update: &Update) {
@@ -431,9 +439,13 @@ impl Limit {
         self.lane == Lane::Late && self.fence.is_none()
     }
 
+    /// Whether the rows wait for the sites to decide a change of the schema.
+    pub fn is_prepared(self) -> bool {
+        self.fence == Some(FenceId::PREPARED)
+    }
+
     /// What to tell a client that cannot wait for this any longer.
     pub fn refusal(self, time: Tick) -> Refusal {
-        let owner = (!self.fragment.is_schema()).then_some(self.fragment.owner);
-        Refusal::Behind { owner, site: self.writer, lag: time.since(self.through.tick) }
+        Refusal::Behind { owner: Some(self.fragment.owner), site: self.writer, lag: time.since(self.through.tick) }
     }
 }

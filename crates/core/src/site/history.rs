@@ -10,6 +10,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, Placement, Position};
 use tidemark_wire::event::{GarbageCollection, KeptCopy};
+use tidemark_wire::promises::PreparedRows;
 
 use super::Frontier;
 use crate::Retention;
@@ -89,5 +90,7 @@ fn limits(placement: &Placement, frontier: &Frontier) -> Vec<Position> {
     marked.extend(placement.sites().filter(|&site| site != frontier.site() && frontier.is_home(site)));
     // A lazy writer that has never been heard from has no inbox, and stops every read.
     let writers: BTreeSet<_> = frontier.inboxes.by_writer().map(|(writer, _)| writer).chain(marked.clone()).collect();
-    writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer))).collect()
+    let of_others =
+        writers.into_iter().flat_map(|writer| frontier.inbox(writer).promises.stops(marked.contains(&writer)));
+    of_others.chain(frontier.own.prepared.as_ref().map(PreparedRows::readable_through)).collect()
 }

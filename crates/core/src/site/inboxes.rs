@@ -51,6 +51,7 @@ impl Inbox {
     pub fn has_had(&self, position: Position) -> bool {
         let lane = position.lane();
         position <= self.last_update[lane as usize].max(Position::end_of(self.promises.marks.of_lane(lane)))
+            && self.promises.prepared.as_ref().is_none_or(|rows| rows.position != position)
     }
 
     /// If `at` is in a gap that a reseed left, the last position before the gap.

@@ -13,16 +13,19 @@ mod new_copies;
 mod notices;
 mod outbox;
 mod placing;
+mod schema;
 mod stages;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{Fragment, OwnerId, Placement, Position, SiteId, Span, Stage, TableId};
 use tidemark_wire::change::Adoption;
 use tidemark_wire::event::{Event, GarbageCollection};
+use tidemark_wire::schema::SchemaEvent;
 use tidemark_wire::stream::{Item, Notice, Record};
 
 use self::feed::Feed;
@@ -33,6 +36,7 @@ use self::installs::Installs;
 pub(crate) use self::outbox::Outbox;
 use self::placing::Placing;
 pub(crate) use self::placing::{is_purged, starts_joining};
+pub(crate) use self::schema::SchemaState;
 pub(crate) use self::stages::{PieceRecords, StageChange, Stages};
 use crate::codec::{decode, encode};
 use crate::{Batch, DiskError, EntryId, RecordWrite, Store};
@@ -77,7 +81,8 @@ impl SiteState {
         });
         state.stages.load_pieces(store)?;
         state.installs.load_updates(store)?;
-        let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::DROPPED.span().end };
+        Arc::make_mut(&mut state.frontier.changes).load(store)?;
+        let schema = Span { start: Fragment::SCHEMA.span().start, end: Fragment::NOTES.span().end };
         store.versions(&schema, &mut |key, version| {
             state.frontier.add_schema_version(Bytes::copy_from_slice(key), version);
             ControlFlow::Continue(())
@@ -103,7 +108,7 @@ impl SiteState {
         events: Vec<Event>,
         batch: &mut Batch,
     ) -> Option<Record> {
-        let (site, since) = (self.frontier.site(), self.frontier.present());
+        let (site, since) = (self.frontier.site(), self.frontier.unpublished_from());
         batch.versions.reserve(events.iter().flat_map(Event::updates).map(|update| update.writes.len()).sum());
         for update in events.iter().flat_map(Event::updates) {
             batch
@@ -124,6 +129,7 @@ impl SiteState {
                 Event::ReleaseCopy(fragment) => drop(self.history.kept_copies.remove(&fragment)),
                 Event::BeginWith(first) => batch.records.push(Placing::begin_with(&first)),
                 Event::EndChange => self.placing.has_ended = true,
+                Event::Schema(SchemaEvent::Adopt(decided)) => batch.records.push(schema::record_of(&decided)),
                 Event::Found(_) => is_founded_now = true,
                 Event::CollectGarbage(limits) => collection = Some(limits),
                 _ => {}
@@ -205,7 +211,7 @@ impl SiteState {
     pub fn reclaim_dropped(&mut self, oldest_read: Position, batch: &mut Batch) {
         let before = oldest_read.min(self.history.retention.settled);
         let schema = self.frontier.schema.clone();
-        for (key, versions) in schema.range(Fragment::DROPPED.span().start..) {
+        for (key, versions) in schema.range(Fragment::DROPPED.span().start..Fragment::DROPPED.span().end) {
             let Some(rest) = key.get(Fragment::BYTES..2 * Fragment::BYTES) else { continue };
             let table = Fragment::of(rest).table;
             if versions[0].position < before && self.reclaimed.insert(table) {

@@ -49,6 +49,7 @@ impl Holder<'_> {
         let earliest = stop.map_or(self.position, |stop| stop.min(self.position));
         let raise = |fence: &Fence| Fence { start: fence.start.max(earliest), ..fence.clone() };
         promises.fences = Arc::new(current.fences.iter().map(raise).collect());
+        promises.prepared.clone_from(&current.prepared);
         #[cfg(debug_assertions)]
         if crate::Mistake::ReseedDropsAnnouncedFences.is_planted() {
             promises.fences = Arc::default();
@@ -141,6 +142,8 @@ fn apply(writer: Rank, promises: &mut Promises, notice: &Notice) {
             drop(Arc::make_mut(&mut promises.late).insert(*fragment, late.clone()))
         }
         Notice::MoveToEarly(fragment) => drop(Arc::make_mut(&mut promises.late).remove(fragment)),
+        Notice::Prepare(rows) => promises.prepared = Some(rows.clone()),
+        Notice::Resolve => promises.prepared = None,
         Notice::Ask { .. } | Notice::Grant { .. } | Notice::FeedEnds(_) => {}
     }
 }

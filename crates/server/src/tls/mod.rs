@@ -4,6 +4,7 @@
 //! is what counts among nodes, so one that takes over another's address does not become it.
 
 mod authority;
+mod notary;
 mod verifier;
 
 use std::path::Path;
@@ -37,6 +38,7 @@ pub struct Credentials {
     /// For other nodes, which must show a certificate too.
     pub peers: TlsAcceptor,
     pub dialer: Trust,
+    pub notary: Arc<dyn tidemark_core::Notary>,
     pub expiries: Expiries,
 }
 
@@ -76,9 +78,10 @@ impl Credentials {
                 anyhow::Ok(Arc::new(config))
             };
             let public = Tls { config: listening(WebPkiClientVerifier::no_client_auth())?, certificate_pem };
+            let notary = Arc::new(notary::CertificateNotary::new(chain[0].clone(), key.clone_key(), verifier.clone())?);
             let peers = listening(verifier)?.into();
             let dialer = calling(roots)?.with_client_auth_cert(chain, key)?;
-            anyhow::Ok(Self { public, peers, dialer: Trust::new(dialer), expiries })
+            anyhow::Ok(Self { public, peers, notary, dialer: Trust::new(dialer), expiries })
         };
         load().with_context(|| format!("cannot use the certificate in {}", folder.display()))
     }

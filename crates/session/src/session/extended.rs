@@ -217,9 +217,9 @@ impl<H: Host> Session<H> {
                 workload: Workload::Read,
             },
         };
-        let may_write = !self.block.is_read_only(self.settings.default_read_only) && self.settings.at.is_none();
+
         let limit = TimeLimit { began, timeout: self.settings.statement_timeout };
-        let (description, caught_up_to) = self.runner.describe(job, may_write, limit).await?;
+        let (description, caught_up_to) = self.runner.describe(job, limit).await?;
         caught_up_to.into_iter().for_each(|position| self.history.note_seen(position));
         Ok(description)
     }

@@ -377,7 +377,7 @@ impl<H: Host> Session<H> {
         let answers = results.map_or_else(Vec::new, |Results { answers, receipt, warning }| {
             self.history.note_seen(receipt.position);
             answers.iter().flat_map(|answer| &answer.last_values).for_each(|it| self.runner.last_values.update(it));
-            warning.inspect(|warning| self.replies.warn_before_answers(warning));
+            warning.inspect(|warning| self.replies.warn_before_answers(warning, self.settings.notice_level));
             answers
         });
         let mut savepoint = None;

@@ -33,7 +33,7 @@ pub struct Results {
     /// For the unanswered calls, in order.
     pub answers: Vec<Answer>,
     pub receipt: Receipt,
-    /// Tells the client that the answers come from an old view.
+    /// Tells the client that the answers come from an old view, or that some sites lack its change to the schema.
     pub warning: Option<SqlError>,
 }
 
@@ -45,17 +45,14 @@ pub struct Receipt {
     pub waited_for: Vec<SiteId>,
     /// The site whose stalled copy sent it back to before the connection's last position.
     pub went_back_for: Option<SiteId>,
-    /// What a write would be told, if the run stands before a change to the schema whose outcome is overdue here.
-    pub stalled_schema: Option<Refusal>,
+    /// If it changed the schema, the sites that have not confirmed that.
+    pub absent: Vec<SiteId>,
 }
 
 /// Why a transaction failed. Putting that into words may take a look at the catalog, for the name of a table or row.
 pub enum Cause {
     Error(SqlError),
     Refused(Refusal),
-    /// The error came from a schema that may be out of date. It is right for the older prefix, but a transaction that
-    /// may write belongs at the present, which this node does not know.
-    StalledSchema(SqlError, Refusal),
     /// The call with this index no longer gives the answer that the client saw, most likely because of this `row`.
     AnswerChanged {
         call: usize,
@@ -68,17 +65,6 @@ pub enum Cause {
     AlreadyCommitted(Position),
 }
 
-impl Cause {
-    /// For a statement's own `error`, from a run with this `receipt`.
-    pub fn of(error: SqlError, receipt: &Receipt, may_write: bool) -> Self {
-        // The class of errors about names and types.
-        match receipt.stalled_schema.clone().filter(|_| may_write && error.code.as_str().starts_with("42")) {
-            Some(refusal) => Self::StalledSchema(error, refusal),
-            None => Self::Error(error),
-        }
-    }
-}
-
 impl Receipt {
     pub fn of_read<T>(answer: &tidemark_core::Answer<T>) -> Self {
         Self {
@@ -86,15 +72,18 @@ impl Receipt {
             lag: answer.lag,
             waited_for: Vec::new(),
             went_back_for: answer.went_back_for,
-            stalled_schema: answer.stalled_schema.clone(),
+            absent: Vec::new(),
         }
     }
 
-    pub fn of_leader(Finished { position, lag, waited_for, .. }: Finished) -> Self {
-        Self { position, lag, waited_for, went_back_for: None, stalled_schema: None }
+    pub fn of_leader(Finished { position, lag, waited_for, absent, .. }: Finished) -> Self {
+        Self { position, lag, waited_for, went_back_for: None, absent }
     }
 
     pub(super) fn warning(&self, has_lag_limit: bool, location: &Location) -> Option<SqlError> {
+        if !self.absent.is_empty() {
+            return Some(errors::not_yet_everywhere(&self.absent, &location.plan.placement));
+        }
         let lag_ms = errors::milliseconds(self.lag);
         let message = match self.went_back_for {
             Some(site) => format!(

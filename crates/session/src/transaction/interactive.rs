@@ -8,7 +8,6 @@ use tidemark_base::{Access, Position, SiteId, Stop, Workload};
 use tidemark_core::{ReadRequest, Refusal, Snapshot, Step};
 use tidemark_executor::{Answer, Program, Read, Report, Run, culprit};
 
-use super::local::read_role;
 use super::{Demands, Receipt};
 use crate::Location;
 use crate::job::{Attempt, Progress};
@@ -168,9 +167,6 @@ impl Interactive {
         }
         let from = if self.must_replay { 0 } else { calls.answered };
         self.has_just_replayed = self.must_replay;
-        self.snapshot.run(view, now, budget, &mut |access| {
-            read_role(calls.program, access)?;
-            run.program(calls.program, from, access)
-        })
+        self.snapshot.run(view, now, budget, &mut |access| run.program(calls.program, from, access))
     }
 }

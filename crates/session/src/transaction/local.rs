@@ -7,9 +7,9 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Access, Position, Stop, Workload};
+use tidemark_base::{Position, Stop, Workload};
 use tidemark_core::{Freshness, ReadRequest, Refusal, SchemaVersion};
-use tidemark_executor::{Answer, Guard, Identity, Program, Report, Statement, catch_panic, errors, rights_of};
+use tidemark_executor::{Answer, Guard, Identity, Report, Statement, catch_panic, errors, rights_of};
 use tidemark_sql::{Error, Rights};
 use tidemark_value::{SqlError, sqlstate};
 
@@ -94,12 +94,9 @@ impl Transaction {
             }
             Ok(true) if !has_caught_up => LocalResult::MayBeOutOfDate,
             Ok(true) if has_written => LocalResult::Failed(Cause::Error(errors::denied(Rights::Writer))),
-            Err(error) => match receipt.map(|receipt| Cause::of(error, &receipt, true)) {
-                Some(cause @ Cause::StalledSchema(..)) => LocalResult::Failed(cause),
-                Some(Cause::Error(error)) if is_missing_name(&error) && !has_caught_up => LocalResult::MayBeOutOfDate,
-                // The statements before it must run, and it will fail in its turn.
-                _ => return self.run_calls(ending, may_leave, rights, attempt),
-            },
+            Err(error) if is_missing_name(&error) && !has_caught_up => LocalResult::MayBeOutOfDate,
+            // The statements before it must run, and it will fail in its turn.
+            Err(_) => return self.run_calls(ending, may_leave, rights, attempt),
             // A reader's statement may call a function that writes on some other branch. The guard stops any write.
             Ok(_) => return self.run_calls(ending, may_leave, rights, attempt),
         };
@@ -154,7 +151,6 @@ impl Transaction {
 
     fn run_on_view(&self, rights: Rights, attempt: &Attempt) -> Progress<(Report, Receipt)> {
         let answer = done!(attempt.read(Workload::Read, self.demands.read, |access| {
-            read_role(&self.program, access)?;
             attempt.run(rights).program(&self.program, 0, access)
         }));
         let receipt = Receipt::of_read(&answer);
@@ -184,14 +180,6 @@ impl Job for Classify {
 
 pub fn is_missing_name(error: &SqlError) -> bool {
     [sqlstate::UNDEFINED_TABLE, sqlstate::UNDEFINED_FUNCTION, sqlstate::UNDEFINED_COLUMN].contains(&error.code)
-}
-
-/// Reads the role's row in a run whose rights come from the newest schema.
-///
-/// What the row says there is of no use: a stalled copy may move the run back to before the role was made. But the read
-/// keeps the run from standing after a REVOKE that this node has yet to hear the outcome of.
-pub(super) fn read_role(program: &Program, access: &mut dyn Access) -> Result<(), Stop> {
-    Error::apart(rights_of(program.identity.as_deref(), access)).map(drop)
 }
 
 /// There is no receipt if it needed no read, as for the founder's statements inside a block.

@@ -286,11 +286,10 @@ impl Transaction {
     }
 
     /// For the `error` that came after `succeeded` of the unanswered calls.
-    fn cause_of(&self, error: SqlError, succeeded: usize, receipt: &Receipt) -> Cause {
+    fn cause_of(&self, error: SqlError, succeeded: usize) -> Cause {
         match self.unanswered().get(succeeded) {
             Some(call) if error == errors::result_type_changed() => Cause::ResultTypeChanged(call.statement.clone()),
-            Some(call) => Cause::of(error, receipt, self.interactive.is_some() && !call.read_only),
-            None => Cause::Error(error),
+            _ => Cause::Error(error),
         }
     }
 

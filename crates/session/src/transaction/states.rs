@@ -439,7 +439,9 @@ impl Execution {
     fn conclude(mut self, FinishedRun { report: Report { mut answers, end }, mut receipt }: FinishedRun) -> State {
         let transaction = &mut *self.transaction;
         let has_lag_limit = transaction.demands.read.freshness.max_lag.is_some();
-        let warning = receipt.warning(has_lag_limit, &transaction.location).filter(|_| transaction.has_unanswered());
+        let warning = receipt
+            .warning(has_lag_limit, &transaction.location)
+            .filter(|_| transaction.has_unanswered() || !receipt.absent.is_empty());
         let cause = match end {
             End::Done => None,
             End::NeedsValues(shortfalls) => return self.draw(shortfalls),
@@ -451,12 +453,12 @@ impl Execution {
             End::Failed(error)
                 if transaction.unanswered().get(answers.len()).is_some_and(|it| it.nesting.is_some()) =>
             {
-                let cause = transaction.cause_of(error.clone(), answers.len(), &receipt);
+                let cause = transaction.cause_of(error.clone(), answers.len());
                 transaction.survive(&mut answers, &error, transaction.interactive.is_some() && !self.was_sent);
                 let results = Results { answers, receipt, warning };
                 return State::Concluded(Conclusion::CallFailed(self.transaction, results, cause));
             }
-            End::Failed(error) => Some(transaction.cause_of(error, answers.len(), &receipt)),
+            End::Failed(error) => Some(transaction.cause_of(error, answers.len())),
             End::Changed { call, reads } => {
                 answers.clear();
                 Some(transaction.answer_changed(call, &reads))

@@ -8,6 +8,7 @@ mod members;
 mod model;
 mod refusals;
 mod replay;
+mod schema;
 mod sizes;
 
 use std::fmt;
@@ -30,6 +31,8 @@ pub struct Violation {
 pub enum Concern {
     /// Every transaction saw exactly the writes at lower positions, and no two writers share one.
     Serializability,
+    /// Changes to the schema are ordered, and no transaction runs under an older one than it may.
+    Schema,
     /// `_version` counts as promised.
     Versions,
     /// What was acknowledged was on a majority of disks, and is never lost.

@@ -9,6 +9,7 @@ use super::feed::Feeds;
 use super::{Concern, Violation, ensure};
 use crate::program::{Observation, Seen, summarize};
 
+#[derive(Clone)]
 pub struct Model<'a> {
     placement: &'a Placement,
     rows: BTreeMap<Bytes, Seen>,
@@ -28,7 +29,7 @@ impl<'a> Model<'a> {
     }
 
     /// Checks that a run saw what it would have seen here, and returns what it wrote.
-    pub fn run(&mut self, transcript: &[Observation]) -> Result<Writes, Violation> {
+    pub fn run<'t>(&mut self, transcript: impl IntoIterator<Item = &'t Observation>) -> Result<Writes, Violation> {
         let mut writes = Writes::new();
         for observation in transcript {
             match observation {
@@ -67,7 +68,7 @@ impl<'a> Model<'a> {
                 Observation::FeedGone { fragment, after_seq, through_seq } if through_seq <= after_seq => {
                     return Err(self.bad_feed(*fragment, &format!("said to be gone after {after_seq}, but is not")));
                 }
-                Observation::FeedGone { .. } => {}
+                Observation::FeedGone { .. } | Observation::Followed { .. } | Observation::Held(_) => {}
             }
         }
         Ok(writes)

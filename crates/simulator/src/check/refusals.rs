@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Fragment, NodeId, Placement, SiteId};
-use tidemark_core::{Outcome, Queueing};
+use tidemark_base::{Fragment, LayoutId, NodeId, Placement, SiteId};
+use tidemark_core::{Outcome, Queueing, Refusal};
 
 use super::{Violation, ensure};
 use crate::history::Submission;
 use crate::machine::Machine;
 use crate::network::links;
-use crate::program::{Op, Transcript, decode};
+use crate::program::{Op, Place, Transcript, decode};
 use crate::simulation::Simulation;
 
 /// Every write that starts this long after a cut must be refused.
@@ -50,6 +50,7 @@ impl Simulation {
                 );
             }
         }
+        self.check_own_rows_stay_usable(submission, outcome)?;
         self.check_punctuality(submission, outcome)
     }
 
@@ -62,14 +63,51 @@ impl Simulation {
         self.placement().sites().filter(|&peer| self.mix.plans().all(|plan| is_eager(&plan.placement, peer))).collect()
     }
 
+    /// No other site is ever to blame for a transaction on rows that only its own site holds, whatever becomes of the schema.
+    /// Its own site may be, only if a change from there has used the same rows.
+    fn check_own_rows_stay_usable(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
+        let (site, program) = (submission.node.site, &submission.program);
+        let is_private = |place| match place {
+            Place::Fixed(Fragment { table, owner }) => {
+                (table.layout, owner) == (LayoutId::PRIVATE, self.placement().owner_of(site))
+            }
+            Place::Named { name, owner } => {
+                (name.into(), owner) == (LayoutId::PRIVATE.0, self.placement().owner_of(site))
+            }
+        };
+        let places = || program.ops.iter().filter_map(Op::place);
+        if program.changes_schema() || submission.queueing.is_some() || !places().all(is_private) {
+            return Ok(());
+        }
+        let shares_rows = |other: &Submission| {
+            let mut used = other.program.ops.iter().filter_map(Op::place);
+            other.node.site == site && other.program.changes_schema() && used.any(|it| places().any(|own| own == it))
+        };
+        let is_fair = match outcome {
+            Outcome::Refused(Refusal::Unreachable(blamed)) => *blamed == site,
+            Outcome::Refused(Refusal::SitesAway(_)) => false,
+            Outcome::Refused(Refusal::Behind { owner: Some(_), site: blamed, .. }) => {
+                *blamed == site && self.history.submissions.values().any(shares_rows)
+            }
+            _ => true,
+        };
+        ensure!(is_fair, Availability, "T{} uses only its own site's rows, but ended with {outcome:?}", program.id);
+        Ok(())
+    }
+
     /// Nothing is promised while a site depends on a node that is paused or has a slow disk, or for time spent computing.
     fn check_punctuality(&self, submission: &Submission, outcome: &Outcome) -> Result<(), Violation> {
         let Submission { node, began, timeout, program, .. } = submission;
         let wait_max = self.mix.tuning.wait_max;
         let joins = matches!(submission.queueing, Some(Queueing::Join(..)));
         let mut limit = timeout.unwrap_or(if joins { self.mix.tuning.queue_max } else { wait_max }) + OUTCOME_SLACK;
-        if program.ops.iter().any(|op| matches!(op, Op::CreateOrDrop { .. })) {
-            limit += wait_max;
+        if program.changes_schema() {
+            // It is decided and then spreads. Without a timeout, its wait also begins again whenever another has had its turn.
+            let is_rival = |it: &&Submission| {
+                let is_over = it.ended.as_ref().is_some_and(|(end, it)| end < began && *it != Outcome::Unknown);
+                timeout.is_none() && it.program.changes_schema() && it.program.id != program.id && !is_over
+            };
+            limit += wait_max * (2 + self.history.submissions.values().filter(is_rival).count() as u32);
         }
         let is_excused = self.had_to_wait_for_slow_node(*node, *began)
             || program.ops.iter().any(|op| matches!(op, Op::Compute(_)))

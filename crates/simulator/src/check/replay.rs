@@ -1,8 +1,12 @@
-//! Replays every transaction, read-only ones too, in position order on the [`Model`].
+//! Replays every transaction, read-only ones too, in position order on the [`Model`]. What they saw of the
+//! catalog is judged apart, by [`Schemas`].
+
+use std::collections::BTreeSet;
 
 use tidemark_base::{Mode, NodeId, Placement, Position};
 
 use super::model::Model;
+use super::schema::{Schemas, Use};
 use super::{Violation, ensure};
 use crate::coverage::{Coverage, Path};
 use crate::history::History;
@@ -16,6 +20,7 @@ struct Turn<'a> {
     /// `None` if it ran on a view.
     id: Option<u64>,
     node: NodeId,
+    after: Option<Position>,
     transcript: &'a [Observation],
 }
 
@@ -27,18 +32,36 @@ pub fn check(history: &History, placements: &[&Placement], coverage: &mut Covera
     let mut turns = Vec::new();
     for (&id, receipt) in &history.receipts {
         let (position, node, transcript) = (receipt.position, history.submissions[&id].node, &receipt.transcript);
-        turns.push(Turn { position, commits: true, can_write: true, id: Some(id), node, transcript });
+        let after = history.submissions[&id].freshness.after;
+        turns.push(Turn { position, commits: true, can_write: true, id: Some(id), node, after, transcript });
     }
     let deletions =
         turns.iter().flat_map(|turn| turn.transcript).filter(|seen| matches!(seen, Observation::Deleted { .. }));
-    let mut model = Model::new(placement, deletions.map(Observation::fragment).collect());
+    let thinned: BTreeSet<_> = deletions.map(Observation::fragment).collect();
+    let (mut model, mut schemas) = (Model::new(placement, thinned.clone()), Schemas::new(placement, thinned));
     for &(submission, position, ref transcript) in &writeless {
         let (id, node) = (Some(submission.program.id), submission.node);
-        turns.push(Turn { position, commits: false, can_write: true, id, node, transcript });
+        turns.push(Turn {
+            position,
+            commits: false,
+            can_write: true,
+            id,
+            node,
+            after: submission.freshness.after,
+            transcript,
+        });
     }
     for read in &history.reads {
         let crate::Read { position, can_write, node, ref transcript, .. } = *read;
-        turns.push(Turn { position, commits: false, can_write, id: None, node, transcript });
+        turns.push(Turn {
+            position,
+            commits: false,
+            can_write,
+            id: None,
+            node,
+            after: read.freshness.after,
+            transcript,
+        });
     }
     turns.sort_by_key(|turn| (turn.position, !turn.commits));
 
@@ -49,9 +72,12 @@ pub fn check(history: &History, placements: &[&Placement], coverage: &mut Covera
             Violation::new(concern, format!("{who} on {} at {} {words}", placement.node_name(turn.node), turn.position))
         };
         check_ownership(turn, placements, &model, coverage).map_err(blame)?;
-        let writes = model.run(turn.transcript).map_err(blame)?;
+        let Turn { position, commits, id, after, transcript, .. } = *turn;
+        schemas
+            .run(&Use { site: turn.node.site, position, id, commits, after, transcript }, history, coverage)
+            .map_err(blame)?;
+        let writes = model.run(transcript.iter().filter(|seen| !seen.fragment().is_schema())).map_err(blame)?;
         if turn.commits {
-            let position = turn.position;
             ensure!(last_commit.replace(position) != Some(position), Serializability, "two writers share {position}");
             coverage.reach(Path::Committed);
             model.commit(position, writes);

@@ -119,10 +119,11 @@ impl Check<'_> {
             let is_held =
                 |table: &str, owner: &str| held(self.placement, request.site, table).any(|held| held.0 == owner);
             let due: Vec<_> = request.statements.iter().map(|statement| model.run(statement, is_held)).collect();
+            let is_change = request.statements.iter().any(|statement| matches!(statement, Statement::SetBonus(_)));
             for attempt in &request.attempts {
                 let is_here = matches!(attempt.told, Told::Committed(told) if !is_read || told == Some(position));
                 ensure!(
-                    !is_here || attempt.answers == due,
+                    !is_here || attempt.answers == due || !is_change && model.fits_older_schema(&attempt.answers, &due),
                     Serializability,
                     "Q{number} at {position} should have been told {due:?}: {request:#?}"
                 );

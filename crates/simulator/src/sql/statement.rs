@@ -38,7 +38,7 @@ pub enum Statement {
         slot: Key,
         berth_owner: String,
     },
-    /// Replaces that function by one that adds this much more.
+    /// Replaces that function by one that shows this number beside its result.
     SetBonus(i64),
     /// Takes too long for a session's own thread, and for the leader's.
     Compute,
@@ -54,6 +54,7 @@ pub enum Statement {
 pub struct Model {
     rows: BTreeMap<Key, i64>,
     bonus: i64,
+    older_bonuses: Vec<i64>,
 }
 
 fn schema() -> String {
@@ -88,13 +89,13 @@ impl Statement {
             }
             Self::SetBonus(bonus) => {
                 let text = format!(
-                    "CREATE OR REPLACE FUNCTION book(here text, slot bigint, there text) RETURNS bigint LANGUAGE plpgsql AS $$
+                    "CREATE OR REPLACE FUNCTION book(here text, slot bigint, there text) RETURNS text LANGUAGE plpgsql AS $$
                      DECLARE total bigint; BEGIN
                        SELECT coalesce(sum(n), 0) INTO total FROM berths WHERE port = there;
-                       IF total % 3 = 2 THEN RETURN -1; END IF;
-                       INSERT INTO slots VALUES (here, slot, total % 7 + {bonus}) ON CONFLICT (port, id)
+                       IF total % 3 = 2 THEN RETURN '-1'; END IF;
+                       INSERT INTO slots VALUES (here, slot, total % 7) ON CONFLICT (port, id)
                          DO UPDATE SET n = slots.n + excluded.n RETURNING n INTO total;
-                       RETURN total;
+                       RETURN total::text || '+{bonus}';
                      END $$"
                 );
                 (text, Vec::new())
@@ -150,16 +151,25 @@ impl Model {
             Statement::Delete(key) => format!("DELETE {}", u8::from(self.rows.remove(key).is_some())),
             Statement::Book { slot, berth_owner } => {
                 let (_, total) = self.total(|key| key.table == "berths" && key.owner == *berth_owner);
-                format!("[{}] SELECT 1", if total % 3 == 2 { -1 } else { self.add(slot, total % 7 + self.bonus) })
+                match total % 3 {
+                    2 => "[-1] SELECT 1".into(),
+                    _ => format!("[{}+{}] SELECT 1", self.add(slot, total % 7), self.bonus),
+                }
             }
             Statement::SetBonus(bonus) => {
-                self.bonus = *bonus;
+                self.older_bonuses.push(std::mem::replace(&mut self.bonus, *bonus));
                 "CREATE FUNCTION".into()
             }
             Statement::Compute => "[60000] SELECT 1".into(),
             Statement::MakeSchema | Statement::DivideByZero => "no commit".into(),
             Statement::Receipt { .. } => "INSERT 0 1".into(),
         }
+    }
+
+    /// Whether `answers` are those that are `due`, but for one older form of the function, which a site may still have had.
+    pub fn fits_older_schema(&self, answers: &[String], due: &[String]) -> bool {
+        let with = |older: &i64, due: &String| due.replace(&format!("+{}]", self.bonus), &format!("+{older}]"));
+        self.older_bonuses.iter().any(|older| due.iter().map(|due| with(older, due)).eq(answers.iter().cloned()))
     }
 
     fn add(&mut self, key: &Key, amount: i64) -> i64 {

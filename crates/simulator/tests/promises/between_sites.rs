@@ -176,19 +176,6 @@ fn a_holder_that_falls_off_the_stream_is_reseeded_and_never_shows_a_gap() -> Scr
 }
 
 #[test]
-fn the_schema_cannot_change_while_any_site_is_away() -> Script {
-    let mut cluster = start()?;
-    let create = vec![Op::CreateOrDrop { name: 9, layout: cluster.placement().layout("berths") }];
-    cluster.separate(members(LOW), everyone_but(LOW))?;
-    cluster.run_for(millis(500))?;
-    assert_eq!(cluster.write(members(TOP)[0], create.clone())?, Outcome::Refused(Refusal::Unreachable(LOW)));
-    cluster.heal()?;
-    cluster.settle()?;
-    assert!(matches!(cluster.write(members(TOP)[0], create)?, Outcome::Finished(_)));
-    cluster.finish().map(drop)
-}
-
-#[test]
 fn a_site_that_restarts_with_wrong_wall_clocks_holds_nobody_up_for_long() -> Script {
     let mut mix = mix();
     mix.start_with_wrong_clocks();
@@ -255,12 +242,13 @@ fn a_change_of_schema_allows_for_connecting_to_strangers_but_not_for_ever() -> S
             settings: Default::default(),
         });
         let mut cluster = start_with(mix)?;
-        cluster.inject(Fault::Cut(members(TOP), members(LOW)))?;
+        cluster.inject(Fault::Cut(members(TOP), everyone_but(TOP)))?;
         let create = Op::CreateOrDrop { name: 1, layout: LayoutId::PRIVATE };
         let id = cluster.submit(members(TOP)[0], vec![create])?;
         cluster.run_for(silence)?;
-        assert_eq!(cluster.outcome(id).cloned(), (!commits).then_some(Outcome::Refused(Refusal::Unreachable(LOW))));
-        cluster.inject(Fault::Mend(members(TOP), members(LOW)))?;
+        let refusal = Outcome::Refused(Refusal::SitesAway(vec![MIDDLE, LOW]));
+        assert_eq!(cluster.outcome(id).cloned(), (!commits).then_some(refusal));
+        cluster.inject(Fault::Mend(members(TOP), everyone_but(TOP)))?;
         assert_eq!(matches!(cluster.await_outcome(id)?, Outcome::Finished(_)), commits);
         cluster.finish()?;
     }

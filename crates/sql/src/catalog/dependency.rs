@@ -28,7 +28,7 @@ impl Dependency {
         Self::Entry { key, value, is_uncommitted: row.is_some_and(|row| row.position == Position::MAX) }
     }
 
-    /// Whether all is as it was. Reading the catalog's keys also puts this run under any fence on them.
+    /// Whether all is as it was.
     pub fn all_hold(dependencies: &[Self], access: &mut dyn Access) -> Result<bool> {
         for dependency in dependencies {
             let holds = match dependency {

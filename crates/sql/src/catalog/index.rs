@@ -42,6 +42,9 @@ pub struct Index {
     /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
     #[cbor(skip)]
     pub is_unbuilt: bool,
+    /// Set by the compiler on a retired index, in the table that a write works with.
+    #[cbor(skip)]
+    pub is_retired: bool,
 }
 
 /// Where one row is in one index.
@@ -65,7 +68,7 @@ impl Index {
         };
         let width = extend(&columns);
         extend(&table.key);
-        Self { name, id, kind, columns, key, width, always_built: false, is_unbuilt: false }
+        Self { name, id, kind, columns, key, width, always_built: false, is_unbuilt: false, is_retired: false }
     }
 
     pub fn is_unique(&self) -> bool {
@@ -98,6 +101,11 @@ impl Index {
     /// Where an owner records how much of its part is built.
     pub fn progress_key(&self, owner: OwnerId) -> Bytes {
         Fragment { table: self.id, owner }.key(&PROGRESS_KEY)
+    }
+
+    /// Where a validation lists the values that it has seen in two rows. It has the serial after its own for that.
+    pub fn suspects(&self, owner: OwnerId) -> Fragment {
+        Fragment { table: TableId { serial: self.id.serial + 1, ..self.id }, owner }
     }
 
     /// The part of `span` that holds entries.

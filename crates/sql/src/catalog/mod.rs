@@ -1,4 +1,5 @@
-//! Tables and functions, stored as rows of [`Fragment::SCHEMA`] so that they are versioned and fenced like data.
+//! Tables and functions, stored as rows of [`Fragment::SCHEMA`] so that they are versioned like data. A
+//! transaction that writes any of them is a change of the schema, which a majority of the sites decides.
 //!
 //! A key is a byte for the kind of object, the name, and a zero byte, which no name contains. A statement's plan is
 //! valid exactly as long as each key that it looked up, found or not, is unchanged.
@@ -34,6 +35,7 @@ use tidemark_base::{Access, Direction, Fragment, Position, Row, Span, Stop, Tabl
 use tidemark_value::{Modifier, Type, row};
 
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::syntax::schema_tree::IndexKind;
 use crate::syntax::tree::{Name, TypeName};
 
 const TABLE: u8 = b't';
@@ -46,9 +48,9 @@ const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
 pub const LAST_ROLE_SERIAL: u8 = b'U';
-/// And of these, [`crate::validation`]'s.
-pub const LEASE: u8 = b'l';
-pub const VERDICT: u8 = b'v';
+/// And of these, [`crate::validation`]'s and [`crate::cleanup`]'s.
+pub const VALIDATION: u8 = b'l';
+pub const GARBAGE: u8 = b'G';
 
 /// Reads and writes the catalog, and remembers what it has read.
 pub struct Catalog<'run> {
@@ -192,15 +194,33 @@ impl<'run> Catalog<'run> {
         self.access.delete(key(INDEX, &index.name))
     }
 
-    pub fn drop_index(&mut self, index: &Index) -> Result<(), Stop> {
-        self.free_name(index)?;
-        self.access.drop_table(index.id)
+    /// Takes the index at `at` out of `table`, which the caller must then write.
+    pub fn drop_index(&mut self, table: &mut Table, at: usize) -> Result<(), Stop> {
+        let index = table.indexes.remove(at);
+        self.free_name(&index)?;
+        self.discard_rows(index.id)?;
+        // No query reads a validation.
+        if !index.is_validating() && !table.is_new() && !self.access.is_schema_change_immediate() {
+            table.retired_indexes.push(Index { kind: IndexKind::Plain, ..index });
+        }
+        Ok(())
+    }
+
+    /// Lets every site reclaim the rows of a table or an index, once none can be using them.
+    pub fn discard_rows(&mut self, id: TableId) -> Result<(), Stop> {
+        match self.access.is_schema_change_immediate() {
+            true => self.access.drop_table(id),
+            false => self.access.put(garbage_key(id), encoding::encode(&id).into()).map(drop),
+        }
     }
 
     pub fn drop_table(&mut self, table: &Table) -> Result<(), Stop> {
-        table.indexes.iter().try_for_each(|index| self.drop_index(index))?;
+        for index in &table.indexes {
+            self.free_name(index)?;
+            self.discard_rows(index.id)?;
+        }
         self.access.delete(key(TABLE, &table.name))?;
-        self.access.drop_table(table.id)
+        self.discard_rows(table.id)
     }
 
     /// Frees a table's name, and keeps its rows.
@@ -306,6 +326,10 @@ pub fn scan(kind: u8, access: &mut dyn Access) -> Result<Vec<Bytes>, Stop> {
 
 pub fn key(kind: u8, name: &str) -> Bytes {
     Fragment::SCHEMA.key(&[&[kind], name.as_bytes(), &[0]].concat())
+}
+
+pub fn garbage_key(id: TableId) -> Bytes {
+    key(GARBAGE, &id.serial.to_string())
 }
 
 fn decode(value: &[u8]) -> Checked<Entry> {

@@ -63,6 +63,9 @@ pub struct Table {
     pub search_path: Option<String>,
     #[cbor(n(16), default)]
     pub comments: Vec<(Commented, String)>,
+    /// Dropped, but still kept up by writes, for sites that have yet to hear of it. See [`crate::cleanup`].
+    #[cbor(n(17), default)]
+    pub retired_indexes: Vec<Index>,
 }
 
 /// The part of a table that a comment is on. Names are without their schema.
@@ -167,6 +170,7 @@ impl Table {
             first_serial: None,
             search_path,
             comments: vec![],
+            retired_indexes: vec![],
         }
     }
 

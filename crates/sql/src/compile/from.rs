@@ -8,7 +8,7 @@ use super::call::{Invocation, Resolved, is_builtin_schema};
 use super::narrowing::{Outside, Where};
 use super::scope::Relation;
 use super::{Compiler, Typed, types_of};
-use crate::catalog::{Dependency, Table, signature};
+use crate::catalog::{Dependency, Index, Table, signature};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate};
 use crate::indexing::unbuilt_part;
 use crate::plan::{Expr, Generator, Scan, Source};
@@ -121,6 +121,19 @@ impl Compiler<'_> {
             }
         }
         Ok(table)
+    }
+
+    /// Adds the retired indexes to those of a table that is to be written. The planner does without them.
+    pub fn with_retired_indexes(mut table: Arc<Table>) -> Arc<Table> {
+        if !table.retired_indexes.is_empty() {
+            let Table { indexes, retired_indexes, .. } = Arc::make_mut(&mut table);
+            indexes.extend(retired_indexes.drain(..).map(|index| Index {
+                is_unbuilt: true,
+                is_retired: true,
+                ..index
+            }));
+        }
+        table
     }
 
     pub fn relation(&mut self, name: &str, columns: Vec<Column>) -> Relation {

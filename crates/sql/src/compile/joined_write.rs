@@ -16,7 +16,7 @@ impl Compiler<'_> {
         filter: Option<&tree::Expr>,
         assignments: Option<&[(String, tree::Expr)]>,
     ) -> Result<(Write, Vec<Column>)> {
-        let table = self.catalog.existing_table(&target.table)?;
+        let table = Self::with_retired_indexes(self.catalog.existing_table(&target.table)?);
         // With its schema, so that no query in WITH can hide it.
         let source = tree::Source::Table(Name { qualifier: Some("public".to_owned()), name: table.name.clone() });
         let written = tree::From { alias: target.alias.clone(), ..tree::From::of(source) };

@@ -72,7 +72,7 @@ pub fn compile_check_when_absent(
 
 impl Compiler<'_> {
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
-        let table = self.catalog.existing_table(&written.target.table)?;
+        let table = Self::with_retired_indexes(self.catalog.existing_table(&written.target.table)?);
         let mut columns =
             written.columns.iter().map(|name| writable_column(&table, name)).collect::<Checked<Vec<_>>>()?;
         if let Some(index) = (0..columns.len()).find(|&index| columns[..index].contains(&columns[index])) {
@@ -129,7 +129,7 @@ impl Compiler<'_> {
             let tree::Change { assignments, filter } = &written.change;
             return self.joined_write(&written.target, from, filter.as_ref(), Some(assignments));
         }
-        let table = self.table_to_scan(&written.target.table)?;
+        let table = Self::with_retired_indexes(self.table_to_scan(&written.target.table)?);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         let change = self.change(&table, vec![relation.clone()], &written.change)?;
         let (scan, filter) = plan_write(table.clone(), relation.first, change.filter);
@@ -145,7 +145,7 @@ impl Compiler<'_> {
         if let Some(using) = &written.using {
             return self.joined_write(&written.target, using, written.filter.as_ref(), None);
         }
-        let table = self.table_to_scan(&written.target.table)?;
+        let table = Self::with_retired_indexes(self.table_to_scan(&written.target.table)?);
         let relation = self.table_relation(&table, written.target.alias.as_deref())?;
         self.scopes.push(Scope::new(vec![relation.clone()], "WHERE"));
         let filter = self.condition(written.filter.as_ref(), "WHERE")?;

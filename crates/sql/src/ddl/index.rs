@@ -1,14 +1,15 @@
 //! `CREATE INDEX` and `DROP INDEX`. [`crate::indexing`] tells how the entries come to be there.
 
-use tidemark_base::TableId;
+use tidemark_base::{Access, Fragment, TableId};
+use tidemark_value::Value;
 
 use super::table::KEY_COLUMNS_MAX;
 use super::{Statement, already_exists, made_up_name, unique};
-use crate::catalog::{Catalog, Commented, Index, Table, VERSION, name_beside, own_name};
+use crate::catalog::{Catalog, Commented, Index, IndexEntry, Table, VERSION, name_beside, own_name};
 use crate::error::{Checked, Error, Result, fail, sqlstate, unsupported};
-use crate::indexing::{self, Progress, Stage};
-
+use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
 use crate::syntax::schema_tree::{IndexDefinition, IndexKind};
+use crate::validation::duplicated;
 
 const INDEXES_MAX: usize = 64;
 
@@ -19,25 +20,61 @@ pub fn create(
     statement: &mut Statement,
     catalog: &mut Catalog,
 ) -> Result {
-    if written.kind == IndexKind::Plain && concurrently {
+    if written.kind == IndexKind::Plain {
         add_written(&mut table, written, catalog)?;
-    } else if written.kind == IndexKind::Plain {
-        add_written(&mut table, written, catalog)?;
-        // The first step builds this site's part of a small table's index at once.
-        let (index, access) = (table.indexes.last().expect("it was just added"), &mut *catalog.access);
-        let mut progress = Progress::default();
-        let own = access.placement().owner_of(access.site());
-        if table.owners(access.placement()).contains(&own) {
-            indexing::build(&table, index, own, 1, &mut progress, access)?;
-        }
-        if progress.stage == Stage::Failed {
-            return Err(index.too_long().into());
+        if table.is_new() {
+            index_own_writes(&mut table, catalog.access)?;
+        } else if !concurrently {
+            look_at_first_rows(&table, catalog.access)?;
         }
     } else {
         let first_new = table.columns.len();
         unique::add(&mut table, written, first_new, statement, catalog)?;
     }
     Ok(catalog.put_table(table)?)
+}
+
+/// Gives the last index of `table` the entries of the rows that this transaction has written. No other can touch those until
+/// it has the index too. In a new table they are all the rows.
+pub fn index_own_writes(table: &mut Table, access: &mut dyn Access) -> Result {
+    let (index, mut row) = (table.indexes.last().expect("it was just added"), vec![Value::Null; table.columns.len()]);
+    for owner in table.owners(access.placement()) {
+        for key in access.keys_written(Fragment { table: table.id, owner }) {
+            let Some(stored) = access.get(&key)? else { continue };
+            access.spend(4 + row.len() as u32)?;
+            table.decode(&key, &stored.value, access.placement(), &mut row)?;
+            let entry = index.entry(owner, &row);
+            if !entry.fits() {
+                return Err(index.too_long().into());
+            }
+            if indexing::rival(table, index, &entry, Some(&key), access)?.is_some() {
+                return Err(duplicated(&index.name, table, &table.describe_values(&index.columns, &row)).into());
+            }
+            access.put(entry.key, IndexEntry::value(&key))?;
+        }
+    }
+    let is_new = table.is_new();
+    table.indexes.last_mut().expect("it was just added").always_built = is_new;
+    Ok(())
+}
+
+/// Fails at once if one of this site's first rows is too long for the last index of `table`. Where nothing can run under the
+/// older schema afterwards, it also takes the first step of building, which is all that a small table needs.
+fn look_at_first_rows(table: &Table, access: &mut dyn Access) -> Result {
+    let (index, owner) = (table.indexes.last().expect("it was just added"), access.placement().owner_of(access.site()));
+    if !table.owners(access.placement()).contains(&owner) {
+        return Ok(());
+    }
+    if access.is_schema_change_immediate() {
+        let mut progress = Progress::default();
+        indexing::build(table, index, owner, 1, &mut progress, access)?;
+        return if progress.stage == Stage::Failed { Err(index.too_long().into()) } else { Ok(()) };
+    }
+    let mut rows = 0;
+    indexing::entries_by_scan(table, index, owner, access, |entry, _, _| {
+        rows += 1;
+        if entry.fits() { Ok(rows < PAGE_ROWS) } else { Err(index.too_long().into()) }
+    })
 }
 
 /// Adds an index with no entries to `table`, which the caller must then write.
@@ -60,28 +97,27 @@ pub fn add_written(table: &mut Table, written: &IndexDefinition, catalog: &mut C
 }
 
 pub fn drop(mut table: Table, name: &str, catalog: &mut Catalog) -> Result {
-    for index in table.indexes.extract_if(.., |index| index.name == name) {
-        if index.kind == IndexKind::Constraint {
+    if let Some(at) = table.indexes.iter().position(|index| index.name == name) {
+        if table.indexes[at].kind == IndexKind::Constraint {
             let message =
                 format!("cannot drop index {name} because constraint {name} on table {} requires it", table.name);
             return Err(fail(sqlstate::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_hint("Use ALTER TABLE ... DROP CONSTRAINT.")
                 .into());
         }
-        catalog.drop_index(&index)?;
+        remove(&mut table, at, catalog)?;
     }
     Ok(catalog.put_table(table)?)
 }
 
 /// Takes an index out of `table`, which the caller must then write.
 pub fn remove(table: &mut Table, at: usize, catalog: &mut Catalog) -> Result {
-    let index = table.indexes.remove(at);
-    let name = own_name(&index.name);
+    let name = own_name(&table.indexes[at].name);
     table.comments.retain(|(on, _)| !matches!(on, Commented::Index(it) | Commented::Constraint(it) if it == name));
     if table.key_name == name {
         table.key_name.clear();
     }
-    Ok(catalog.drop_index(&index)?)
+    Ok(catalog.drop_index(table, at)?)
 }
 
 /// Refuses a unique index on `columns` unless they include the `owner`.

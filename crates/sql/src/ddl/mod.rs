@@ -1,7 +1,7 @@
 //! Runs DDL, as ordinary reads and writes of the catalog.
 //!
-//! A write to the catalog needs a fence at every site, so a statement writes only the keys of the objects that it
-//! names, and the counter of table ids.
+//! Other transactions go on under the older schema until their sites have adopted the change, so a statement proves nothing by
+//! reading the rows of a table that exists already. It must ask for a [`Validation`], or hold the rows' whole fragment.
 
 mod alter;
 mod column;
@@ -24,7 +24,7 @@ use tidemark_base::Access;
 use tidemark_value::{Context, SqlState, Value};
 
 use self::dependents::Removal;
-pub use self::index::{add as add_index, drop as drop_index};
+pub use self::index::add as add_index;
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name, set_search_path};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
 use crate::syntax::NAME_BYTES_MAX;

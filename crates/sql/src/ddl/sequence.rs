@@ -62,14 +62,14 @@ pub fn alter(mut sequence: Sequence, options: &SequenceOptions, catalog: &mut Ca
 
 /// Forgets all that any site has drawn.
 pub fn restart_at(mut sequence: Sequence, value: i64, catalog: &mut Catalog) -> Result {
-    catalog.access.drop_table(sequence.counters)?;
+    catalog.discard_rows(sequence.counters)?;
     sequence.counters = new_counters(catalog)?;
     start_at(sequence, value, catalog).map(drop)
 }
 
 pub fn remove(sequence: &Sequence, catalog: &mut Catalog) -> Result {
     catalog.remove_sequence(&sequence.name)?;
-    Ok(catalog.access.drop_table(sequence.counters)?)
+    Ok(catalog.discard_rows(sequence.counters)?)
 }
 
 /// Makes the sequence of a `serial` or identity column, and has the column draw from it.

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use tidemark_base::{Access, OwnerId};
+use tidemark_base::{Access, Fragment, OwnerId};
 use tidemark_value::Value;
 
 use super::{Statement, index, proof};
@@ -13,7 +13,7 @@ use crate::indexing::{self, Progress, Stage};
 use crate::syntax::schema_tree::IndexDefinition;
 use crate::validation::{Finding, Validation, duplicated};
 
-/// How much of one owner's keys the statement itself compares.
+/// How much of one owner's keys the statement itself compares. A validation does the rest.
 const COMPARED_ROWS_MAX: usize = 100_000;
 const COMPARED_BYTES_MAX: usize = 32 << 20;
 
@@ -33,38 +33,50 @@ pub fn add(
     if is_null_before(first_new) {
         return index::add(table, name, columns, written.kind, catalog);
     }
-    let (is_here, owners) = (proof::hold_if_here(table, catalog)?, proof::written_here(table, catalog));
-    let access = &mut *catalog.access;
-    let mut compared = Vec::new();
-    for &owner in &owners {
-        compared.extend(compare_rows(table, &index, owner, access)?.then_some(owner));
-    }
-    if is_null_before(table.older_columns) || is_here && compared == owners {
+    if table.is_new() || is_null_before(table.older_columns) {
         index::add(table, name, columns, written.kind, catalog)?;
-        return build_here(table, table.indexes.last().expect("it was just added"), &owners, catalog.access);
+        return index::index_own_writes(table, catalog.access);
     }
-    if columns.iter().any(|&column| column >= table.older_columns) {
+    let owners = proof::written_here(table, catalog);
+    let access = &mut *catalog.access;
+    let draw = u128::from_be_bytes(statement.context.draw()) as u64;
+    let is_changed = |&owner: &OwnerId| !access.keys_written(Fragment { table: table.id, owner }).is_empty();
+    let validation = Validation {
+        name: format!("trial_{draw:016x}"),
+        index: name.clone(),
+        table: table.name.clone(),
+        table_id: table.id,
+        columns: columns.clone(),
+        changed: owners.iter().copied().filter(is_changed).collect(),
+        site: access.site(),
+        renewed_at: None,
+        suspects: None,
+    };
+    let has_new_column = columns.iter().any(|&column| column >= table.older_columns);
+    let finding = validation.finding_in(table, access)?;
+    if finding == Finding::Absent {
+        // Under the validation, a duplicate that the transaction itself writes would only be refused as undecided.
+        let is_here = access.is_schema_change_immediate() || proof::hold_if_here(table, catalog)?;
+        let mut has_seen_all = is_here;
+        for &owner in if is_here || has_new_column { &owners } else { &validation.changed } {
+            has_seen_all &= compare_rows(table, &index, owner, catalog.access)?;
+        }
+        if has_seen_all {
+            index::add(table, name, columns, written.kind, catalog)?;
+            return build_here(table, table.indexes.last().expect("it was just added"), &owners, catalog.access);
+        }
+    }
+    if has_new_column {
         let what = "UNIQUE on a column with a default, in the transaction that adds the column";
         return Err(unsupported(what, "Commit the column first, so that other sites can compare their rows.").into());
     }
-    let draw = u128::from_be_bytes(statement.context.draw()) as u64;
-    let (table_name, table_id) = (table.name.clone(), table.id);
-    let validation =
-        Validation { name: format!("trial_{draw:016x}"), index: name, table: table_name, table_id, columns, compared };
-    match validation.finding_in(table, access)? {
+    match finding {
         Finding::Failed(error) => Err(error.into()),
-        Finding::Passed => {
-            let mut index = table.indexes.remove(validation.place_in(table).expect("it has passed"));
-            catalog.free_name(&index)?;
-            (index.name, index.kind) = (validation.index, written.kind);
-            catalog.put_index(&index, table)?;
-            table.indexes.push(index);
-            Ok(())
-        }
+        Finding::Passed => validation.adopt(table, written.kind, catalog),
         // It will not commit. The index is there only so that the statements that follow can be described.
         Finding::Absent | Finding::Awaiting => {
-            statement.unvalidated.push(validation.clone());
-            index::add(table, validation.index, validation.columns, written.kind, catalog)
+            statement.unvalidated.push(validation);
+            index::add(table, name, columns, written.kind, catalog)
         }
     }
 }

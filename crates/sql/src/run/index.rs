@@ -4,7 +4,7 @@
 //! meet a part that is not, and then scans the owner's rows for the same answer.
 
 use bytes::Bytes;
-use tidemark_base::{Direction, Fragment, OwnerId, Span};
+use tidemark_base::{Direction, Fragment, OwnerId, SchemaBarrier, Span};
 use tidemark_value::Value;
 
 use super::generator::Offer;
@@ -96,6 +96,8 @@ impl<'run> Machine<'run> {
                 unsupported("building an index inside another statement", "Make it a statement of its own.").into()
             );
         }
+        // A row that was written under an older schema has no entry, so it must be there for the building to find.
+        self.access.follow_older_schemas(SchemaBarrier::ThisSite);
         let mut progress = indexing::progress(index, owner, self.access)?;
         let advanced = progress.rows.cast_signed() == rows_built;
         if advanced {

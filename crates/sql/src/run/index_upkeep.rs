@@ -33,10 +33,11 @@ impl Machine<'_> {
 
     pub fn add_entries(&mut self, write: &Write, key: &Bytes, entries: &Entries) -> Result {
         for (at, entry) in entries {
-            if !entry.fits() {
-                return Err(write.table.indexes[*at].too_long().into());
+            match &write.table.indexes[*at] {
+                _ if entry.fits() => drop(self.put_key(entry.key.clone(), IndexEntry::value(key))?),
+                index if index.is_retired => indexing::give_up(index, Fragment::of(key).owner, self.access)?,
+                index => return Err(index.too_long().into()),
             }
-            self.put_key(entry.key.clone(), IndexEntry::value(key))?;
         }
         Ok(())
     }
@@ -47,7 +48,8 @@ impl Machine<'_> {
             let index = &write.table.indexes[*at];
             if indexing::rival(&write.table, index, entry, Some(key), self.access)?.is_some() {
                 if index.is_validating() {
-                    return Err(validation::undecided(&write.table, index).into());
+                    validation::note_duplicate_write(&write.table, index, entry, self.access)?;
+                    continue;
                 }
                 if let Some(row) = self.access.get(key)? {
                     self.load(write, key, &row.value)?;

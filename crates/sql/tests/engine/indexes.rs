@@ -73,6 +73,7 @@ fn a_plan_that_uses_an_index_is_right_at_a_position_before_the_index_was_built()
 fn building_ends_although_rows_are_appended_faster() {
     let mut database = loaded();
     database.run("CREATE INDEX ON copied (n)").unwrap();
+    database.build_indexes(1);
     for round in 1..=3 {
         database
             .run(&format!("INSERT INTO copied SELECT 'SGSIN', {round}000 + i, 0 FROM generate_series(1, 999) i"))
@@ -115,12 +116,33 @@ fn an_index_is_no_table_and_goes_with_its_table() {
     assert_eq!(database.answer("SELECT DISTINCT table_name FROM tidemark.copies"), "t");
     assert_eq!(database.answer("SELECT count(*) FROM tidemark.changes('t', 'SGSIN', 0, 9)"), "1");
     assert_eq!(database.answer("SELECT * FROM tidemark.changes('t_port_n_key', 'SGSIN', 0, 9)"), "42809");
-    database.execute("DROP TABLE t", &[]).unwrap();
+    database.run("DROP TABLE t").unwrap();
+    tidemark_sql::clean_up(&mut database.memory).unwrap();
     let keys = database.memory.uncommitted_keys();
     assert_eq!(
         keys.iter().filter(|key| tidemark_base::Fragment::of(key) == tidemark_base::Fragment::DROPPED).count(),
         2
     );
+}
+
+#[test]
+fn a_dropped_index_is_kept_up_unseen_until_every_site_has_heard() {
+    let mut database = loaded();
+    database.run("CREATE UNIQUE INDEX by_n ON copied (port, n)").unwrap();
+    database.run("DROP INDEX by_n").unwrap();
+    assert_eq!(database.answer(STATES), "");
+    let entries_written = |database: &mut Database, id| {
+        database.execute(&format!("INSERT INTO copied VALUES ('SGSIN', {id}, -1)"), &[]).unwrap();
+        let count = database.memory.uncommitted_keys().len() - 1;
+        database.memory.commit();
+        count
+    };
+    assert_eq!(entries_written(&mut database, 2001), 1);
+    assert_eq!(database.answer("SELECT count(*) FROM copied WHERE port = 'SGSIN' AND n = -1"), "2");
+    assert_eq!(database.memory.rows_read, 1001);
+    database.transaction(|database| tidemark_sql::clean_up(&mut database.memory)).unwrap();
+    assert_eq!(entries_written(&mut database, 2002), 0);
+    assert_eq!(tidemark_sql::garbage(&mut database.memory).unwrap(), []);
 }
 
 #[test]

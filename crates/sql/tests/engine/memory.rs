@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_base::{
     Access, Change, Changes, CopyState, Direction, Fragment, Ids, LaneTerms, Operation, OwnerId, Page, Placement,
-    PlacementSpec, Position, Row, Scratch, SiteId, Span, Stop, Summary, TableId, Tick,
+    PlacementSpec, Position, Row, SchemaBarrier, Scratch, SiteId, Span, Stop, Summary, TableId, Tick,
 };
 
 /// The site that the tests run at. It is in group AE1, and copies some tables of BEANR and NLRTM, but none of USLAX.
@@ -191,6 +191,16 @@ impl Access for Memory {
 
     fn scratch(&mut self) -> &mut Scratch {
         &mut self.scratch
+    }
+
+    fn keys_written(&self, fragment: Fragment) -> Vec<Bytes> {
+        self.undo.keys().filter(|key| Fragment::of(key) == fragment).cloned().collect()
+    }
+
+    fn follow_older_schemas(&mut self, _: SchemaBarrier) {}
+
+    fn hold_fragment(&mut self, _: Fragment) -> Result<(), Stop> {
+        Ok(())
     }
 
     fn changes(&mut self, fragment: Fragment, after_seq: u64, limit: usize) -> Result<Changes, Stop> {

@@ -56,7 +56,7 @@ fn once_it_is_made_it_binds_within_each_owner() {
 #[test]
 fn a_duplicate_that_is_written_during_the_trial_is_refused_or_fails_it() {
     for (steps, n, written, made) in
-        [(0, -1, "", "23505"), (1, -1, "55000", ""), (1, -999, "", "23505"), (9, -999, "55000", "")]
+        [(0, -1, "", "23505"), (1, -1, "", "23505"), (1, -999, "", "23505"), (9, -999, "55000", "")]
     {
         // Before the rows that are built by then, and beyond those that are still to do.
         for id in [0, 2000] {
@@ -105,6 +105,20 @@ fn a_transaction_may_first_mend_its_own_rows() {
     database.run("INSERT INTO copied VALUES ('SGSIN', 0, -7)").unwrap();
     database.run(&format!("DELETE FROM copied WHERE port = 'SGSIN' AND id = 0; {CREATE}")).unwrap();
     assert_eq!(database.answer("INSERT INTO copied VALUES ('SGSIN', 0, -7)"), "23505");
+}
+
+#[test]
+fn the_statement_reads_only_the_suspects_however_large_the_table_is() {
+    let mut database = loaded();
+    database.run("INSERT INTO copied VALUES ('SGSIN', 0, -7), ('SGSIN', -1, -7), ('SGSIN', -2, -8)").unwrap();
+    let mend = |ids: &str| format!("DELETE FROM copied WHERE port = 'SGSIN' AND id IN ({ids}); {CREATE}");
+    assert_eq!(database.answer(&mend("0, -2")), "23505");
+    let validation = database.run_or_begin_trials(&mend("0, -1, -2")).unwrap().unwrap().unvalidated.remove(0);
+    database.build_indexes(usize::MAX);
+    assert!(database.run_or_begin_trials(&mend("0, -1, -2")).unwrap().unwrap().unvalidated.is_empty());
+    assert!(database.memory.rows_read < 20, "it read {} rows", database.memory.rows_read);
+    database.take(&validation, ValidationStep::End);
+    assert_eq!(database.answer(INDEXES), "one_each");
 }
 
 #[test]

@@ -159,7 +159,9 @@ impl Running {
                 note!("warning: the cluster has another schema, so {} is not run. Use psql to change it.", schema.name)
             }
             None => {
-                let connection = Connection::open(&self.roster.dsn(&self.roster.members[0].site)).await?;
+                let listed = self.roster.cluster.settings.admin_sites.first();
+                let connection =
+                    Connection::open(&self.roster.dsn(listed.unwrap_or(&self.roster.members[0].site))).await?;
                 // An earlier `up` may have been killed between the commit and the note of it.
                 let request_id = format!("tidemark up: schema {checksum:08x}");
                 connection.apply(schema, &request_id).await.context("cannot apply the schema")?;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use super::history::{History, seconds};
 use super::{Promise, Verdict, reach};
-use crate::record::{Attempt, MILLISECOND, Phase, Purpose, Style, Time};
+use crate::record::{Attempt, MILLISECOND, Phase, Purpose, SchemaChange, Style, Time};
 
 /// For a failover, or for a lost site to be left behind.
 const ADJUST: Time = 1_500 * MILLISECOND;
@@ -20,6 +20,7 @@ const BEHIND_SLOW_MS: f64 = 3_000.0;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     history.record.phases.iter().for_each(|phase| check_phase(history, phase, verdict));
+    check_schema_changes(history, verdict);
     for recovery in &history.record.recoveries {
         verdict.require(Promise::Progress, recovery.failures.is_empty(), recovery.end, || {
             let said = recovery.failures.iter().map(|(node, said)| format!("\n{}: {said}", history.node(*node)));
@@ -31,6 +32,29 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     verdict.require(Promise::Progress, history.record.complete, end, || {
         "The run did not get as far as its final reads, so lost writes may have gone unseen.".to_owned()
     });
+}
+
+/// A change to the schema needs only a majority of the sites. There are few, so all the phases with a site away count as one.
+fn check_schema_changes(history: &History, verdict: &mut Verdict) {
+    let (layout, count) = (history.layout, history.layout.sites.len());
+    let has_only_a_majority = |change: &&SchemaChange| {
+        let Some(phase) = history.record.phases.iter().find(|it| it.covers(change.start, change.end, ADJUST)) else {
+            return false;
+        };
+        let reaches = |site: &_| reach::surely_reaches(layout, &phase.faults, change.node, *site);
+        reach::is_serving(&phase.faults, change.node)
+            && reaches(&history.site_of(change.node))
+            && (count / 2 + 1..count).contains(&(0..count).filter(reaches).count())
+    };
+    let changes: Vec<_> = history.record.schema_changes.iter().filter(has_only_a_majority).collect();
+    let (tried, committed) = (changes.len(), changes.iter().filter(|change| change.outcome.code().is_none()).count());
+    if let Some(last) = changes.last().filter(|_| tried >= ATTEMPTS_MIN) {
+        verdict.require(Promise::Progress, committed * SUCCEED_ONE_IN >= tried, last.end, || {
+            format!(
+                "Only {committed} of {tried} changes to the schema committed while a minority of the sites was away."
+            )
+        });
+    }
 }
 
 fn check_phase(history: &History, phase: &Phase, verdict: &mut Verdict) {

@@ -128,14 +128,16 @@ impl Tagger {
 async fn attempt(run: &Run, session: &mut Session, fragment: FragmentIndex, action: TagAction) -> Result<Outcome> {
     let id = run.next_id();
     let statement = statement(&run.layout.tags, fragment, action, id);
-    let (answered, end) = (session.query(&statement).await, run.now());
+    let (start, answered, end) = (run.now(), session.query(&statement).await, run.now());
     let (outcome, rows) = match answered {
         Ok(answer) => {
             let numbers = |row: &Vec<Option<String>>| {
                 row.iter().skip(1).map(|text| text.as_deref().map(str::parse).transpose()).collect()
             };
             let rows = answer.outcomes.iter().flat_map(|outcome| &outcome.rows).map(numbers).collect::<Result<_, _>>();
-            (Outcome::Committed(Commit { view: session.view().await?, ..Commit::default() }), rows.context(statement)?)
+            let commit =
+                Commit { view: session.view().await?, warned: !answer.warnings.is_empty(), ..Commit::default() };
+            (Outcome::Committed(commit), rows.context(statement)?)
         }
         Err(failed) => (failed, vec![]),
     };
@@ -144,6 +146,7 @@ async fn attempt(run: &Run, session: &mut Session, fragment: FragmentIndex, acti
         fragment,
         action,
         node: session.node,
+        start,
         end,
         outcome: outcome.clone(),
         rows,

@@ -93,6 +93,10 @@ impl Adopter {
         pending: &Frontier,
         state: &SiteState,
     ) -> Option<(Step, Option<Arc<Change>>)> {
+        // Those who hold prepared rows under the next placement have not been told of them.
+        if pending.changes.prepared.is_some() {
+            return None;
+        }
         self.offer.take_if(|(step, change)| {
             let change = change.as_ref().or(context.change.as_ref().map(|(change, _)| change));
             let name = context.name(context.site);

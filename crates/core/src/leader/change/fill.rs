@@ -106,7 +106,9 @@ impl Pass {
         let Replica { context, state, view, .. } = replica;
         let (placement, tuning, horizon) = (context.placement(), &context.tuning, state.history.retention.horizon);
         let is_due = |fragment: Fragment| {
-            placement.fills(context.site, holder, fragment) && !state.frontier.is_dropped_by(fragment.table, horizon)
+            placement.fills(context.site, holder, fragment)
+                && !fragment.is_catalog()
+                && !state.frontier.is_dropped_by(fragment.table, horizon)
         };
         let found = self.scan.step(placement, &*view.store, horizon, step_size(tuning), &is_due)?;
         #[cfg(debug_assertions)]
@@ -115,7 +117,8 @@ impl Pass {
         });
         let (mut items, mut bytes) = (Vec::new(), 0);
         let mut close = |items, bytes, end| {
-            self.window.push(self.progress, FillChunk { change, progress: self.progress, items, end }, bytes);
+            let (progress, schema) = (self.progress, state.frontier.changes.adopted);
+            self.window.push(progress, FillChunk { change, progress, items, end, schema }, bytes);
             self.progress.chunk += 1;
         };
         for item in found.into_iter().flat_map(|(position, write)| carry_version(position, write, tuning.piece_bytes)) {

@@ -37,6 +37,7 @@ impl Contacts {
         contact.is_ping_due |= is_new_leader || is_calling;
         contact.heard = Some(Heard { leader: from, term: ping.term, sent: ping.sent, at: now });
         contact.interest.clone_from(&ping.interest);
+        contact.schema_in_force = ping.schema_in_force;
         if ping.wants_reply {
             contact.wanted_until = now + 2 * silence;
         }
@@ -80,7 +81,7 @@ impl Contacts {
         }
         for site in due {
             let contact = &self.sites[&site];
-            let state = &host.replica.state;
+            let (state, stored) = (&host.replica.state, &host.replica.view.frontier);
             let acquaintance = Acquaintance {
                 stream_id: state.frontier.inbox(site).stream_id,
                 has_confirmed: state.outbox.holders.get(&site).is_some_and(|holder| holder.confirmed.0 > 0),
@@ -98,6 +99,8 @@ impl Contacts {
                 wants_reply: now < contact.needed_until,
                 reply: contact.reply(host, site, pending),
                 placement: placement(self, site),
+                schema: state.frontier.changes.adopted,
+                schema_in_force: stored.changes.in_force_at(stored.present()),
             };
             // A site that has gone quiet may have a new leader.
             let current = contact.heard.as_ref().filter(|heard| now.since(heard.at) < 4 * heartbeat);

@@ -53,7 +53,12 @@ impl LateLane {
         ran: &Ran,
         waiting: &mut Waiting,
     ) -> Result<LateNeeds, Decision> {
-        let mut written: SmallVec<_> = ran.writes.fragments().chain(ran.ranges().iter().map(Span::fragment)).collect();
+        let mut written: SmallVec<_> = ran.writes.fragments().collect();
+        if !ran.ranges().is_empty() {
+            written.extend(ran.ranges().iter().map(Span::fragment));
+            written.sort_unstable();
+            written.dedup();
+        }
         let queued = it.joining().filter(|_| written.is_empty()).map_or(&[][..], |(_, keys)| keys);
         if !queued.is_empty() {
             written.extend(queued.iter().map(|key| Fragment::of(key)));

@@ -35,7 +35,7 @@ impl LateNeeds {
     ) -> Self {
         let mut needs =
             Self { fenced: Needs { all_fragments: written.clone(), ..Needs::default() }, ..Self::default() };
-        for &fragment in written.iter().filter(|fragment| fragment.table.layout != LayoutId::REQUESTS) {
+        for &fragment in written.iter().filter(|fragment| fragment.table.layout >= LayoutId::PRIVATE) {
             let holding = context.holding(fragment).expect("a site holds what it writes");
             needs.eager_peers.extend_from_slice(&holding.eager_peers);
             // Which of its keys need a fence, unless they all do.

@@ -53,12 +53,13 @@ struct Step<'a> {
 }
 
 impl Scan {
+    /// It starts past the catalog, which travels in no stream.
     pub fn new(committer: Option<SiteId>, since: Position) -> Self {
         Self {
             committer,
             since,
             read: StepSize { versions: 0, bytes: 0 },
-            next: Next::Rows(Fragment::SCHEMA.span().start),
+            next: Next::Rows(Fragment::NOTES.span().start),
         }
     }
 
@@ -158,7 +159,7 @@ impl Step<'_> {
             let write = Write { key: Bytes::copy_from_slice(key), operation, number, value: value.unwrap_or_default() };
             self.found.push((position, write));
         }
-        // The schema's history is never collected, and is read at any position.
+        // The history of notes is never collected, and is read at any position.
         (position > self.since && (position > self.horizon || Fragment::of(key).is_schema())).then_some(position)
     }
 }

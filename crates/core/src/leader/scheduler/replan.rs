@@ -22,7 +22,8 @@ impl Scheduler {
             taken.transaction.extend_deadline(self.execution.long.running_for(now, id));
             open.push(self.forget(pending, taken));
         }
-        let old = std::mem::replace(self, Self::new(context, term, self.early.fences.tide));
+        let new = Self::new(context, term, self.early.fences.tide, self.schema_queue.adopted());
+        let old = std::mem::replace(self, new);
         self.early.fences.inherit(old.early.fences, pending);
         self.execution.long.inherit(old.execution.long);
         self.stager.inherit(old.stager);

@@ -179,8 +179,9 @@ impl Explainer<'_, '_, '_> {
         self.node(&format!("{verb} on {}", write.table.name), |this| {
             this.writes(write)?;
             this.findings.written_row = (!matches!(write.kind, WriteKind::Insert(_))).then_some(write.row);
-            if !indexes.is_empty() {
-                let names: Vec<_> = indexes.iter().map(|&at| write.table.indexes[at].name.as_str()).collect();
+            let indexes = indexes.iter().map(|&at| &write.table.indexes[at]).filter(|index| !index.is_retired);
+            let names: Vec<_> = indexes.map(|index| index.name.as_str()).collect();
+            if !names.is_empty() {
                 this.detail(format!("Maintains: {}", names.join(", ")))?;
             }
             let mut rows = |scan: &Scan, filter: Option<&Expr>| {

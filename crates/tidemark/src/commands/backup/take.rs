@@ -25,6 +25,7 @@ const PAGE_ROWS_MAX: usize = 4096;
 /// What a page that is too large is refused with.
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const OUT_OF_MEMORY: &str = "53200";
+const COPY_TOO_STALE: &str = "55T02";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -99,10 +100,19 @@ async fn copy_all(sites: &[Site], out: &Path, attempt: usize, page_rows_max: usi
         let sql = format!("SET tidemark.at = '{position}'; BEGIN READ ONLY; SELECT 1");
         async move { Ok(ask(&mut connection, &sql).await.map(|_| connection)?) }
     };
-    let mut connections = at_each(sites, connections, open).await?;
+    let connections = at_each(sites, connections, open).await?;
 
-    let dump = ask(&mut connections[0], SCHEMA_QUERY).await?.outcomes.pop().unwrap_or_default().rows;
-    let manifest = Manifest::new(position, dump)?;
+    // A change to the schema reaches each site after its position has passed. A block that it reaches later still is refused.
+    let dumps = at_each(sites, connections, async |mut connection| {
+        let dump = ask(&mut connection, SCHEMA_QUERY).await?.outcomes.pop().unwrap_or_default().rows;
+        Ok((connection, dump))
+    });
+    let (connections, mut dumps): (Vec<_>, Vec<_>) = dumps.await?.into_iter().unzip();
+    if let Some(other) = dumps.iter().position(|dump| *dump != dumps[0]) {
+        let message = format!("{} and {} do not have the same schema yet", sites[0].name, sites[other].name);
+        return Err(Failure::Error { code: COPY_TOO_STALE.into(), message }.into());
+    }
+    let manifest = Manifest::new(position, dumps.swap_remove(0))?;
     manifest.tables.iter().try_for_each(|table| File::create_new(out.join(&table.file)).map(drop))?;
     let manifest = Arc::new(Mutex::new(manifest));
     let copy = |(connection, site)| copy_site(connection, site, out.to_owned(), manifest.clone(), page_rows_max);

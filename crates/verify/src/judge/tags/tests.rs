@@ -92,6 +92,7 @@ fn committed(id: Id, fragment: usize, action: TagAction, rows: &[&[i64]]) -> Tag
         fragment,
         action,
         node: 0,
+        start: id - 1,
         end: id,
         outcome: Outcome::Committed(Commit { view, ..Commit::default() }),
         rows,

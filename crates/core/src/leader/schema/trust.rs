@@ -1,0 +1,72 @@
+//! Decides whose word is taken about the schema, where the cluster file lets only some sites change it.
+//!
+//! Every site votes and passes changes on, but only a listed site proposes and decides. Its own messages are believed, since
+//! the peer port has authenticated it. A change that comes through any other site must bear a listed site's signature.
+//!
+//! Without certificates there are no signatures. The list then keeps out mistakes, such as a node with another cluster file,
+//! but not an attacker, who could pass for a listed node anyway.
+
+use std::sync::Arc;
+
+use tidemark_base::{SiteId, encoding};
+use tidemark_wire::schema::{Attested, Content, SchemaChange, Signature};
+
+use crate::Notary;
+use crate::context::Context;
+
+pub(super) struct Trust {
+    context: Arc<Context>,
+}
+
+/// What a signature says of a change.
+#[derive(Clone, Copy)]
+pub(super) enum Claim {
+    Proposed = 0,
+    Decided = 1,
+}
+
+impl Trust {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context }
+    }
+
+    pub fn attest(&self, change: Arc<SchemaChange>, claim: Claim) -> Attested {
+        let sign = |(signer, notary): &(_, Arc<dyn Notary>)| Signature {
+            signer: *signer,
+            bytes: notary.sign(&claim.about(&change)),
+        };
+        Attested { signature: self.context.notary.as_ref().map(sign), change }
+    }
+
+    /// Whether `content` is well formed, and `from` may say it.
+    pub fn admits(&self, from: SiteId, content: &Content) -> bool {
+        let is_listed = |site| self.context.plan.may_administer(site);
+        match content {
+            Content::Solicit(ballot) => ballot.is_none_or(|ballot| ballot.site == from && is_listed(from)),
+            Content::Propose(ballot, it) => {
+                ballot.site == from && is_listed(from) && self.believes(from, it, Claim::Proposed)
+            }
+            Content::Report(report) => report.proposal.iter().all(|it| self.believes(from, it, Claim::Proposed)),
+            Content::Decided(changes) => changes.iter().all(|it| self.believes(from, it, Claim::Decided)),
+        }
+    }
+
+    fn believes(&self, from: SiteId, Attested { change, signature }: &Attested, claim: Claim) -> bool {
+        let plan = &self.context.plan;
+        let is_vouched_for = || match (&self.context.notary, signature) {
+            (None, _) => plan.may_administer(change.origin),
+            (Some((_, notary)), Some(Signature { signer, bytes })) => {
+                plan.may_administer(signer.site)
+                    && notary.verify(&plan.placement.node_name(*signer), &claim.about(change), bytes)
+            }
+            (Some(_), None) => false,
+        };
+        change.is_well_formed() && (plan.may_administer(from) || is_vouched_for())
+    }
+}
+
+impl Claim {
+    fn about(self, change: &SchemaChange) -> Vec<u8> {
+        encoding::encode(&(self as u8, change))
+    }
+}

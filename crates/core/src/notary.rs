@@ -1,0 +1,11 @@
+//! Signatures, which the driver provides because it has the keys.
+
+use bytes::Bytes;
+
+/// Signs with a key that only this node has, and checks other nodes' signatures.
+pub trait Notary: Send + Sync {
+    fn sign(&self, statement: &[u8]) -> Bytes;
+
+    /// `signer` is a node's name.
+    fn verify(&self, signer: &str, statement: &[u8], signature: &[u8]) -> bool;
+}

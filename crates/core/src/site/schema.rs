@@ -1,0 +1,112 @@
+//! What a site's log has settled about the schema: the changes that it has adopted, its vote on the next, and its own
+//! transaction that is waiting to become the next. `leader/schema/mod.rs` explains the protocol.
+//!
+//! The catalog's rows are stored like any others. Each change is also kept whole, as a record, for sites that lack it.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Direction, Placement, Position, SiteId, Tick};
+use tidemark_wire::schema::{Attested, ChangeNumber, SchemaChange, SchemaEvent, Vote};
+use tidemark_wire::stream::Update;
+
+use crate::codec::{decode, encode};
+use crate::{DiskError, RecordWrite, Store};
+
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(crate) struct SchemaState {
+    #[n(0)]
+    pub adopted: ChangeNumber,
+    /// Above this tick, the site runs nothing under an older schema.
+    #[n(1)]
+    pub adopted_by: Tick,
+    #[n(2)]
+    pub vote: Vote,
+    /// This site's proposal for the next change, and the rows that commit with it.
+    #[n(3)]
+    pub prepared: Option<(Attested, Update)>,
+    /// Every adopted change. Their positions rise.
+    #[cbor(skip)]
+    log: Arc<Vec<Attested>>,
+}
+
+impl SchemaState {
+    /// Reads back the changes, which the saved state only counts. Replaying the log will add any later ones.
+    pub fn load(&mut self, store: &dyn Store) -> Result<(), DiskError> {
+        let mut log = Vec::new();
+        store.records(&key(ChangeNumber(1)), &key(self.adopted.next()), Direction::Forward, &mut |_, value| {
+            log.push(decode(&value));
+            ControlFlow::Continue(())
+        })?;
+        if log.len() as u64 != self.adopted.0 {
+            return Err(DiskError::Corrupt(format!("the store lacks some of {} schema changes", self.adopted.0)));
+        }
+        self.log = Arc::new(log.into_iter().collect::<Result<_, _>>()?);
+        Ok(())
+    }
+
+    /// `reached` is the last tick at which anything may have run on the strength of the schema so far.
+    pub fn apply(&mut self, event: &SchemaEvent, reached: Tick) {
+        match event {
+            SchemaEvent::Prepare { proposal, rows } => {
+                assert!(self.may_be_next(&proposal.change), "a proposal follows the last change that was adopted");
+                let earlier = self.prepared.replace((proposal.clone(), rows.clone()));
+                assert!(earlier.is_none(), "a site has one proposal at a time");
+            }
+            SchemaEvent::Promise(ballot) | SchemaEvent::Accept(ballot, _) => {
+                assert!(self.vote.promised <= Some(*ballot), "a site keeps its promise to a higher ballot");
+                self.vote.promised = Some(*ballot);
+                if let SchemaEvent::Accept(_, proposal) = event {
+                    self.vote.accepted = Some((*ballot, proposal.clone()));
+                }
+            }
+            SchemaEvent::Adopt(decided) => {
+                assert!(self.may_be_next(&decided.change), "changes are adopted in order, and none is skipped");
+                Arc::make_mut(&mut self.log).push(decided.clone());
+                (self.adopted, self.adopted_by) = (decided.change.number, reached);
+                (self.vote, self.prepared) = (Vote::default(), None);
+            }
+        }
+    }
+
+    pub fn last(&self) -> Option<&SchemaChange> {
+        self.log.last().map(|last| &*last.change)
+    }
+
+    pub fn last_position(&self) -> Position {
+        self.last().map_or(Position::MIN, SchemaChange::position)
+    }
+
+    /// Whether `position` is that of a change which has yet to be adopted. Passing its position does not bring it.
+    pub fn lacks(&self, position: Position) -> bool {
+        position.is_prepared() && position > self.last_position()
+    }
+
+    pub fn may_be_next(&self, change: &SchemaChange) -> bool {
+        change.number == self.adopted.next() && change.position() > self.last_position()
+    }
+
+    /// The sites of which a majority decides the next change. All sites agree on them, even while one is added or retired.
+    pub fn voters(&self, placement: &Placement) -> Vec<SiteId> {
+        self.last().map_or_else(|| placement.founders(), |last| last.voters.clone())
+    }
+
+    /// The last change that a transaction at `position` sees here.
+    pub fn in_force_at(&self, position: Position) -> ChangeNumber {
+        ChangeNumber(self.log.partition_point(|it| it.change.position() <= position) as u64)
+    }
+
+    pub fn after(&self, number: ChangeNumber) -> &[Attested] {
+        self.log.get(number.0.min(self.adopted.0) as usize..).unwrap_or_default()
+    }
+}
+
+pub(super) fn record_of(decided: &Attested) -> RecordWrite {
+    RecordWrite::Put { key: key(decided.change.number), value: encode(decided) }
+}
+
+fn key(number: ChangeNumber) -> Bytes {
+    [&b"d"[..], &number.0.to_be_bytes()].concat().into()
+}

@@ -1,0 +1,35 @@
+//! Does the last step of dropping tables and indexes, which must wait until every site has heard of the drop.
+//!
+//! Any node that may change the schema will do it. They wait for different times, so that usually only one tries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_executor::{Call, Input, Program, Statement};
+use tidemark_sql::garbage;
+use tokio::time::sleep;
+
+use crate::Backend;
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// While a site is away each try is refused, and the wait doubles up to this.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// Never returns.
+pub async fn clean_up_schema(backend: Arc<dyn Backend>) {
+    let mut wait = Duration::ZERO;
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let found = backend.list(garbage);
+        let view = backend.view().filter(|view| !found.is_empty() && view.plan().may_administer(view.site()));
+        let Some(rank) = view.map(|view| view.plan().placement.rank(view.site())) else {
+            wait = Duration::ZERO;
+            continue;
+        };
+        wait = (2 * wait).max(LOOK_INTERVAL * (1 + u32::from(rank.0))).min(WAIT_MAX);
+        sleep(wait.mul_f64(rand::random_range(1.0..1.5))).await;
+        if backend.list(garbage).contains(&found[0]) {
+            backend.run(&Program::of(Call::new(Statement::plain(""), Input::CleanUp))).await;
+        }
+    }
+}

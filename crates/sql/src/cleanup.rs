@@ -1,0 +1,29 @@
+//! Finishes dropping tables and indexes, once every site has adopted the change that dropped them.
+//!
+//! A site that has not heard of a drop goes on writing the table, and reading other sites' entries of the index. So a dropped
+//! index is only *retired*: no statement sees it, but writes keep its entries right. And the rows of anything dropped are only
+//! listed as garbage. A later transaction, which follows every site's use of the older schema, removes both.
+
+use tidemark_base::{Access, SchemaBarrier, TableId, encoding};
+
+use crate::catalog::{self, Catalog, GARBAGE};
+use crate::error::Result;
+
+/// The tables and indexes that [`clean_up`] would remove.
+pub fn garbage(access: &mut dyn Access) -> Result<Vec<TableId>> {
+    let ids = catalog::scan(GARBAGE, access)?.into_iter().map(|value| encoding::decode(&value));
+    Ok(ids.collect::<Result<_, _>>().map_err(|_| catalog::unreadable())?)
+}
+
+pub fn clean_up(access: &mut dyn Access) -> Result {
+    access.follow_older_schemas(SchemaBarrier::AllSites);
+    for id in garbage(access)? {
+        access.delete(catalog::garbage_key(id))?;
+        access.drop_table(id)?;
+    }
+    let catalog = &mut Catalog::new(access);
+    for table in catalog.tables()?.into_iter().filter(|table| !table.retired_indexes.is_empty()) {
+        catalog.put_table(catalog::Table { retired_indexes: Vec::new(), ..(*table).clone() })?;
+    }
+    Ok(())
+}

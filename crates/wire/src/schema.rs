@@ -1,0 +1,156 @@
+//! How sites agree on changes to the schema: one instance of Paxos for each change, in which every site is an acceptor.
+//!
+//! `core/src/leader/schema/mod.rs` tells the whole story. Any message may be lost, repeated or late.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{Fragment, NodeId, Position, SiteId, Tick, adapter};
+use tidemark_consensus::Term;
+
+use crate::piece::COUNT_MAX;
+pub use crate::stream::ChangeNumber;
+use crate::stream::{StreamId, Update};
+
+/// What one transaction wrote to the catalog. Its position identifies it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct SchemaChange {
+    /// The transaction ran under all the changes before this number, so it is valid under no other.
+    #[n(0)]
+    pub number: ChangeNumber,
+    /// The site that ran it.
+    #[n(1)]
+    pub origin: SiteId,
+    #[n(2)]
+    pub catalog: Update,
+    /// The sites of which a majority decides the next change.
+    #[n(3)]
+    pub voters: Vec<SiteId>,
+}
+
+/// A change as it travels and is stored, with the word of a site that may change the schema.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Attested {
+    #[cbor(n(0), with = "adapter")]
+    pub change: Arc<SchemaChange>,
+    /// Absent if nodes have no certificates.
+    #[n(1)]
+    pub signature: Option<Signature>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Signature {
+    #[n(0)]
+    pub signer: NodeId,
+    #[cbor(n(1), with = "adapter")]
+    pub bytes: Bytes,
+}
+
+/// One attempt to decide a change. No two leaders share one, and a leader never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Ballot {
+    #[n(0)]
+    pub round: u64,
+    #[n(1)]
+    pub site: SiteId,
+    #[n(2)]
+    pub term: Term,
+}
+
+/// What a site has said about the change after the last that it adopted.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Vote {
+    /// It accepts nothing under a lower ballot.
+    #[n(0)]
+    pub promised: Option<Ballot>,
+    #[n(1)]
+    pub accepted: Option<(Ballot, Attested)>,
+}
+
+/// What a site's log says about the schema.
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum SchemaEvent {
+    /// A transaction of this site has run to its end. Its `rows` commit if `proposal` is decided, and otherwise never.
+    #[n(0)]
+    Prepare {
+        #[n(0)]
+        proposal: Attested,
+        #[n(1)]
+        rows: Update,
+    },
+    #[n(1)]
+    Promise(#[n(0)] Ballot),
+    #[n(2)]
+    Accept(#[n(0)] Ballot, #[n(1)] Attested),
+    /// The next change has been decided. Transactions that run here from now on see it, if they are above its position.
+    #[n(3)]
+    Adopt(#[n(0)] Attested),
+}
+
+/// Between the leaders of any two sites.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct SchemaMessage {
+    #[n(0)]
+    pub stream_id: StreamId,
+    /// The last change that the sender has adopted. A ballot or a vote is about the one after it.
+    #[n(1)]
+    pub adopted: ChangeNumber,
+    #[n(2)]
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Content {
+    /// Asks for a report, and with a ballot also for a promise.
+    #[n(0)]
+    Solicit(#[n(0)] Option<Ballot>),
+    #[n(1)]
+    Propose(#[n(0)] Ballot, #[n(1)] Attested),
+    /// The answer to those two. All of it is committed in the sender's log.
+    #[n(2)]
+    Report(#[n(0)] Report),
+    /// Consecutive changes that have been decided.
+    #[n(3)]
+    Decided(#[n(0)] Vec<Attested>),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Report {
+    /// Above this tick, the sender runs nothing under an older schema than the one that it has adopted.
+    #[n(0)]
+    pub adopted_by: Tick,
+    #[n(1)]
+    pub promised: Option<Ballot>,
+    #[n(2)]
+    pub accepted: Option<Ballot>,
+    /// What it accepted. Only the site whose ballot it has promised is told, and only if that ballot is a later one.
+    #[n(3)]
+    pub proposal: Option<Attested>,
+}
+
+impl SchemaChange {
+    pub fn position(&self) -> Position {
+        self.catalog.position
+    }
+
+    /// Whether it writes the catalog and nothing else. Nothing may be done with a peer's change until this holds.
+    pub fn is_well_formed(&self) -> bool {
+        let is_catalog = |key: &[u8]| key.len() >= Fragment::BYTES && Fragment::of(key).is_catalog();
+        self.catalog.writes.iter().all(|write| is_catalog(&write.key) && write.number <= COUNT_MAX)
+            && self.catalog.manifest.is_none()
+            && self.position().is_prepared()
+            && !self.voters.is_empty()
+    }
+}
+
+impl SchemaEvent {
+    /// Roughly what it adds to an entry.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Prepare { proposal, rows } => proposal.change.catalog.bytes() + rows.bytes(),
+            Self::Promise(_) => 0,
+            Self::Accept(_, it) | Self::Adopt(it) => it.change.catalog.bytes(),
+        }
+    }
+}
