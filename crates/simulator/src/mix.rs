@@ -93,6 +93,10 @@ impl Mix {
         self.theme == Theme::Lanes
     }
 
+    pub fn changes_schema_often(&self) -> bool {
+        self.habits.ddl > 0.01
+    }
+
     /// Whether this seed is run a second time, with SQL clients.
     pub fn has_sql_run(seed: u64) -> bool {
         seed % 7 == 3

@@ -37,7 +37,7 @@ pub struct Habits {
     single_minded: f64,
     /// The longest time between two choices of lanes. Zero for none.
     choice_gap_max: Duration,
-    ddl: f64,
+    pub ddl: f64,
     long: f64,
     bulk: f64,
     failing: f64,

@@ -56,27 +56,27 @@ fn reusing_a_read_that_has_changed_is_caught() {
 
 #[test]
 fn reading_the_rows_of_an_undecided_schema_change_is_caught() {
-    check(Mistake::ReadPreparedRows, WRONG_ANSWERS);
+    check_among_schema_seeds(Mistake::ReadPreparedRows, WRONG_ANSWERS);
 }
 
 #[test]
 fn proposing_over_an_accepted_schema_change_is_caught() {
-    check(Mistake::IgnoreAcceptedChange, DIVERGENT_SCHEMAS);
+    check_among_schema_seeds(Mistake::IgnoreAcceptedChange, DIVERGENT_SCHEMAS);
 }
 
 #[test]
 fn deciding_a_schema_change_without_a_majority_is_caught() {
-    check(Mistake::DecideSchemaAlone, DIVERGENT_SCHEMAS);
+    check_among_schema_seeds(Mistake::DecideSchemaAlone, DIVERGENT_SCHEMAS);
 }
 
 #[test]
 fn taking_rows_ahead_of_their_schema_is_caught() {
-    check(Mistake::TakeRowsBeforeSchema, &[Schema]);
+    check_among_schema_seeds(Mistake::TakeRowsBeforeSchema, &[Schema]);
 }
 
 #[test]
 fn not_following_older_schemas_is_caught() {
-    check(Mistake::SkipSchemaBarrier, &[Schema]);
+    check_among_schema_seeds(Mistake::SkipSchemaBarrier, &[Schema]);
 }
 
 #[test]
@@ -295,6 +295,10 @@ fn check(mistake: Mistake, concerns: &[Concern]) {
 
 fn check_among_lane_seeds(mistake: Mistake, concerns: &[Concern]) {
     check_among((0..).filter(|&seed| Mix::draw(seed).is_about_lanes()), mistake, concerns);
+}
+
+fn check_among_schema_seeds(mistake: Mistake, concerns: &[Concern]) {
+    check_among((0..).filter(|&seed| Mix::draw(seed).changes_schema_often()), mistake, concerns);
 }
 
 /// One of the `seeds` must fail for one of `concerns`, and pass without the mistake.

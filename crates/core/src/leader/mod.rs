@@ -389,7 +389,7 @@ impl Leader {
             self.contacts.need_those_with_business(host.now, &host.replica.state);
             self.coordinate(host);
         }
-        if self.schema.publish(host, &self.contacts, &self.pending) && host.can_propose {
+        if self.schema.publish(host, &self.contacts, &self.pending) && host.can_propose && !self.is_adopting {
             self.wake_at = host.now;
         }
         let (now, replica) = (host.now, host.replica);

@@ -756,6 +756,9 @@ fn a_dropped_table_leaves_the_choice_of_lanes() -> Script {
     assert_eq!(lanes(&cluster, TOP).late_tables.len(), 2);
     let id = cluster.submit(members(LOW)[0], vec![create_or_drop])?;
     finished(&mut cluster, id)?;
+    let create_another = Op::CreateOrDrop { name: 8, layout: cluster.placement().layout("slots") };
+    let id = cluster.submit(members(LOW)[0], vec![Op::ReclaimTables, create_another])?;
+    finished(&mut cluster, id)?;
     for _ in 0..5 {
         keep_booking(&mut cluster, millis(2000))?;
         let late = lanes(&cluster, TOP).late_tables;
