@@ -48,7 +48,7 @@ hides. Without that, two parts would each remove the same old index entries, and
 
 ## What PostgreSQL's regression queries showed
 
-We sent 13,973 statements from 53 files of PostgreSQL 15's `src/test/regress/sql` to both, and compared rows. They found three wrong answers
+We sent 13,973 statements from 54 files of PostgreSQL 15's `src/test/regress/sql` to both, and compared rows. They found three wrong answers
 that neither our scripts nor the random test had reached. All are now refused:
 
 - With ORDER BY, PostgreSQL expands a set in the select list after `DISTINCT ON`, unless the set is among the keys. We expanded it before.
@@ -59,7 +59,7 @@ They also showed that a recursive step may use one of its own named queries twic
 `GROUP BY lower(t.c)` did not cover `lower(c)`, because expressions were compared as they were written.
 
 The comparison is rough, since what we refuse to create is missing for the statements after it, and we read the differences only for the files about queries.
-Of those that PostgreSQL ran, about 6,000 gave the same rows and 2,900 got `0A000`. About 2,200 got another error, mostly for a missing table, type or function.
+Of those that PostgreSQL ran, about 6,000 had the same outcome, 290 gave other rows, mostly after such a refusal, and 2,900 got `0A000`. About 2,200 got another error, mostly for a missing table, type or function.
 Some of those functions are PostgreSQL's own, such as `int4range`, and should get `0A000`.
 
 ## NOWAIT and SKIP LOCKED
