@@ -304,7 +304,7 @@ impl Placement {
 
     /// From the top of the order down.
     pub fn writers(&self, owner: OwnerId) -> &[SiteId] {
-        &self.owners[usize::from(owner.0)].writers
+        self.owners.get(usize::from(owner.0)).map_or(&[], |owner| &owner.writers)
     }
 
     /// Every site that may have written rows of `owner`: its writers, and then the former members of a group.

@@ -57,17 +57,14 @@ impl PlanSpec {
         }
     }
 
-    pub fn numbered(&self, number: u32) -> Self {
-        Self { placement: PlacementSpec { number, ..self.placement.clone() }, ..self.clone() }
+    /// This plan with the number and the ids of `later`. An id that a change has given out stays taken if that is undone.
+    pub fn renewed_as(&self, later: &Self) -> Self {
+        Self { placement: self.placement.renewed_as(&later.placement), ..self.clone() }
     }
 
     /// Whether the two differ only in their numbers, in ids that are not in use, and in the placements that came before.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        let placement = PlacementSpec {
-            number: other.placement.number,
-            ids: other.placement.ids.clone(),
-            ..self.placement.clone()
-        };
+        let placement = self.placement.renewed_as(&other.placement);
         *other == Self { placement, lineage: other.lineage.clone(), ..self.clone() }
     }
 
@@ -110,6 +107,18 @@ impl PlanSpec {
 }
 
 impl PlacementSpec {
+    /// See [`PlanSpec::renewed_as`].
+    pub fn renewed_as(&self, later: &Self) -> Self {
+        Self { number: later.number, ids: later.ids.clone(), ..self.clone() }
+    }
+
+    /// Whether one cluster could have had both. Two that have the same number must be the same.
+    pub fn may_be_of_one_cluster_with(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.number < other.number { (self, other) } else { (other, self) };
+        let is_kept = |(name, id)| later.ids.owners.get(name) == Some(id);
+        earlier == later || earlier.number < later.number && earlier.ids.owners.iter().all(is_kept)
+    }
+
     /// Says why a running cluster cannot go from this placement to `new`, if it cannot.
     pub fn check_change_to(&self, new: &Self) -> Result<(), String> {
         for (name, nodes) in &self.sites {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tidemark_base::{Moment, Workload};
 use tidemark_core::{Budget, LockerId, Outcome, Refusal, Request, View};
-use tidemark_session::{Cancelled, Host, Interruption, Location, Login, Metric, Session, Submission};
+use tidemark_session::{Cancelled, Host, Interruption, Login, Metric, Session, Submission};
 use tidemark_sql::Validation;
 use tidemark_value::{SqlError, Timestamp, sqlstate};
 use tokio::time::sleep;
@@ -27,7 +27,7 @@ struct Connection {
     front: Arc<Front>,
     socket: Socket,
     registration: Registration,
-    location: Location,
+
     workload: Workload,
     /// When the session last waited for something, and so gave up its thread.
     resumed: Instant,
@@ -36,10 +36,9 @@ struct Connection {
 /// Runs the client's session, and closes the connection when that ends.
 pub async fn run_session(front: Arc<Front>, mut socket: Socket, registration: Registration, login: Login) {
     reply::backend_key(&mut socket.output, registration.key);
-    let (shared, location) = (front.sessions.clone(), login.location.clone());
+    let shared = front.sessions.clone();
     socket.move_to(&shared.memory[login.workload]);
-    let connection =
-        Connection { front, socket, registration, location, workload: login.workload, resumed: Instant::now() };
+    let connection = Connection { front, socket, registration, workload: login.workload, resumed: Instant::now() };
     let mut session = Session::new(connection, shared, login);
     let (hangup, unsent) = session.run().await;
     let socket = &mut session.host().socket;
@@ -221,7 +220,7 @@ impl Host for Connection {
         match metric {
             Metric::Committed { is_write, latency } => self.front.tally.count_commit(is_write, latency),
             Metric::Failed { is_write, code } => self.front.tally.count_error(is_write, code),
-            Metric::Refused(refusal) => self.front.tally.count_blame(refusal, &self.location.plan.placement),
+            Metric::Refused(refusal) => self.front.tally.count_blame(refusal),
         }
     }
 }

@@ -49,8 +49,18 @@ pub struct Tally {
     reads: Counters,
     writes: Counters,
     refusals: [AtomicU64; REFUSALS.len()],
-    /// By site, then as in [`BLAMING`].
-    blame: OnceLock<Vec<[AtomicU64; BLAMING.len()]>>,
+    /// By the two bytes of a site's id, then as in [`BLAMING`]. Sites can be added while the node runs.
+    blame: ByByte<ByByte<[AtomicU64; BLAMING.len()]>>,
+}
+
+/// 256 things, which are made when the first is asked for.
+#[derive(Default)]
+struct ByByte<T>(OnceLock<Vec<T>>);
+
+impl<T: Default> ByByte<T> {
+    fn get(&self, byte: u8) -> &T {
+        &self.0.get_or_init(|| (0..=u8::MAX).map(|_| T::default()).collect())[usize::from(byte)]
+    }
 }
 
 /// A reading of the [`Tally`]. Every count is since the node started.
@@ -88,8 +98,8 @@ pub struct Blame {
 
 impl Tally {
     pub fn read(&self, placement: &Placement) -> Traffic {
-        let of_site = |(site, counts): (SiteId, &[AtomicU64; 2])| {
-            let site = placement.site_name(site);
+        let of_site = |site| {
+            let (site, counts) = (placement.site_name(site), self.blame(site));
             [0, 1].map(|at| Blame { site: site.into(), sqlstate: BLAMING[at].to_string(), count: load(&counts[at]) })
         };
         Traffic {
@@ -97,7 +107,7 @@ impl Tally {
             writes: self.writes.read(),
             refusals: named(&REFUSALS, &self.refusals),
             logins: named(&LOGIN_OUTCOMES, &self.logins),
-            blame: placement.sites().zip(self.blame(placement)).flat_map(of_site).collect(),
+            blame: placement.sites().flat_map(of_site).collect(),
         }
     }
 
@@ -123,21 +133,22 @@ impl Tally {
         }
     }
 
-    pub(crate) fn count_blame(&self, refusal: &Refusal, placement: &Placement) {
+    pub(crate) fn count_blame(&self, refusal: &Refusal) {
         let (site, at) = match refusal {
             Refusal::Unreachable(site) => (site, 0),
             Refusal::Behind { site, .. } => (site, 1),
             _ => return,
         };
-        add(&self.blame(placement)[placement.index(*site)][at], 1);
+        add(&self.blame(*site)[at], 1);
     }
 
     fn counters(&self, is_write: bool) -> &Counters {
         if is_write { &self.writes } else { &self.reads }
     }
 
-    fn blame(&self, placement: &Placement) -> &[[AtomicU64; BLAMING.len()]] {
-        self.blame.get_or_init(|| placement.sites().map(|_| Default::default()).collect())
+    fn blame(&self, site: SiteId) -> &[AtomicU64; BLAMING.len()] {
+        let [high, low] = site.0.to_be_bytes();
+        self.blame.get(high).get(low)
     }
 }
 

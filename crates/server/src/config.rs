@@ -1,21 +1,21 @@
 //! All that a node is told before it starts, read and checked without changing anything.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use tidemark_base::{NodeId, Placement, Plan};
-use tidemark_plan::{Cluster, NodeAddresses};
+use anyhow::{Context, bail, ensure};
+use tidemark_base::{NodeId, Plan};
+use tidemark_plan::{Cluster, NodeAddresses, Nodes, Site};
 
+use crate::directory::Directory;
 use crate::listeners::{UNENCRYPTED, is_loopback};
 use crate::memory::MemoryBudget;
 use crate::{Credentials, NodeArguments, NodeSecrets};
 
 pub struct Config {
+    /// From the cluster file, with every node's addresses. The cluster may have gone on to another since.
     pub plan: Arc<Plan>,
     pub node: NodeId,
-    /// Of every node in the plan.
-    pub addresses: BTreeMap<NodeId, NodeAddresses>,
+    pub directory: Arc<Directory>,
     pub secrets: NodeSecrets,
     pub memory: MemoryBudget,
     pub tls: Option<Arc<Credentials>>,
@@ -40,27 +40,22 @@ impl Config {
             ensure!(lost.site == node.site && lost != node, "--lost-member {name} must be another node of this site");
             lost_members.push(lost.member);
         }
-        let addresses = addresses(&cluster, placement).with_context(|| path.to_string())?;
+        if let Some(Site { name, .. }) = cluster.sites.iter().find(|site| matches!(site.nodes, Nodes::Count(_))) {
+            bail!("{path}: site {name} gives a number of nodes; list their addresses instead, or use `tidemark up`");
+        }
+        let directory = Arc::new(Directory::new(plan.clone(), node));
         let secrets = NodeSecrets::load(&arguments.secrets)?;
         let tls = arguments.tls.as_ref().map(|folder| Credentials::load(folder, &arguments.name).map(Arc::new));
         let memory = MemoryBudget::from_mib(arguments.memory_mib);
-        Ok(Self { node, addresses, secrets, memory, tls: tls.transpose()?, lost_members, plan })
+        Ok(Self { node, directory, secrets, memory, tls: tls.transpose()?, lost_members, plan })
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
-        self.plan.placement.node_name(node)
+        self.directory.peer(node).map_or_else(|| self.plan.placement.node_name(node), |peer| peer.name)
     }
 
     pub fn own_addresses(&self) -> &NodeAddresses {
-        &self.addresses[&self.node]
-    }
-
-    /// For a node without TLS. That it listens on loopback says nothing of where it would call.
-    pub fn check_peers_are_local(&self) -> anyhow::Result<()> {
-        for (&node, NodeAddresses { peer, .. }) in &self.addresses {
-            ensure!(is_loopback(peer), "cannot call {} at {peer}: {UNENCRYPTED}", self.name_of(node));
-        }
-        Ok(())
+        &self.plan.addresses[&self.node]
     }
 
     /// Whether other nodes hold this node's data too.
@@ -71,21 +66,18 @@ impl Config {
     /// This node's share of the cores. Threads beyond it would only wake each other.
     pub fn client_threads_default(&self) -> usize {
         let host = &self.own_addresses().peer.host;
-        let nodes_here = self.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
+        let nodes_here = self.plan.addresses.values().filter(|addresses| &addresses.peer.host == host).count();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         (cores / nodes_here).clamp(1, 8)
     }
 }
 
-fn addresses(cluster: &Cluster, placement: &Placement) -> anyhow::Result<BTreeMap<NodeId, NodeAddresses>> {
-    let of = |node: NodeId| {
-        let site = placement.site_name(node.site);
-        let addresses = cluster.addresses(site, node.member).with_context(|| {
-            format!("site {site} gives a number of nodes; list their addresses instead, or use `tidemark up`")
-        })?;
-        Ok((node, addresses.clone()))
-    };
-    placement.sites().flat_map(|site| placement.nodes(site)).map(of).collect()
+/// For a node without TLS. That it listens on loopback says nothing of where it would call.
+pub fn check_peers_are_local(plan: &Plan) -> anyhow::Result<()> {
+    for (&node, NodeAddresses { peer, .. }) in &plan.addresses {
+        ensure!(is_loopback(peer), "cannot call {} at {peer}: {UNENCRYPTED}", plan.placement.node_name(node));
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -102,19 +94,19 @@ impl Config {
         let (near, far) = (Duration::ZERO, Duration::from_millis(100));
         let plan = Plan {
             addresses: Default::default(),
-            placement: Placement::new(spec),
+            placement: tidemark_base::Placement::new(spec),
             round_trips: vec![vec![near, far], vec![far, near]],
-            relays: BTreeMap::new(),
+            relays: Default::default(),
             lags: vec![near; 2],
             settings: Default::default(),
         };
-        let node = plan.placement.node_named(name).unwrap();
+        let (node, plan) = (plan.placement.node_named(name).unwrap(), Arc::new(plan));
         let secrets =
             crate::Secrets { node_secret: "shared by the example".into(), ..crate::Secrets::generate() }.for_node();
         Self {
-            plan: Arc::new(plan),
+            directory: Arc::new(Directory::new(plan.clone(), node)),
+            plan,
             node,
-            addresses: BTreeMap::new(),
             secrets,
             memory: MemoryBudget::from_mib(1024),
             tls: None,

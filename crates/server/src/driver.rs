@@ -7,15 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tidemark_base::Moment;
+use tidemark_base::{Moment, Plan, PlanSpec};
 use tidemark_core::{Input, Node, Outcome, Output, Replacement, SnapshotEvent, SnapshotId, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::{oneshot, watch};
 
 use crate::background::BackgroundPool;
+use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
 use crate::mailbox::{Event, Mailbox};
-use crate::peer::{Arrival, Network, Switchboard};
+use crate::peer::{Arrival, Injector, Network, Switchboard};
 use crate::recorder::{self, Recorder};
 use crate::{DiskStatus, clock};
 
@@ -25,6 +26,8 @@ const SLEEP_MAX: Duration = Duration::from_secs(1);
 /// Where the node's outputs go.
 pub struct Services {
     pub mailbox: Arc<Mailbox>,
+    pub directory: Arc<Directory>,
+    pub injector: Arc<Injector>,
     pub network: Network,
     pub switchboard: Arc<Switchboard>,
     pub disk: Arc<Disk>,
@@ -42,6 +45,8 @@ pub struct Driver {
     /// Whether the node has had an input since it was last polled.
     has_news: bool,
     pulse_at: Moment,
+    /// The plan that the services have last been told of.
+    plan: Option<Arc<Plan>>,
 }
 
 /// The snapshot that the node last asked for.
@@ -54,7 +59,15 @@ struct Fetch {
 
 impl Driver {
     pub fn new(node: Node, services: Services) -> Self {
-        Self { node, services, replies: FxHashMap::default(), fetch: None, has_news: true, pulse_at: Moment(0) }
+        Self {
+            node,
+            services,
+            replies: FxHashMap::default(),
+            fetch: None,
+            has_news: true,
+            pulse_at: Moment(0),
+            plan: None,
+        }
     }
 
     pub fn run(mut self) -> ! {
@@ -76,6 +89,7 @@ impl Driver {
             if std::mem::take(&mut self.has_news) || now >= self.node.wake_at() {
                 let polled = self.node.poll(now, &mut outputs);
                 self.services.disk.expect(polled);
+                self.follow_plan();
                 outputs.drain(..).for_each(|output| self.carry_out(output));
             }
             let dial = |peer| self.services.switchboard.dial(peer);
@@ -100,6 +114,17 @@ impl Driver {
             self.pulse_at = now + recorder::INTERVAL / 2;
             recorder.note_pulse(self.node.pulse(now));
         }
+    }
+
+    fn follow_plan(&mut self) {
+        let plan = self.node.plan();
+        if self.plan.as_ref().is_some_and(|known| Arc::ptr_eq(known, plan)) {
+            return;
+        }
+        self.plan = Some(plan.clone());
+        self.services.directory.follow(plan, self.node.plan_aimed_at());
+        self.services.network.follow(plan);
+        self.services.injector.follow_directory();
     }
 
     fn pass_wall_clock(&mut self) {
@@ -132,6 +157,10 @@ impl Driver {
             Event::SetFaults { faults, in_force } => {
                 self.services.network.set_faults(faults);
                 let _ = in_force.send(());
+            }
+            Event::Plans(reply) => {
+                let in_force = PlanSpec::of(self.node.plan_in_force());
+                let _ = reply.send((in_force, self.node.plan_aimed_at().cloned()));
             }
             Event::Status(reply) => {
                 let _ = reply.send((self.node.status(clock::now()), self.services.network.status()));

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::directory::Directory;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Fragment, LayoutId, Plan, SiteId};
+use tidemark_base::{Fragment, LayoutId, SiteId};
 use tidemark_core::Batch;
 
 const SAMPLES_PER_BATCH: usize = 64;
@@ -24,7 +25,7 @@ const WINDOW: Duration = Duration::from_secs(2);
 const ATTENTION: Duration = Duration::from_secs(10);
 
 pub struct HotRows {
-    plan: Arc<Plan>,
+    directory: Arc<Directory>,
     site: SiteId,
     is_watched: AtomicBool,
     window: Mutex<Window>,
@@ -39,10 +40,10 @@ struct Window {
 }
 
 impl HotRows {
-    pub fn new(plan: Arc<Plan>, site: SiteId) -> Self {
+    pub fn new(directory: Arc<Directory>, site: SiteId) -> Self {
         let random = ChaCha8Rng::seed_from_u64(0);
         let window = Window { opened: Instant::now(), summary: Summary::default(), random, rates: Vec::new() };
-        Self { plan, site, is_watched: AtomicBool::new(false), window: Mutex::new(window) }
+        Self { directory, site, is_watched: AtomicBool::new(false), window: Mutex::new(window) }
     }
 
     /// Never waits: a batch that meets a reader goes uncounted.
@@ -78,7 +79,7 @@ impl HotRows {
     fn is_own_row(&self, key: &[u8]) -> bool {
         let fragment = Fragment::of(key);
         ![LayoutId::SCHEMA, LayoutId::REQUESTS].contains(&fragment.table.layout)
-            && self.plan.placement.holding(self.site, fragment).is_some_and(|holding| holding.is_writable())
+            && self.directory.plan().placement.holding(self.site, fragment).is_some_and(|holding| holding.is_writable())
     }
 }
 

@@ -19,6 +19,7 @@ mod backend;
 mod background;
 mod clock;
 mod config;
+mod directory;
 mod disk;
 mod driver;
 mod faults;
@@ -39,7 +40,7 @@ mod secrets;
 mod start;
 mod tls;
 
-pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus, ScrubStatus};
+pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, ScrubStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;

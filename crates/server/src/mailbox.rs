@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::{Moment, NodeId, PlanSpec};
 use tidemark_core::{Input, Outcome, Patience, Refusal, Request, SnapshotId, SnapshotPoint, Status, Ticket};
 use tidemark_store::StagedSnapshot;
 use tokio::sync::oneshot;
@@ -48,6 +48,8 @@ pub enum Event {
         faults: Arc<LinkFaults>,
         in_force: oneshot::Sender<()>,
     },
+    /// Asks for the plan in force, and the one that the last change leads to.
+    Plans(oneshot::Sender<(PlanSpec, Option<PlanSpec>)>),
     Status(oneshot::Sender<(Status, Vec<PeerStatus>)>),
 }
 

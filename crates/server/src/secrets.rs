@@ -1,4 +1,5 @@
-//! The secrets files: one credential each for clients, nodes, operators and fault injection, so that none implies another.
+//! The secrets files: one credential each for clients, nodes, operators, changes of placement and fault injection,
+//! so that none implies another.
 //!
 //! [`Secrets`] are what callers present. A node only has to check them, so its own file ([`NodeSecrets`]) holds a SCRAM
 //! verifier and digests in their place: whoever steals it cannot log in with it, or call an admin port.
@@ -30,6 +31,9 @@ pub struct Secrets {
     /// Guards fault injection. Without one, nobody may.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub fault_token: String,
+    /// Guards changes of placement. Without one, nobody may.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub placement_token: String,
 }
 
 /// Kept like [`Secrets`].
@@ -42,6 +46,7 @@ pub struct NodeSecrets {
     pub(crate) node_secret: String,
     pub(crate) admin_token_sha256: TokenDigest,
     pub(crate) fault_token_sha256: Option<TokenDigest>,
+    pub(crate) placement_token_sha256: Option<TokenDigest>,
 }
 
 /// In hexadecimal. A token is long and random, so it needs neither a salt nor a slow hash.
@@ -60,6 +65,7 @@ impl Secrets {
             node_secret: hex::encode(random_bytes::<32>()),
             admin_token: hex::encode(random_bytes::<32>()),
             fault_token: hex::encode(random_bytes::<32>()),
+            placement_token: hex::encode(random_bytes::<32>()),
         }
     }
 
@@ -67,7 +73,9 @@ impl Secrets {
         let shown = path.display();
         let secrets: Self = read_toml(path)?;
         ensure!(!secrets.client_password.is_empty(), "client_password in {shown} is empty");
-        let given = [&secrets.node_secret, &secrets.fault_token].into_iter().filter(|token| !token.is_empty());
+        let given = [&secrets.node_secret, &secrets.fault_token, &secrets.placement_token]
+            .into_iter()
+            .filter(|token| !token.is_empty());
         ensure!(
             given.chain([&secrets.admin_token]).all(|token| token.len() >= TOKEN_LENGTH_MIN),
             "node_secret and the tokens in {shown} must have at least {TOKEN_LENGTH_MIN} characters"
@@ -88,13 +96,15 @@ impl Secrets {
     }
 
     pub fn for_node(&self) -> NodeSecrets {
-        let Self { client_user, client_password, node_secret, admin_token, fault_token } = self;
+        let Self { client_user, client_password, node_secret, admin_token, fault_token, placement_token } = self;
+        let if_given = |token: &String| (!token.is_empty()).then(|| TokenDigest::of(token.as_bytes()));
         NodeSecrets {
             client_user: client_user.clone(),
             client_verifier: tidemark_front::founder_verifier(client_user, client_password, node_secret.as_bytes()),
             node_secret: node_secret.clone(),
             admin_token_sha256: TokenDigest::of(admin_token.as_bytes()),
-            fault_token_sha256: (!fault_token.is_empty()).then(|| TokenDigest::of(fault_token.as_bytes())),
+            fault_token_sha256: if_given(fault_token),
+            placement_token_sha256: if_given(placement_token),
         }
     }
 }

@@ -13,7 +13,7 @@ use tracing::{error, info};
 use crate::admin::{Admin, Monitor};
 use crate::backend::NodeBackend;
 use crate::background::BackgroundPool;
-use crate::config::Config;
+use crate::config::{Config, check_peers_are_local};
 use crate::disk::{Disk, Writers};
 use crate::driver::{Driver, Services};
 use crate::hot_rows::HotRows;
@@ -42,7 +42,7 @@ pub fn run(arguments: NodeArguments) -> anyhow::Result<()> {
     let may_leave_loopback = config.tls.is_some() || arguments.allow_unencrypted_network;
     let listeners = Listeners::bind(config.own_addresses(), may_leave_loopback)?;
     if !may_leave_loopback {
-        config.check_peers_are_local()?;
+        check_peers_are_local(&config.plan)?;
     }
 
     let client_threads = arguments.client_threads.map_or_else(|| config.client_threads_default(), usize::from);
@@ -96,11 +96,13 @@ impl Parts {
         let (disk_status, disk_watch) = watch::channel(DiskStatus::default());
         disk.clone().watch_space()?;
 
-        let hot_rows = Arc::new(HotRows::new(config.plan.clone(), config.node.site));
+        let hot_rows = Arc::new(HotRows::new(config.directory.clone(), config.node.site));
         let (recorder, stall_min) = (Arc::<Recorder>::default(), Duration::from_millis(arguments.stall_ms));
         recorder.start(clients.clone(), stall_min, arguments.data_dir.join(tidemark_store::STALLS))?;
         let services = Services {
             mailbox: mailbox.clone(),
+            directory: config.directory.clone(),
+            injector: injector.clone(),
             network: Network::new(config.clone(), poller, injector.links()),
             switchboard,
             disk: disk.clone(),
@@ -115,6 +117,8 @@ impl Parts {
         let admin = Admin {
             token: config.secrets.admin_token_sha256.clone(),
             fault_token: config.secrets.fault_token_sha256.clone(),
+            placement_token: config.secrets.placement_token_sha256.clone(),
+            may_leave_loopback: config.tls.is_some() || arguments.allow_unencrypted_network,
             tls: config.tls.as_ref().map(|tls| tls.public.config.clone().into()),
             certificates: config.tls.as_ref().map(|tls| tls.expiries),
             mailbox: mailbox.clone(),
@@ -126,7 +130,7 @@ impl Parts {
             stopping: stopping.subscribe(),
             started: Instant::now(),
             recorder,
-            monitor: Monitor::new(config.plan.clone(), config.node, front_config.tally.clone(), hot_rows),
+            monitor: Monitor::new(config.directory.clone(), config.node, front_config.tally.clone(), hot_rows),
         };
         // Before the admin port, since whoever hears there that the node serves may connect as a client at once.
         let listener = {
@@ -186,7 +190,7 @@ fn check_interval(arguments: &NodeArguments) -> Duration {
 /// stops the node.
 fn front_config(config: &Config) -> FrontConfig {
     let for_store = tidemark_store::open_files_max(config.memory.store_bytes());
-    let (all, for_peers) = (process::open_files_max(), 2 * config.addresses.len());
+    let (all, for_peers) = (process::open_files_max(), 2 * config.plan.addresses.len());
     let for_clients = all - (for_store + for_peers + SPARE_FILES).min(all / 2);
     let NodeSecrets { client_user, client_verifier, node_secret, .. } = &config.secrets;
     let mut front = FrontConfig::with_verifier(client_user, client_verifier.clone(), node_secret.as_bytes());

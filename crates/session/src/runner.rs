@@ -227,9 +227,17 @@ impl<H: Host> Runner<H> {
         }
     }
 
+    /// A session may outlast many changes of placement.
+    pub fn follow_plan(&mut self) {
+        if let Some(view) = self.host.view().filter(|view| !Arc::ptr_eq(view.plan(), &self.location.plan)) {
+            self.location.plan = view.plan().clone();
+        }
+    }
+
     pub fn explain_refusal(&self, refusal: &Refusal) -> SqlError {
         self.host.record(Metric::Refused(refusal));
-        errors::refused(refusal, &self.location.plan.placement, self.location.site, |fragment| {
+        let plan = self.host.view().map_or_else(|| self.location.plan.clone(), |view| view.plan().clone());
+        errors::refused(refusal, &plan.placement, self.location.site, |fragment| {
             self.peek(|access| tidemark_sql::table_name(fragment, access)).unwrap_or_else(|| "this table".into())
         })
     }

@@ -1,5 +1,6 @@
 //! Keys and fragments in words, for the messages of errors that the protocol reports.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Access, Fragment, LayoutId, TableId};
@@ -47,6 +48,11 @@ pub fn table_name(fragment: Fragment, access: &mut dyn Access) -> String {
 pub fn table_names(ids: &[TableId], access: &mut dyn Access) -> Vec<(TableId, String)> {
     let tables = Catalog::new(access).tables().unwrap_or_default();
     tables.iter().filter(|table| ids.contains(&table.id)).map(|table| (table.id, table.name.clone())).collect()
+}
+
+/// The layout of each table, by the name that the cluster file would have for it. `None` if the catalog cannot be read now.
+pub fn table_layouts(access: &mut dyn Access) -> Option<BTreeMap<String, LayoutId>> {
+    Some(Catalog::new(access).tables().ok()?.iter().map(|table| (table.name.clone(), table.id.layout)).collect())
 }
 
 fn find_table(fragment: Fragment, access: &mut dyn Access) -> Option<Arc<Table>> {

@@ -62,7 +62,7 @@ impl Identity {
                 found.node, self.node
             ));
         }
-        if found.placement != self.placement {
+        if !found.placement.may_be_of_one_cluster_with(&self.placement) {
             return refuse(format!(
                 "was made with another placement: {}. Use the cluster file that made it, or start with empty folders",
                 differences(&found.placement, &self.placement)

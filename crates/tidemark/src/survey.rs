@@ -45,7 +45,10 @@ impl Roster {
                     addresses.with_context(|| format!("the cluster file lacks {}'s addresses", site.name))?;
                 let name = format!("{}-{}", site.name, member + 1);
                 let admin = AdminClient::new(&addresses.admin, &secrets.admin_token);
-                let admin = admin.with_fault_token(&secrets.fault_token).with_tls(trust.as_ref(), &name);
+                let admin = admin
+                    .with_fault_token(&secrets.fault_token)
+                    .with_placement_token(&secrets.placement_token)
+                    .with_tls(trust.as_ref(), &name);
                 members.push(Member { name, site: site.name.clone(), addresses: addresses.clone(), admin });
             }
         }

@@ -122,7 +122,7 @@ impl Change {
     }
 
     pub fn is_undoing(&self) -> bool {
-        self.new == self.old.numbered(self.new.placement.number)
+        self.new == self.old.renewed_as(&self.new)
     }
 
     fn has_right_lineage(&self) -> bool {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidemark_base::{Moment, NodeId, Plan, Tick};
+use tidemark_base::{Moment, NodeId, Plan, PlanSpec, Tick};
 use tidemark_consensus::{Consensus, Incarnation};
 use tidemark_wire::event::Event;
 use tidemark_wire::message::GatewayMessage;
@@ -200,6 +200,11 @@ impl Node {
     /// The same, but during a change the old plan until the switch, and then the new.
     pub fn plan_in_force(&self) -> &Arc<Plan> {
         &self.context.base_plan
+    }
+
+    /// The plan that the last change leads to, whether or not that has ended. `None` if there has been no change.
+    pub fn plan_aimed_at(&self) -> Option<&PlanSpec> {
+        self.context.change.as_ref().map(|(change, _)| &change.new)
     }
 
     /// When to poll again if no input comes.

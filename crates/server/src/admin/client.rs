@@ -7,17 +7,19 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
+use tidemark_base::{PlanSpec, encoding};
 use tidemark_core::CheckRequest;
 use tokio::net::TcpStream;
 
 use crate::tls::Stream;
-use crate::{Activity, Faults, NodeStatus, Trust};
+use crate::{Activity, Faults, NodeStatus, Plans, Trust};
 
 #[derive(Clone)]
 pub struct AdminClient {
     address: String,
     token: String,
     fault_token: String,
+    placement_token: String,
     /// With the name of the node that must answer.
     tls: Option<(Trust, String)>,
     timeout: Duration,
@@ -27,11 +29,22 @@ impl AdminClient {
     /// `address` is the node's admin address, as `host:port`. Requests give up after 2 s.
     pub fn new(address: impl ToString, token: &str) -> Self {
         let (address, timeout) = (address.to_string(), Duration::from_secs(2));
-        Self { address, token: token.into(), fault_token: String::new(), tls: None, timeout }
+        Self {
+            address,
+            token: token.into(),
+            fault_token: String::new(),
+            placement_token: String::new(),
+            tls: None,
+            timeout,
+        }
     }
 
     pub fn with_fault_token(self, token: &str) -> Self {
         Self { fault_token: token.into(), ..self }
+    }
+
+    pub fn with_placement_token(self, token: &str) -> Self {
+        Self { placement_token: token.into(), ..self }
     }
 
     /// With `trust`, no token is sent until the other end has proved that it is `node`.
@@ -61,6 +74,18 @@ impl AdminClient {
         self.request(Method::POST, "/check", serde_json::to_vec(&request)?).await.map(drop)
     }
 
+    /// Only a node that serves answers.
+    pub async fn plans(&self) -> anyhow::Result<Plans> {
+        let plans: Plans = encoding::decode(&self.request(Method::GET, "/plan", Vec::new()).await?)?;
+        ensure!(plans.aim.iter().chain([&plans.in_force]).all(PlanSpec::is_well_formed), "its plan is malformed");
+        Ok(plans)
+    }
+
+    /// Asks a site's leader to begin a change to `plan`. Its status shows whether it has, or why not.
+    pub async fn begin_change(&self, plan: &PlanSpec) -> anyhow::Result<()> {
+        self.request(Method::POST, "/plan", encoding::encode(plan).to_vec()).await.map(drop)
+    }
+
     pub async fn faults(&self) -> anyhow::Result<Faults> {
         Ok(serde_json::from_slice(&self.request(Method::GET, "/faults", Vec::new()).await?)?)
     }
@@ -71,13 +96,17 @@ impl AdminClient {
     }
 
     async fn request(&self, method: Method, path: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
-        let token = if method == Method::PUT { &self.fault_token } else { &self.token };
+        let (token, content_type) = match (&method, path) {
+            (&Method::PUT, _) => (&self.fault_token, "application/json"),
+            (&Method::POST, "/plan") => (&self.placement_token, "application/cbor"),
+            _ => (&self.token, "application/json"),
+        };
         let request = Request::builder()
             .method(method)
             .uri(path)
             .header(header::HOST, &self.address)
             .header(header::AUTHORIZATION, format!("Bearer {token}"))
-            .header(header::CONTENT_TYPE, "application/json")
+            .header(header::CONTENT_TYPE, content_type)
             .header(header::CONNECTION, "close")
             .body(Full::new(Bytes::from(body)))?;
         let answer = tokio::time::timeout(self.timeout, self.exchange(request)).await;

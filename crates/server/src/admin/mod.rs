@@ -7,16 +7,20 @@
 //! | `GET /metrics` | no | counts and gauges for Prometheus |
 //! | `GET /activity` | yes | [`Activity`], for the live page |
 //! | `GET /status` | yes | [`NodeStatus`] |
+//! | `GET /plan` | yes | [`Plans`], in CBOR |
+//! | `POST /plan` | the placement token | 202; a leader begins a change to the plan, and `/status` follows it |
 //! | `GET /faults` | yes | [`crate::Faults`] |
 //! | `PUT /faults` | the fault token | returns once they are in force |
 
 mod client;
 mod metrics;
 mod monitor;
+mod plans;
 mod routes;
 mod status;
 
 pub use client::AdminClient;
 pub use monitor::{Activity, HotRow, Monitor};
+pub use plans::Plans;
 pub use routes::Admin;
 pub use status::{DiskStatus, Expiries, NodeStatus, PeerStatus, ScrubStatus};

@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{NodeId, Plan, Workload};
+use tidemark_base::{Access, NodeId, Workload};
 use tidemark_core::{Attempt, Budget, ReadRequest, Role, View};
 use tidemark_front::{Tally, Traffic};
 use tokio::sync::Mutex;
@@ -17,13 +17,14 @@ use tokio::sync::Mutex;
 use super::metrics::Reading;
 use super::{Admin, NodeStatus};
 use crate::clock;
+use crate::directory::Directory;
 use crate::hot_rows::HotRows;
 
 /// Anyone may ask for metrics, and each fresh reading interrupts the core thread.
 const READING_AGE_MAX: Duration = Duration::from_millis(500);
 
 pub struct Monitor {
-    plan: Arc<Plan>,
+    directory: Arc<Directory>,
     node: NodeId,
     tally: Arc<Tally>,
     hot_rows: Arc<HotRows>,
@@ -46,19 +47,19 @@ pub struct HotRow {
 }
 
 impl Monitor {
-    pub fn new(plan: Arc<Plan>, node: NodeId, tally: Arc<Tally>, hot_rows: Arc<HotRows>) -> Self {
-        Self { plan, node, tally, hot_rows, metrics: Mutex::default() }
+    pub fn new(directory: Arc<Directory>, node: NodeId, tally: Arc<Tally>, hot_rows: Arc<HotRows>) -> Self {
+        Self { directory, node, tally, hot_rows, metrics: Mutex::default() }
     }
 }
 
 pub async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
-    let Monitor { plan, node, tally, metrics, .. } = &admin.monitor;
+    let Monitor { directory, node, tally, metrics, .. } = &admin.monitor;
     let mut latest = metrics.lock().await;
     let text = match latest.as_ref().filter(|(made, _)| made.elapsed() < READING_AGE_MAX) {
         Some((_, text)) => text.clone(),
         None => {
-            let status = admin.status().await;
-            let reading = Reading { plan: plan.clone(), node: *node, status, traffic: tally.read(&plan.placement) };
+            let (status, plan) = (admin.status().await, directory.plan());
+            let reading = Reading { traffic: tally.read(&plan.placement), plan, node: *node, status };
             latest.insert((Instant::now(), reading.into_text())).1.clone()
         }
     };
@@ -69,26 +70,32 @@ pub async fn activity(State(admin): State<Arc<Admin>>) -> Json<Activity> {
     let (monitor, status) = (&admin.monitor, admin.status().await);
     let view = admin.views.borrow().clone().filter(|_| status.core.role == Role::Leader);
     let hot_rows = view.map_or_else(Vec::new, |view| name_hot_rows(&view, &monitor.hot_rows));
-    Json(Activity { status, traffic: monitor.tally.read(&monitor.plan.placement), hot_rows })
+    Json(Activity { status, traffic: monitor.tally.read(&monitor.directory.plan().placement), hot_rows })
 }
 
 fn name_hot_rows(view: &View, hot_rows: &HotRows) -> Vec<HotRow> {
-    let (rates, now) = (hot_rows.read(), clock::now());
+    let rates = hot_rows.read();
+    let named = read_catalog(view, |access| {
+        let name = |(key, rate): &(bytes::Bytes, f64)| HotRow {
+            row: tidemark_sql::describe_key(key, access),
+            writes_per_second: *rate,
+        };
+        rates.iter().map(name).collect()
+    });
+    named.unwrap_or_default()
+}
+
+/// `None` if the view cannot be read at once.
+pub(super) fn read_catalog<T>(view: &View, mut read: impl FnMut(&mut dyn Access) -> T) -> Option<T> {
+    let now = clock::now();
     let request = ReadRequest {
         began: now,
         freshness: Default::default(),
         previous: tidemark_base::Position::MIN,
         workload: Workload::Read,
     };
-    let named = view.read(now, request, Budget { units: u64::MAX, interrupted: &|| false }, &mut |access| {
-        let name = |(key, rate): &(bytes::Bytes, f64)| HotRow {
-            row: tidemark_sql::describe_key(key, access),
-            writes_per_second: *rate,
-        };
-        Ok(rates.iter().map(name).collect())
-    });
-    match named {
-        Attempt::Answered(answer) => answer.value,
-        Attempt::Wait(_) | Attempt::Refused(_) => Vec::new(),
+    match view.read(now, request, Budget { units: u64::MAX, interrupted: &|| false }, &mut |access| Ok(read(access))) {
+        Attempt::Answered(answer) => Some(answer.value),
+        Attempt::Wait(_) | Attempt::Refused(_) => None,
     }
 }

@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
-use super::{Expiries, Monitor, monitor};
+use super::{Expiries, Monitor, monitor, plans};
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 use crate::recorder::Recorder;
@@ -33,6 +33,8 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(10);
 pub struct Admin {
     pub token: TokenDigest,
     pub fault_token: Option<TokenDigest>,
+    pub placement_token: Option<TokenDigest>,
+    pub may_leave_loopback: bool,
     pub tls: Option<TlsAcceptor>,
     pub certificates: Option<Expiries>,
     pub mailbox: Arc<Mailbox>,
@@ -47,7 +49,7 @@ pub struct Admin {
     pub recorder: Arc<Recorder>,
 }
 
-type Rejection = (StatusCode, String);
+pub(super) type Rejection = (StatusCode, String);
 
 impl Admin {
     pub async fn serve(self, listener: TcpListener) {
@@ -58,6 +60,7 @@ impl Admin {
             .route("/activity", get(monitor::activity))
             .route("/recent", get(async |State(admin): State<Arc<Admin>>| admin.recorder.table()))
             .route("/check", post(start_check))
+            .route("/plan", get(plans::get).post(plans::begin_change))
             .route("/faults", get(faults).put(set_faults))
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/health", get(async || "ok\n"))
@@ -105,6 +108,7 @@ async fn authorize(State(admin): State<Arc<Admin>>, request: Request, next: Next
     let (name, wanted) = match *request.method() {
         Method::GET | Method::HEAD => ("admin_token", Some(&admin.token)),
         Method::POST if request.uri().path() == "/check" => ("admin_token", Some(&admin.token)),
+        Method::POST if request.uri().path() == "/plan" => ("placement_token", admin.placement_token.as_ref()),
         _ => ("fault_token", admin.fault_token.as_ref()),
     };
     if !wanted.zip(token).is_some_and(|(wanted, token)| wanted.matches(token)) {

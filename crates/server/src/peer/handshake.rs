@@ -13,12 +13,13 @@ use anyhow::{Context, ensure};
 use bytes::Buf;
 use minicbor::{Decode, Encode};
 use ring::{digest, hmac};
-use tidemark_base::{NodeId, Plan, encoding};
+use tidemark_base::{NodeId, encoding};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::Wire;
 use crate::config::Config;
+use crate::directory::Directory;
 use crate::secrets::random_bytes;
 use crate::tls::{self, Credentials};
 
@@ -55,7 +56,8 @@ pub struct Handshake {
     key: hmac::Key,
     placement_digest: digest::Digest,
     versions: RangeInclusive<u16>,
-    plan: Arc<Plan>,
+    placement_number: u32,
+    directory: Arc<Directory>,
     tls: Option<Arc<Credentials>>,
 }
 
@@ -93,7 +95,8 @@ impl Handshake {
             key: hmac::Key::new(hmac::HMAC_SHA256, config.secrets.node_secret.as_bytes()),
             placement_digest: digest::digest(&digest::SHA256, &encoded),
             versions: VERSIONS,
-            plan: config.plan.clone(),
+            placement_number: spec.number,
+            directory: config.directory.clone(),
             tls: config.tls.clone(),
         }
     }
@@ -103,7 +106,7 @@ impl Handshake {
             self.dial(&mut socket, peer, purpose).await?;
             return Ok(Wire::plain(socket.into_std()?));
         };
-        let connected = credentials.dialer.connect(&self.plan.placement.node_name(peer), socket).await;
+        let connected = credentials.dialer.connect(&self.name_of(peer)?, socket).await;
         let mut stream = connected.map_err(explain_tls_failure)?;
         self.dial(&mut stream, peer, purpose).await?;
         Ok(Wire::encrypted(stream.into())?)
@@ -117,7 +120,7 @@ impl Handshake {
         let mut stream = credentials.peers.accept(socket).await.map_err(explain_tls_failure)?;
         let (Greeting { node: peer, purpose, .. }, version) = self.accept(&mut stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        tls::check_identity(chain, &self.plan.placement.node_name(peer))?;
+        tls::check_identity(chain, &self.name_of(peer)?)?;
         Ok(Call { peer, purpose, version, wire: Wire::encrypted(stream.into())? })
     }
 
@@ -159,7 +162,7 @@ impl Handshake {
             purpose,
             nonce: random_bytes(),
             placement_digest: self.placement_digest.as_ref().to_vec(),
-            placement_number: self.plan.placement.spec().number,
+            placement_number: self.placement_number,
         });
         let length = u8::try_from(body.len()).expect("a greeting is short");
         let ours = [&MAGIC[..], &newest.to_be_bytes(), &[length], &body].concat();
@@ -189,20 +192,25 @@ impl Handshake {
 
     /// Checks who the other end says it is, and what it wants.
     fn check(&self, greeting: &Greeting) -> anyhow::Result<()> {
-        let (placement, peer, purpose) = (&self.plan.placement, greeting.node, greeting.purpose);
-        let (theirs, ours) = (greeting.placement_number, placement.spec().number);
-        ensure!(theirs == ours, "it has placement {theirs} of the cluster, and this node has placement {ours}");
+        let (peer, purpose) = (greeting.node, greeting.purpose);
         ensure!(
             purpose == Purpose::Messages || peer.site == self.node.site,
             "it asks for something that it may not have"
         );
+        // Files with different numbers are from before and after a change. The logs decide which placement is in force.
         ensure!(
-            greeting.placement_digest == self.placement_digest.as_ref(),
+            greeting.placement_number != self.placement_number
+                || greeting.placement_digest == self.placement_digest.as_ref(),
             "it was started with a different cluster file: the sites, their order, the groups, the copies or the ids differ"
         );
-        let exists = placement.sites().flat_map(|site| placement.nodes(site)).any(|node| node == peer);
-        ensure!(exists && peer != self.node, "it does not name another node of the cluster");
-        Ok(())
+        ensure!(peer != self.node, "it has this node's name");
+        self.name_of(peer).map(drop)
+    }
+
+    fn name_of(&self, peer: NodeId) -> anyhow::Result<String> {
+        let advice =
+            "it does not name another node of the cluster; a new site gets in once `tidemark apply` has added it";
+        Ok(self.directory.peer(peer).context(advice)?.name)
     }
 
     async fn check_proof(&self, stream: &mut (impl AsyncRead + Unpin), transcript: &[u8]) -> anyhow::Result<()> {
@@ -228,7 +236,7 @@ fn transcript(role: &[u8], dialer: &[u8], listener: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::{Placement, PlacementSpec, SiteId};
+    use tidemark_base::SiteId;
 
     use super::*;
 
@@ -258,12 +266,8 @@ mod tests {
         assert!(meet(&stranger, "A-1", Purpose::Messages).await.unwrap_err().contains("node_secret"));
         let misplaced = Handshake { placement_digest: digest::digest(&digest::SHA256, b"other"), ..node("A-2") };
         assert!(meet(&misplaced, "A-1", Purpose::Messages).await.unwrap_err().contains("different cluster file"));
-        let mut config = Config::example("A-2");
-        let plan = Arc::get_mut(&mut config.plan).unwrap();
-        plan.placement = Placement::new(PlacementSpec { number: 1, ..plan.placement.spec().clone() });
-        assert!(
-            meet(&Handshake::new(&config), "A-1", Purpose::Messages).await.unwrap_err().contains("has placement 1")
-        );
+        let later = Handshake { placement_number: 1, ..misplaced };
+        assert_eq!(meet(&later, "A-1", Purpose::Messages).await, Ok(later.node));
         let invented = Handshake { node: NodeId { site: SiteId(7), member: 0 }, ..node("A-2") };
         assert!(meet(&invented, "A-1", Purpose::Messages).await.unwrap_err().contains("does not name"));
     }

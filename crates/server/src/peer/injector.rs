@@ -59,6 +59,16 @@ impl Injector {
         Ok(())
     }
 
+    /// Works out again what the faults mean, since the nodes or their distances may have changed.
+    pub fn follow_directory(&self) {
+        if self.file.is_none() {
+            return;
+        }
+        let mut current = self.current.lock();
+        current.links = Arc::new(LinkFaults::new(&current.faults, &self.config).expect("they have been checked"));
+        self.mailbox.post(Event::SetFaults { faults: current.links.clone(), in_force: oneshot::channel().0 });
+    }
+
     /// Picks up what was set while this process was paused.
     pub async fn reload(&self) {
         let Some(file) = &self.file else { return };
@@ -74,11 +84,11 @@ impl Injector {
     }
 
     async fn adopt(&self, faults: &Faults) -> anyhow::Result<()> {
-        let links = Arc::new(LinkFaults::new(faults, &self.config)?);
         let (in_force, done) = oneshot::channel();
         {
             // Posted under the lock, so that the core thread ends up with the same faults as everyone else.
             let mut current = self.current.lock();
+            let links = Arc::new(LinkFaults::new(faults, &self.config)?);
             if faults.revision >= current.faults.revision {
                 info!(faults.revision, cuts = faults.cuts.len(), slow_ms = ?faults.slow_ms, "injecting faults");
                 *current = InForce { faults: faults.clone(), links };

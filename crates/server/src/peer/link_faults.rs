@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use rand::{Rng, RngExt};
-use tidemark_base::{NodeId, Placement, SiteId};
+use tidemark_base::{NodeId, SiteId};
 
 use crate::Faults;
 use crate::config::Config;
+use crate::directory::Peer;
 
 const DELAY_MS_MAX: u64 = 3_600_000;
 
@@ -24,29 +25,29 @@ pub struct LinkFaults {
 }
 
 impl LinkFaults {
+    /// A name that is nobody's is passed over. It may be that of a site that is about to join, or that never did.
     pub fn new(faults: &Faults, config: &Config) -> anyhow::Result<Self> {
-        let (placement, node) = (&config.plan.placement, config.node);
+        let (peers, node) = (config.directory.peers(), config.node);
         ensure!((0.0..=DELAY_MS_MAX as f64).contains(&faults.jitter_ms), "the jitter must be from 0 to an hour");
-        let mut slow = Duration::ZERO;
-        for (name, &extra_ms) in &faults.slow_ms {
-            ensure!(extra_ms <= DELAY_MS_MAX, "a site can be slowed by an hour at most");
-            if placement.site_named(name).with_context(|| format!("there is no site {name}"))? == node.site {
-                slow = Duration::from_millis(extra_ms);
-            }
-        }
-        let delay = |site| match site == node.site {
+        ensure!(faults.slow_ms.values().all(|&ms| ms <= DELAY_MS_MAX), "a site can be slowed by an hour at most");
+        let slow = Duration::from_millis(faults.slow_ms.get(&peers[&node].site_name).copied().unwrap_or(0));
+        let delay = |site, peer: &Peer| match site == node.site {
             true => Duration::ZERO,
             false if faults.no_link_delays => slow,
-            false => slow + config.plan.round_trip(node.site, site) / 2,
+            false => slow + peer.round_trip / 2,
         };
         let mut links = Self {
             site: node.site,
-            delays: placement.sites().map(|site| (site, delay(site))).collect(),
+            delays: peers.iter().map(|(other, peer)| (other.site, delay(other.site, peer))).collect(),
             jitter: Duration::from_secs_f64(faults.jitter_ms / 1000.0),
             ..Self::default()
         };
+        let nodes_named = |names: &BTreeSet<String>| -> BTreeSet<NodeId> {
+            let named = peers.iter().filter(|(_, peer)| names.contains(&peer.name) || names.contains(&peer.site_name));
+            named.map(|(&node, _)| node).collect()
+        };
         for cut in &faults.cuts {
-            let (from, to) = (nodes_named(&cut.from, placement)?, nodes_named(&cut.to, placement)?);
+            let (from, to) = (nodes_named(&cut.from), nodes_named(&cut.to));
             if from.contains(&node) {
                 links.cut_to.extend(&to);
             }
@@ -75,15 +76,4 @@ impl LinkFaults {
     pub fn cuts_from(&self, peer: NodeId) -> bool {
         self.cut_from.contains(&peer)
     }
-}
-
-fn nodes_named(names: &BTreeSet<String>, placement: &Placement) -> anyhow::Result<BTreeSet<NodeId>> {
-    let mut nodes = BTreeSet::new();
-    for name in names {
-        match placement.site_named(name) {
-            Some(site) => nodes.extend(placement.nodes(site)),
-            None => nodes.extend([placement.node_named(name).with_context(|| format!("no node or site is {name}"))?]),
-        }
-    }
-    Ok(nodes)
 }

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use tidemark_base::encoding::{Decodable, Encodable};
-use tidemark_base::{Moment, NodeId};
+use tidemark_base::{Moment, NodeId, Plan};
 use tracing::{debug, info, warn};
 
 use super::connection::Connection;
@@ -71,9 +71,9 @@ struct Activity {
 
 impl Network {
     pub fn new(config: Arc<Config>, poller: Poller, faults: Arc<LinkFaults>) -> Self {
-        let sites = config.plan.neighbours(config.node.site);
-        Self {
-            neighbours: sites.into_iter().flat_map(|site| config.plan.placement.nodes(site)).collect(),
+        let plan = config.plan.clone();
+        let mut network = Self {
+            neighbours: Vec::new(),
             neighbours_due: Moment(0),
             config,
             poller,
@@ -86,7 +86,15 @@ impl Network {
             queued_bytes: 0,
             ready: Vec::new(),
             closed: Vec::new(),
-        }
+        };
+        network.follow(&plan);
+        network
+    }
+
+    pub fn follow(&mut self, plan: &Plan) {
+        let sites = plan.neighbours(self.config.node.site);
+        self.neighbours = sites.into_iter().flat_map(|site| plan.placement.nodes(site)).collect();
+        self.neighbours_due = Moment(0);
     }
 
     /// Nothing leaves before the next [`Network::flush`].

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use socket2::{SockRef, TcpKeepalive};
-use tidemark_base::NodeId;
+use tidemark_base::{Address, NodeId};
 use tidemark_core::{Input, SnapshotEvent, SnapshotId};
 use tidemark_front::LogThrottle;
 use tokio::net::{TcpListener, TcpStream};
@@ -75,11 +75,9 @@ impl Switchboard {
             if let Err(error) =
                 connected.and_then(|wire| own.hand_to_core(peer, wire, |peer, wire| Event::Connected { peer, wire }))
             {
-                let address = &own.config.addresses[&peer].peer;
-                log_failure(
-                    &own.dial_warning,
-                    &error.context(format!("cannot reach {} at {address}", own.config.name_of(peer))),
-                );
+                let address = own.address(peer).map_or_else(|_| "an unknown address".into(), |it| it.to_string());
+                let context = format!("cannot reach {} at {address}", own.config.name_of(peer));
+                log_failure(&own.dial_warning, &error.context(context));
                 own.mailbox.post(Event::DialFailed(peer));
             }
         });
@@ -138,7 +136,7 @@ impl Switchboard {
     }
 
     async fn connect(&self, peer: NodeId, purpose: Purpose) -> anyhow::Result<Wire> {
-        let address = &self.config.addresses[&peer].peer;
+        let address = self.address(peer)?;
         let connect = async {
             let socket = TcpStream::connect((address.host.as_str(), address.port)).await?;
             prepare(&socket)?;
@@ -181,7 +179,11 @@ impl Switchboard {
     }
 
     fn patience(&self, peer: NodeId) -> Duration {
-        PATIENCE + 4 * self.config.plan.round_trip(self.config.node.site, peer.site)
+        PATIENCE + 4 * self.config.directory.peer(peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    }
+
+    fn address(&self, peer: NodeId) -> anyhow::Result<Address> {
+        self.config.directory.peer(peer).and_then(|peer| peer.address).context("no plan has its address")
     }
 }
 

@@ -264,6 +264,7 @@ impl<H: Host> Session<H> {
     }
 
     fn begin_transaction(&mut self) -> Box<Transaction> {
+        self.runner.follow_plan();
         let Runner { host, shared, location, identity, .. } = &mut self.runner;
         let now = host.now();
         Box::new(Transaction::new(Start {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{PlacementSpec, Plan, PlanSpec, Position, SiteId, Stage, Tick};
+use tidemark_base::{Plan, PlanSpec, Position, SiteId, Stage, Tick};
 use tidemark_wire::change::{Change, ChangeId, Step};
 
 use crate::context::Context;
@@ -44,7 +44,7 @@ impl Adopter {
         let placement = old.placement.followed_by(plan.placement.spec().clone());
         let (old, new) = (PlanSpec::of(old), PlanSpec::of(&Plan { placement, ..plan.clone() }));
         let (stage, new) =
-            if new.is_same_as(&old) { (Stage::Settled, old.numbered(id.number)) } else { (Stage::Announce, new) };
+            if new.is_same_as(&old) { (Stage::Settled, old.renewed_as(&new)) } else { (Stage::Announce, new) };
         let change = Change { old, new };
         if !change.is_well_formed() {
             return Err("the plan is not one that a node can run by".into());
@@ -63,8 +63,7 @@ impl Adopter {
         }
         let is_first_step = step.stage == if change.is_undoing() { Stage::Settled } else { Stage::Announce };
         // It may have missed a change that only undid another, and so gave the placement a new number.
-        let in_force =
-            PlacementSpec { number: change.old.placement.number, ..context.base_plan.placement.spec().clone() };
+        let in_force = context.base_plan.placement.spec().renewed_as(&change.old.placement);
         let follows_on = is_new_site || change.old.placement == in_force;
         let has_this_site = || change.new.to_plan().placement.has_site(context.site);
         if is_first_step && follows_on && change.is_well_formed() && has_this_site() {

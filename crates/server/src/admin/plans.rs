@@ -1,0 +1,57 @@
+//! What `tidemark apply` asks of a node: which plan the cluster goes by, and that it change to another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use tidemark_base::{LayoutId, PlanSpec, encoding};
+use tidemark_core::Input;
+use tokio::sync::oneshot;
+
+use super::Admin;
+use super::monitor::read_catalog;
+use super::routes::Rejection;
+use crate::config::check_peers_are_local;
+use crate::mailbox::Event;
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Plans {
+    /// The one that the site's transactions go by.
+    #[n(0)]
+    pub in_force: PlanSpec,
+    /// The one that the last change leads to, or has led to. `None` if there has been no change.
+    #[n(1)]
+    pub aim: Option<PlanSpec>,
+    /// Of every table in the schema, by name. A table that is given copies must keep the layout that its rows have.
+    #[n(2)]
+    pub layouts: BTreeMap<String, LayoutId>,
+}
+
+pub async fn get(State(admin): State<Arc<Admin>>) -> Result<Vec<u8>, Rejection> {
+    let view = admin.views.borrow().clone();
+    let layouts = view.and_then(|view| read_catalog(&view, tidemark_sql::table_layouts).flatten());
+    let layouts = layouts.ok_or((StatusCode::SERVICE_UNAVAILABLE, "catching up\n".into()))?;
+    let (reply, plans) = oneshot::channel();
+    admin.mailbox.post(Event::Plans(reply));
+    let (in_force, aim) = plans.await.expect("the core thread answers");
+    Ok(encoding::encode(&Plans { in_force, aim, layouts }).to_vec())
+}
+
+/// Only a leader acts on it. The caller follows the change in `/status`, which also says if it was refused.
+pub async fn begin_change(State(admin): State<Arc<Admin>>, body: Bytes) -> Result<StatusCode, Rejection> {
+    let refuse = |reason: String| (StatusCode::BAD_REQUEST, format!("{reason}\n"));
+    let spec = encoding::decode(&body).ok().filter(PlanSpec::is_well_formed);
+    let plan = spec.ok_or_else(|| refuse("that is not a plan that a node can run by".into()))?.to_plan();
+    let nodes: BTreeSet<_> = plan.placement.sites().flat_map(|site| plan.placement.nodes(site)).collect();
+    if !nodes.iter().eq(plan.addresses.keys()) {
+        return Err(refuse("the plan must have the addresses of all its nodes, and of no others".into()));
+    }
+    if !admin.may_leave_loopback {
+        check_peers_are_local(&plan).map_err(|error| refuse(error.to_string()))?;
+    }
+    admin.mailbox.post(Event::Input(Input::ChangePlan(Arc::new(plan))));
+    Ok(StatusCode::ACCEPTED)
+}

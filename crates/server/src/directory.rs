@@ -1,0 +1,69 @@
+//! Who the other nodes are, and where. That begins as the cluster file says, and then follows the changes of placement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidemark_base::{Address, NodeId, Plan, PlanSpec};
+
+pub struct Directory {
+    node: NodeId,
+    configured: Arc<Plan>,
+    known: RwLock<Known>,
+}
+
+struct Known {
+    plan: Arc<Plan>,
+    /// Nobody is ever removed, since a connection may outlast the plan that it was made under.
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub name: String,
+    pub site_name: String,
+    pub address: Option<Address>,
+    pub round_trip: Duration,
+}
+
+impl Directory {
+    pub fn new(configured: Arc<Plan>, node: NodeId) -> Self {
+        let known = RwLock::new(Known { plan: configured.clone(), peers: BTreeMap::new() });
+        let directory = Self { node, configured, known };
+        directory.follow(&directory.configured, None);
+        directory
+    }
+
+    /// The core now goes by `plan`. `aim` is what its last change leads to. Addresses come from that or from the cluster
+    /// file, whichever is the later, so that an operator can always correct one by restarting with a new file.
+    pub fn follow(&self, plan: &Arc<Plan>, aim: Option<&PlanSpec>) {
+        let is_file_later = aim.is_none_or(|aim| aim.placement.number <= self.configured.placement.spec().number);
+        let (placement, mut known) = (&plan.placement, self.known.write());
+        for node in placement.sites().flat_map(|site| placement.nodes(site)) {
+            let in_file = self.configured.addresses.get(&node).filter(|_| is_file_later);
+            let peer = Peer {
+                name: placement.node_name(node),
+                site_name: placement.site_name(node.site).into(),
+                address: in_file.or(plan.addresses.get(&node)).map(|addresses| addresses.peer.clone()),
+                round_trip: plan.round_trip(self.node.site, node.site),
+            };
+            known.peers.insert(node, peer);
+        }
+        known.plan = plan.clone();
+    }
+
+    /// The one that the core goes by.
+    pub fn plan(&self) -> Arc<Plan> {
+        self.known.read().plan.clone()
+    }
+
+    pub fn peer(&self, node: NodeId) -> Option<Peer> {
+        self.known.read().peers.get(&node).cloned()
+    }
+
+    /// This node too.
+    pub fn peers(&self) -> BTreeMap<NodeId, Peer> {
+        self.known.read().peers.clone()
+    }
+}
