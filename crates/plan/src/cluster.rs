@@ -78,12 +78,16 @@ impl Cluster {
         self.ids = self.ids_for_all();
     }
 
+    /// The tables that the file names.
+    pub fn tables(&self) -> BTreeSet<&String> {
+        self.copies.keys().chain(self.report_copies.keys()).collect()
+    }
+
     /// The recorded ids, and new ones for the other names. Those go by name, as the order of the file must not matter.
     pub fn ids_for_all(&self) -> Ids {
         let owners: BTreeSet<_> = self.sites.iter().map(|site| &site.name).chain(self.groups.keys()).collect();
-        let tables: BTreeSet<_> = self.copies.keys().chain(self.report_copies.keys()).collect();
         let mut ids = self.ids.clone();
-        ids.assign(owners, tables);
+        ids.assign(owners, self.tables());
         ids
     }
 

@@ -5,10 +5,11 @@
 //!
 //! `parse` makes a [`Cluster`], and `graph` its copy graph. `fewest` orders the sites for the fewest backedges, and
 //! `anneal` improves that order by its `score`. `routes` then lays the tree. The rest is for people: an
-//! [`Explanation`] of who waits for whom, as a `report` or a `picture`.
+//! [`Explanation`] of who waits for whom, as a `report` or a `picture`, and the `difference` between two plans.
 
 mod anneal;
 mod cluster;
+mod difference;
 mod explanation;
 mod fewest;
 mod graph;
@@ -22,6 +23,7 @@ mod score;
 mod write;
 
 pub use cluster::{Cluster, Copies, Goal, Nodes, Site};
+pub use difference::describe_change;
 pub use explanation::{Backedge, Explanation};
 pub use parse::FileError;
 pub use planner::{Effort, Planned, plan, plan_with};

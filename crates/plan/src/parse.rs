@@ -37,6 +37,9 @@ const NODES_MAX: usize = 9;
 const NAME_BYTES_MAX: usize = 63;
 const ROUND_TRIP_MS_MAX: f64 = 10_000.0;
 
+/// As a holder, every site. As an owner, every site that has no line of its own.
+const ALL: &str = "*";
+
 type Name = Spanned<String>;
 type Section<T> = BTreeMap<Name, T>;
 
@@ -250,24 +253,53 @@ fn read_copies(tables: &Section<Section<Vec<Name>>>, sites: &SiteNames, cluster:
     for (table, owners) in in_file_order(tables) {
         let of_table = copies.entry(table.get_ref().clone()).or_default();
         for (owner, holders) in in_file_order(owners) {
-            let members = cluster.groups.get(owner.get_ref());
-            if members.is_none() && sites.index(owner).is_err() {
+            if owner.get_ref() == ALL {
+                let has_no_line = |site: &&String| !owners.contains_key(site.as_str());
+                for site in sites.0.keys().filter(has_no_line) {
+                    of_table.insert(site.clone(), read_holders(table, site, false, holders, sites, cluster)?);
+                }
+                continue;
+            }
+            if !cluster.groups.contains_key(owner.get_ref()) && sites.index(owner).is_err() {
                 let message =
                     format!("`{owner}` is not a site or a group; correct it, or add it to [sites] or [groups]");
                 return mistake(owner.span(), message);
             }
-            let copied = cluster.copies.get(table.get_ref()).and_then(|owners| owners.get(owner.get_ref()));
-            for holder in holders {
-                let is_in = |set: Option<&BTreeSet<String>>| set.is_some_and(|set| set.contains(holder.get_ref()));
-                if holder == owner || is_in(members) || is_in(copied) {
-                    let message = format!("{holder} already holds {owner}'s rows of {table}; remove it from this list");
-                    return mistake(holder.span(), message);
-                }
-            }
-            of_table.insert(owner.get_ref().clone(), sites.distinct(holders)?);
+            let owner = owner.get_ref();
+            of_table.insert(owner.clone(), read_holders(table, owner, true, holders, sites, cluster)?);
         }
     }
     Ok(copies)
+}
+
+/// A group stands for its members, and [`ALL`] for every site. Those that already hold the rows are left out, unless the
+/// line names both them and the owner, which is a mistake.
+fn read_holders(
+    table: &Name,
+    owner: &String,
+    is_owner_named: bool,
+    holders: &[Name],
+    sites: &SiteNames,
+    cluster: &Cluster,
+) -> Result<BTreeSet<String>, Mistake> {
+    let copied = cluster.copies.get(table.get_ref()).and_then(|owners| owners.get(owner));
+    let holds = |site: &String| {
+        site == owner || [cluster.groups.get(owner), copied].into_iter().flatten().any(|set| set.contains(site))
+    };
+    let (mut all, mut named) = (BTreeSet::new(), Vec::new());
+    for holder in holders {
+        match cluster.groups.get(holder.get_ref()) {
+            Some(members) => all.extend(members.iter().cloned()),
+            None if holder.get_ref() == ALL => all.extend(sites.0.keys().cloned()),
+            None if is_owner_named && holds(holder.get_ref()) => {
+                let message = format!("{holder} already holds {owner}'s rows of {table}; remove it from this list");
+                return mistake(holder.span(), message);
+            }
+            None => named.push(holder.clone()),
+        }
+    }
+    all.extend(sites.distinct(&named)?);
+    Ok(all.into_iter().filter(|site| !holds(site)).collect())
 }
 
 /// Each table has one line: its home, and the sites with a real copy. Every other site gets a report copy.
@@ -285,10 +317,11 @@ fn read_home_copies(file: &File, sites: &SiteNames, cluster: &mut Cluster) -> Re
             return mistake(table.span(), format!("{table} is listed with owners too; remove one of the sections"));
         }
         sites.index(home)?;
-        let (home, copies) = (home.get_ref().clone(), sites.distinct(holders)?);
-        if copies.contains(&home) {
+        let home = home.get_ref().clone();
+        if holders.iter().any(|holder| *holder.get_ref() == home) {
             return mistake(table.span(), format!("{home} is the home of {table}; remove it from the list"));
         }
+        let copies = read_holders(table, &home, true, holders, sites, cluster)?;
         let others = sites.0.keys().filter(|site| **site != home && !copies.contains(*site)).cloned().collect();
         cluster.report_copies.insert(name.clone(), [(home.clone(), others)].into());
         cluster.copies.insert(name.clone(), [(home.clone(), copies)].into());

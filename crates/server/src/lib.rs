@@ -40,7 +40,7 @@ mod secrets;
 mod start;
 mod tls;
 
-pub use admin::{Activity, AdminClient, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, ScrubStatus};
+pub use admin::{Activity, AdminClient, AdminRefusal, DiskStatus, HotRow, NodeStatus, PeerStatus, Plans, ScrubStatus};
 pub use arguments::{LogFormat, NodeArguments};
 pub use faults::{Cut, Faults};
 pub use listeners::is_loopback;

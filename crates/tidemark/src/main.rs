@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
-use crate::commands::{backup, check, demo, deploy, down, fault, guard, load, plan, status, up};
+use crate::commands::{apply, backup, check, demo, deploy, down, fault, guard, load, plan, status, up};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -35,6 +35,8 @@ enum Command {
     Up(up::Arguments),
     /// Stop all that `up` started, and keep the data
     Down(down::Arguments),
+    /// Change a running cluster to match a file: copies, groups, the order, settings, a new site. Run it again to resume
+    Apply(apply::Arguments),
     /// Show what is wrong, and a line for each site. Fails if a site is down
     Status(status::Arguments),
     /// Compare every copy of every row: among the nodes of each site, and with its owner's. Fails if any differ
@@ -69,6 +71,7 @@ fn main() -> ExitCode {
         Command::Plan(arguments) => plan::run(arguments),
         Command::Up(arguments) => block_on(up::run(arguments)),
         Command::Down(arguments) => down::run(arguments),
+        Command::Apply(arguments) => block_on(apply::run(arguments)),
         Command::Status(arguments) => block_on(status::run(arguments)),
         Command::Check(arguments) => block_on(check::run(arguments)),
         Command::Page(arguments) => block_on(commands::page::run(arguments)),

@@ -11,6 +11,7 @@ use tidemark_server::{AdminClient, NodeStatus, Secrets, Trust};
 use tokio::task::JoinSet;
 
 /// Every node, in the order of the file.
+#[derive(Clone)]
 pub struct Roster {
     pub cluster: Cluster,
     pub secrets: Secrets,

@@ -153,6 +153,42 @@ fn a_machine_is_replaced_at_a_new_address_under_load_with_no_restart_of_the_othe
 }
 
 #[test]
+fn a_deployed_cluster_gets_a_new_site_and_a_node_moves() {
+    let host = Ipv4Addr::from(0x7f40_0000 | std::process::id());
+    let sites = format!("[sites]\nA = ['{host}:21041', '{host}:21042', '{host}:21043']\n");
+    let cluster = Cluster::new(&sites, "");
+    cluster.run("deploy cluster.toml --out out --data-dir disk --memory 64");
+    std::fs::rename(cluster.path("out/operator"), cluster.path("data")).unwrap();
+    let start = |name| Node::start(&cluster, name, &[]);
+    let mut nodes = Vec::from(["A-1", "A-2", "A-3"].map(start));
+    let target = |site| Endpoints::read(&cluster.path("data/endpoints.json")).unwrap().direct(site).unwrap();
+    let schema = "CREATE TABLE totals (total bigint); INSERT INTO totals VALUES (7)";
+    await_value(&target("A"), &format!("SET tidemark.request_id = 'schema'; {schema}; SELECT 1"), "1");
+
+    // The operator's folder is away from the authority, so the new node's folder takes a `deploy`.
+    let file = format!("{sites}B = ['{host}:21044']\n[links]\nA = {{ B = 10 }}\n");
+    cluster.write("cluster.toml", &file);
+    cluster.check_fails("apply cluster.toml --timeout 5", "deploy");
+    cluster.run("deploy data/resolved-cluster.toml --out out");
+    let _new = start("B-1");
+    cluster.run("apply cluster.toml --timeout 120");
+    await_value(&target("B"), "SELECT total FROM totals", "7");
+
+    // Next to the authority, `apply` writes the folder itself. The other nodes still have the first file.
+    cluster.write("cluster.toml", &file.replace("21043", "21045"));
+    drop(nodes.pop());
+    cluster.run("apply cluster.toml --dir out/operator --timeout 120");
+    nodes.push(start("A-3"));
+    let moved = Endpoints::read(&cluster.path("out/operator/endpoints.json")).unwrap().direct("A").unwrap();
+    await_value(
+        &Target { addresses: moved.addresses[2..].to_vec(), ..moved },
+        "UPDATE totals SET total = 8; SELECT 1",
+        "1",
+    );
+    await_value(&target("B"), "SELECT total FROM totals", "8");
+}
+
+#[test]
 fn a_node_refuses_the_certificate_of_another_and_deploy_a_file_without_addresses() {
     let cluster = Cluster::new(THREE_SITES, "");
     cluster.check_fails("deploy cluster.toml --out out", "addresses");
@@ -218,7 +254,9 @@ fn no_file_of_a_node_holds_a_password_or_a_token() {
         search.unwrap().success()
     };
     assert!(is_in_files("desk"));
-    for secret in [&secrets.client_password, &secrets.admin_token, &secrets.fault_token, "open-sesame"] {
+    for secret in
+        [&secrets.client_password, &secrets.admin_token, &secrets.fault_token, &secrets.placement_token, "open-sesame"]
+    {
         assert!(!is_in_files(secret), "{secret}");
     }
 }

@@ -14,6 +14,11 @@ use tokio::net::TcpStream;
 use crate::tls::Stream;
 use crate::{Activity, Faults, NodeStatus, Plans, Trust};
 
+/// The node has answered that the request is wrong, so there is no use in sending it again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct AdminRefusal(String);
+
 #[derive(Clone)]
 pub struct AdminClient {
     address: String,
@@ -126,7 +131,9 @@ impl AdminClient {
             let response = sender.send_request(request).await?;
             let status = response.status();
             let body = response.into_body().collect().await?.to_bytes();
-            ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body).trim());
+            let complaint = || format!("{status}: {}", String::from_utf8_lossy(&body).trim());
+            ensure!(!status.is_client_error(), AdminRefusal(complaint()));
+            ensure!(status.is_success(), complaint());
             Ok(body)
         };
         tokio::join!(answer, connection).0

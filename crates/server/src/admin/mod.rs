@@ -19,7 +19,7 @@ mod plans;
 mod routes;
 mod status;
 
-pub use client::AdminClient;
+pub use client::{AdminClient, AdminRefusal};
 pub use monitor::{Activity, HotRow, Monitor};
 pub use plans::Plans;
 pub use routes::Admin;

@@ -10,7 +10,7 @@ use serde_json::json;
 use tidemark_plan::Cluster;
 use tidemark_server::{AUTHORITY_FILE, Authority, Secrets, private_files};
 
-use crate::local::{Folder, Wanted, refuse_earlier_release};
+use crate::local::{Folder, Lock, Wanted, refuse_earlier_release};
 use crate::out_folder;
 use crate::output::say;
 use crate::source::Source;
@@ -75,10 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     out_folder::make_private(&home)?;
     private_files::replace(&home.join("flags.json"), &serde_json::to_string_pretty(&flags)?)?;
     let authority = Authority::load_or_generate(&home)?;
-    let mut secrets = Secrets::load_or_generate(&home.join("secrets.toml"))?;
-    if !flags.injects_faults() {
-        secrets.fault_token.clear();
-    }
+    let secrets = load_secrets(&home, &flags)?;
     // The only record of the order of sites, and of the ids, that a later `deploy` can find.
     private_files::replace(&home.join("cluster.toml"), &cluster.to_toml())?;
     let roster = Roster::new(cluster, secrets, None)?;
@@ -88,13 +85,44 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         written.with_context(|| format!("cannot write {}", folder.display()))?;
     }
     let count = roster.members.len();
-    write_operator(&out.join("operator"), &authority, roster)?;
+    write_operator(&out.join("operator"), &authority, &roster)?;
 
     say!("Wrote {shown}, for {count} nodes:\n");
     say!("  nodes/NAME  Copy each to its own machine alone, and run the `start` in it. docs/deploying.md has a unit.");
-    say!("  operator    The --dir for `status`, `fault` and `load`. Its endpoints.json has the connection strings.");
+    say!("  operator    The --dir for `status`, `apply` and `load`. Its endpoints.json has the connection strings.");
     say!("  authority   Signs certificates. Keep it safe, and off the nodes.");
     Ok(())
+}
+
+/// Whether `out` is the folder that `deploy` wrote for the cluster of `roster`.
+pub fn is_home_of(out: &Path, roster: &Roster) -> bool {
+    Secrets::load(&out.join("authority/secrets.toml")).is_ok_and(|it| it.admin_token == roster.secrets.admin_token)
+}
+
+/// Records in `out` that the cluster is changing to `cluster`. The `renewed` nodes get whole folders, and the others the file.
+pub fn follow_change(out: &Path, cluster: &Cluster, renewed: &[&Member]) -> anyhow::Result<()> {
+    let home = out.join("authority");
+    let (flags, authority) =
+        (Flags::default().or_remembered(&home.join("flags.json"))?, Authority::load_or_generate(&home)?);
+    let roster = Roster::new(cluster.clone(), load_secrets(&home, &flags)?, None)?;
+    private_files::replace(&home.join("cluster.toml"), &cluster.to_toml())?;
+    for member in &roster.members {
+        let folder = out.join("nodes").join(&member.name);
+        if renewed.iter().any(|it| it.name == member.name) {
+            write_node(&folder, &flags, &authority, &roster, member)?;
+        } else if folder.exists() {
+            private_files::replace(&folder.join("cluster.toml"), &cluster.to_toml())?;
+        }
+    }
+    Ok(())
+}
+
+fn load_secrets(home: &Path, flags: &Flags) -> anyhow::Result<Secrets> {
+    let mut secrets = Secrets::load_or_generate(&home.join("secrets.toml"))?;
+    if !flags.injects_faults() {
+        secrets.fault_token.clear();
+    }
+    Ok(secrets)
 }
 
 /// Keeps the order and the ids of an earlier deployment, since the data depends on them.
@@ -105,7 +133,15 @@ fn resolve(source: &Source, earlier_file: &Path) -> anyhow::Result<Cluster> {
     let (earlier, mut cluster) = (Source::read(earlier_file)?.cluster()?, source.cluster()?);
     refuse_earlier_release(&earlier, earlier_file.display())?;
     let advice = "changes the sites, their order, the groups or the copies, so the nodes would refuse their data; \
-                  for a new cluster, give a new folder";
+                  change a running cluster with `tidemark apply`, or give a new folder for a new one. If it has been \
+                  applied, give the resolved-cluster.toml from the operator's folder";
+    if cluster.placement_number > earlier.placement_number {
+        // It is the file that `apply` has left in an operator's folder.
+        let cluster = Wanted::new(source)?.into_cluster();
+        let [old, new] = [&earlier, &cluster].map(|it| tidemark_plan::plan(it).plan.placement.spec().clone());
+        ensure!(old.may_be_of_one_cluster_with(&new), "{} is of another cluster", source.name);
+        return Ok(cluster);
+    }
     let is_known = |site: &tidemark_plan::Site| earlier.site(&site.name).is_some();
     ensure!(
         cluster.sites.len() == earlier.sites.len() && cluster.sites.iter().all(is_known),
@@ -150,18 +186,23 @@ exec "${{TIDEMARK:-tidemark}}" node "$here/cluster.toml" --name={name} --secrets
 }
 
 /// It has the form of a folder from `up`, so that the same commands work on it, and it may be moved.
-fn write_operator(path: &Path, authority: &Authority, roster: Roster) -> anyhow::Result<()> {
+fn write_operator(path: &Path, authority: &Authority, roster: &Roster) -> anyhow::Result<()> {
     out_folder::make_private(path)?;
     let folder = Folder::at(path)?;
     let lock = folder.lock()?;
     folder.change_state(&lock, |state| state.is_deployed = true)?;
-    folder.replace(&lock, &folder.cluster_file(), &roster.cluster.to_toml())?;
     replace_secrets(&folder.secrets_file(), &Secrets { node_secret: String::new(), ..roster.secrets.clone() })?;
     authority.publish(&folder.tls())?;
 
-    let roster = Roster { authority_file: Some(Path::new("tls").join(AUTHORITY_FILE)), ..roster };
+    write_operator_files(&folder, &lock, roster)
+}
+
+/// Those that name the nodes.
+pub fn write_operator_files(folder: &Folder, lock: &Lock, roster: &Roster) -> anyhow::Result<()> {
+    folder.replace(lock, &folder.cluster_file(), &roster.cluster.to_toml())?;
+    let roster = Roster { authority_file: Some(Path::new("tls").join(AUTHORITY_FILE)), ..roster.clone() };
     let endpoints = json!({ "sites": roster.endpoints(|_, _| ()) });
-    folder.replace(&lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
+    folder.replace(lock, &folder.endpoints_file(), &format!("{endpoints:#}\n"))
 }
 
 /// For a copy. The original is in `authority`.

@@ -1,5 +1,6 @@
 //! One file for each command: its arguments, and a `run`.
 
+pub mod apply;
 pub mod backup;
 pub mod check;
 pub mod demo;

@@ -131,7 +131,9 @@ impl Running {
                 false
             });
             if self.nodes.len() < count_before {
-                write_endpoints(&self.folder, &self.folder.lock()?, &self.roster)?;
+                // `apply` may have added sites since the start.
+                let lock = self.folder.lock()?;
+                write_endpoints(&self.folder, &lock, &self.folder.roster()?)?;
             }
         }
         Ok(())

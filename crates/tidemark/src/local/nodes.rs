@@ -31,6 +31,10 @@ impl Processes {
         self.0.is_empty()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (&str, Process)> {
+        self.0.iter().map(|(name, &process)| (name.as_str(), process))
+    }
+
     pub fn of(&self, member: &Member) -> Option<Process> {
         self.0.get(&member.name).copied()
     }

@@ -64,8 +64,7 @@ impl Wanted {
             self.check_placement(old, folder)?;
         }
         for site in &mut self.cluster.sites {
-            if matches!(&site.nodes, Nodes::Listed(nodes) if nodes.iter().flat_map(NodeAddresses::all).all(is_loopback))
-            {
+            if is_on_loopback(&site.nodes) {
                 continue;
             }
             if let Nodes::Listed(_) = site.nodes {
@@ -91,9 +90,10 @@ impl Wanted {
         let Some((_, what)) = differences.iter().find(|(differs, _)| *differs) else { return Ok(()) };
         bail!(
             "the data in {folder} was made with a different placement: {} changes the {what}.\n\
-             Resume it as it was with `{}`, or give another --dir.",
+             Resume it as it was with `{}`, and then change it with `{}`; or give another --dir.",
             self.name,
             folder.command("up"),
+            folder.command(&format!("apply {}", self.name)),
         )
     }
 }
@@ -111,7 +111,7 @@ pub fn refuse_earlier_release(recorded: &Cluster, folder: impl Display) -> anyho
 }
 
 /// The client ports come first, so that they are easy to tell.
-fn fill_in_ports(cluster: &mut Cluster, folder: &Folder) -> anyhow::Result<Reservation> {
+pub fn fill_in_ports(cluster: &mut Cluster, folder: &Folder) -> anyhow::Result<Reservation> {
     let (mut count, mut listed) = (0, Vec::new());
     for site in &cluster.sites {
         match &site.nodes {
@@ -134,6 +134,10 @@ fn fill_in_ports(cluster: &mut Cluster, folder: &Folder) -> anyhow::Result<Reser
         }
     }
     Ok(reservation)
+}
+
+pub fn is_on_loopback(nodes: &Nodes) -> bool {
+    matches!(nodes, Nodes::Listed(nodes) if nodes.iter().flat_map(NodeAddresses::all).all(is_loopback))
 }
 
 fn is_loopback(address: &Address) -> bool {

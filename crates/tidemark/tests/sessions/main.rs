@@ -4,6 +4,7 @@ mod freshness;
 mod homes;
 mod lanes;
 mod outcomes;
+mod placement;
 mod portals;
 mod readers;
 mod report_copies;

@@ -1,0 +1,103 @@
+//! `tidemark apply`
+//!
+//! The cluster makes the change by itself, and its logs are the only record of how far that has got. This command asks what
+//! is in force, works out the [`target`], has one site begin the change, brings the folder and its [`nodes`] into line, and
+//! follows the [`progress`]. So it can be cut short anywhere, and run again.
+
+mod nodes;
+mod progress;
+mod standing;
+mod target;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use self::standing::Standing;
+use self::target::Target;
+use crate::local::{Folder, FolderArgument};
+use crate::output::{note, say};
+use crate::source::Source;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster file as it should be. The one from before undoes a change that is under way
+    cluster: PathBuf,
+
+    #[command(flatten)]
+    folder: FolderArgument,
+
+    /// Show what would change, the new waits and the copies that would be dropped. Changes nothing
+    #[arg(long)]
+    dry_run: bool,
+
+    /// Stop waiting, and fail, after this long. The change itself goes on
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u64>,
+}
+
+const STEPS: &str = "\
+The steps, which need every site, and during which transactions go on:
+  announce  Every site learns of the change. Writers begin to send their updates to the new copies.
+  clear     Each site empties the place for its new copies.
+  fill      The owners send the rows that they already have.
+  fence     Writers begin to ask for the fences that the new order needs.
+  switch    Each site goes by the new placement.
+  settled   The old fences and the dropped copies go.";
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (source, folder) = (Source::read(&arguments.cluster)?, arguments.folder.open()?);
+    let (cluster, roster) = (source.cluster()?, folder.roster()?);
+    let standing = Standing::ask(&folder, &roster).await?;
+    let target = Target::new(cluster, &folder, &roster, &standing, arguments.dry_run);
+    let target = target.with_context(|| format!("cannot apply {}; nothing has been changed", source.name))?;
+    describe(&standing, &target);
+    if arguments.dry_run {
+        if target.is_new {
+            say!("\n{STEPS}\n\nThis was a dry run. Nothing has been changed.");
+        }
+        return Ok(());
+    }
+    let patience = Duration::from_secs(arguments.timeout.unwrap_or(u32::MAX.into()));
+    let outcome = tokio::time::timeout(patience, carry_out(&folder, &standing, target)).await;
+    outcome.ok().with_context(|| {
+        format!(
+            "the change has not ended within {patience:?}. Run this again to follow it, or with the old file to undo it"
+        )
+    })?
+}
+
+fn describe(standing: &Standing, target: &Target) {
+    let lines = tidemark_plan::describe_change(&standing.in_force, &target.plan);
+    match &standing.unfinished {
+        Some(change) if !target.is_new => say!("Change {} to this file is already under way.", change.number),
+        Some(change) if lines.is_empty() => say!("Undo change {}, which is under way.", change.number),
+        Some(change) => say!("Give up change {}, which is under way.", change.number),
+        None if !target.is_new => say!("The cluster already goes by this file."),
+        None => {}
+    }
+    lines.iter().for_each(|line| say!("{line}"));
+}
+
+async fn carry_out(folder: &Folder, standing: &Standing, target: Target) -> anyhow::Result<()> {
+    let coordinator = match target.is_new {
+        true => Some(progress::begin(folder, standing, &target).await?),
+        false => standing.last_coordinator.clone(),
+    };
+    let (roster, mut started) = nodes::adopt(folder, standing, &target)?;
+    if let Some(coordinator) = coordinator {
+        if target.is_new {
+            note!("Change {} has begun at {coordinator}. It goes on even if this command is stopped.", target.number());
+        }
+        progress::follow(&roster, &coordinator, target.number(), &mut started).await?;
+    }
+    nodes::stop_strays(folder, &roster)?;
+    let now = Standing::ask(folder, &roster).await?;
+    ensure!(now.unfinished.is_none() || now.number() == target.number(), "another change has begun meanwhile");
+    target::check_layouts(&target.cluster, standing, &now.layouts).context("a table was made during the change")?;
+    if target.is_new || standing.unfinished.is_some() {
+        say!("Placement {} is in force at every site.", target.number());
+    }
+    Ok(())
+}
