@@ -263,6 +263,11 @@ impl Call {
         }
     }
 
+    /// None is the default.
+    pub fn search_path(&self) -> Option<&str> {
+        tidemark_sql::setting::changed(self.settings.as_deref(), "search_path")
+    }
+
     /// Whether the client can be given an answer with these `columns`.
     pub fn fits(&self, columns: Option<&[Column]>) -> bool {
         let promised = self.statement.results.as_ref().filter(|_| !self.allows_other_columns);

@@ -104,6 +104,7 @@ impl Run<'_> {
             return Err(errors::read_only(verb).into());
         }
         rights::check(&call.statement, self.rights)?;
+        tidemark_sql::set_search_path(call.search_path(), access);
         access.spend(u32::try_from(call.bytes() / BYTES_PER_UNIT).unwrap_or(u32::MAX))?;
         let tidemark_sql::Answer { description, rows, tag, notices, won, unvalidated } =
             self.execute(call, Caller { rows_max: call.rows_max, draws: Some(draws) }, context, access)?;

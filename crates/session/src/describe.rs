@@ -22,6 +22,7 @@ pub type Parts = Vec<(Range<usize>, Command)>;
 /// Learns what a statement takes and returns, under the schema that it is most likely to run on.
 pub struct Describe {
     pub statement: Arc<Statement>,
+    pub search_path: Option<String>,
     /// The open transaction's own DDL, which the statement must see.
     pub schema_changes: Option<Program>,
     /// Where the statement will run, if that is known to be before the present. Should it not compile there, or the
@@ -105,6 +106,7 @@ impl Describe {
                 from = call + 1;
             }
         }
+        tidemark_sql::set_search_path(self.search_path.as_deref(), access);
         let (engine, Statement { text, parameters, .. }) = (&attempt.shared.executor.engine, &*self.statement);
         Error::apart(catch_panic(|| engine.describe(text, parameters, &mut Guard::reading(access))))
     }

@@ -11,6 +11,7 @@
 //! | --- | --- |
 //! | [`Session`] | The parts below. It interprets the client's messages. |
 //! | `Statements`, `Portals` | Prepared statements, and those that have been bound to parameters. |
+//! | `Cursors` | The answers that DECLARE has kept. |
 //! | `ScopedSettings` | The settings, and what COMMIT or ROLLBACK will make of them. |
 //! | `Replies` | The output, with a gap for each answer that is not known yet. |
 //! | `Block` | Whether the client is inside BEGIN...COMMIT, with its `Savepoints` and its `Transaction`. |
@@ -20,6 +21,7 @@
 //! | `Runner` | The host. It drives the state machine, and does all its waiting. |
 
 mod block;
+mod cursors;
 mod describe;
 pub mod errors;
 mod forecast;

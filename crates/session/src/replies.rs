@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_executor::{Answer, footprint};
-use tidemark_sql::{CopyOptions, Description, Tag};
+use tidemark_sql::{Column, CopyOptions, Description, Tag};
 use tidemark_value::{SqlError, Value};
 
 use crate::Host;
@@ -90,6 +90,16 @@ pub struct Unfetched {
     answer: Answer,
     rows: std::vec::IntoIter<Vec<Value>>,
     _memory: Reservation,
+}
+
+impl Unfetched {
+    pub fn columns(&self) -> Option<&[Column]> {
+        self.answer.columns.as_deref()
+    }
+
+    pub fn rows(&self) -> &[Vec<Value>] {
+        self.rows.as_slice()
+    }
 }
 
 impl Replies {
@@ -260,7 +270,7 @@ impl Replies {
     }
 
     /// Sends a large answer in parts, so that it is never held twice and a slow reader holds up only itself.
-    async fn write_rows(
+    pub async fn write_rows(
         &mut self,
         rows: &[Vec<Value>],
         mut write: impl FnMut(&mut Vec<u8>, &[Value]),

@@ -21,9 +21,10 @@ pub struct Innermost(Option<usize>);
 
 pub struct Savepoint {
     pub name: String,
-    /// How many calls the transaction had made, and how many portals the connection had bound.
+    /// How many calls the transaction had made, and how many portals and cursors the connection had ever had.
     pub calls: usize,
     pub portals: u64,
+    pub cursors: u64,
     pub settings: SavedSettings,
     pub read_only: Option<bool>,
 }

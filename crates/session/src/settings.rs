@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidemark_base::Position;
 use tidemark_core::Freshness;
-pub use tidemark_sql::setting::{KNOWN, unrecognized};
-use tidemark_sql::setting::{Kind, Known, known};
+pub use tidemark_sql::setting::{KNOWN, parse_bool, unrecognized};
+use tidemark_sql::setting::{Kind, Known, TEXT_KEYS_NAME_OWNERS, changed, known};
 use tidemark_sql::{Column, SettingCall};
 use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
@@ -93,12 +93,21 @@ impl Settings {
             "client_min_messages" => {
                 self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
             }
+            TEXT_KEYS_NAME_OWNERS => {
+                let value = given.map(|value| parse_bool(name, value)).transpose()?;
+                self.set_other(name, &value.map(show_bool).unwrap_or_default())?
+            }
             _ => self.set_other(name, value)?,
         }
-        if !name.starts_with("tidemark.") {
+        if !name.starts_with("tidemark.") || name == TEXT_KEYS_NAME_OWNERS {
             self.note_change(name);
         }
         Ok(())
+    }
+
+    /// None is the default.
+    pub fn search_path(&self) -> Option<&str> {
+        changed(self.changed.as_deref(), "search_path")
     }
 
     fn note_change(&mut self, name: &str) {
@@ -172,14 +181,6 @@ pub fn columns(name: Option<&str>) -> Vec<Column> {
 
 pub fn call_columns(calls: &[SettingCall]) -> Vec<Column> {
     calls.iter().map(|call| Column::new(&call.label, Type::Text)).collect()
-}
-
-pub fn parse_bool(name: &str, value: &str) -> Result<bool> {
-    match value.to_ascii_lowercase().as_str() {
-        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
-        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
-        _ => Err(SqlError::invalid_parameter(format!("parameter \"{name}\" requires a Boolean value"))),
-    }
 }
 
 pub fn show_bool(value: bool) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidemark_executor::Statement;
-use tidemark_sql::{Column, Command, Description};
+use tidemark_sql::{Column, Command, Declaration, Description, Motion};
 use tidemark_value::{Result, SqlError, sqlstate};
 
 use crate::memory::Reserve;
@@ -37,6 +37,9 @@ pub enum Kind {
     /// One that the session runs by itself, such as BEGIN or SET.
     Command(Box<Command>),
     Query(Arc<Statement>, Arc<Description>),
+    Declare(Box<Declaration>, Arc<Statement>),
+    /// With the columns that its cursor had when it was prepared, if it returns rows.
+    Fetch(Motion, Option<Vec<Column>>),
 }
 
 /// A state of the [`Statements`] to go back to.
@@ -125,14 +128,15 @@ impl Prepared {
                 Command::Setting(calls) => Some(settings::call_columns(calls).into()),
                 _ => None,
             },
-            Kind::Empty => None,
+            Kind::Fetch(_, columns) => columns.as_deref().map(Cow::from),
+            Kind::Empty | Kind::Declare(..) => None,
         }
     }
 
     pub fn command(&self) -> &Command {
         match &self.kind {
             Kind::Command(command) => command,
-            Kind::Empty | Kind::Query(..) => &Command::Engine,
+            _ => &Command::Engine,
         }
     }
 }

@@ -131,6 +131,8 @@ pub enum Tag {
     Comment,
     #[n(61)]
     SetConstraints,
+    #[n(62)]
+    AlterDatabase,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -210,6 +212,7 @@ impl fmt::Display for Tag {
             Self::DropSchema => formatter.write_str("DROP SCHEMA"),
             Self::TruncateTable => formatter.write_str("TRUNCATE TABLE"),
             Self::Comment => formatter.write_str("COMMENT"),
+            Self::AlterDatabase => formatter.write_str("ALTER DATABASE"),
             Self::SetConstraints => formatter.write_str("SET CONSTRAINTS"),
         }
     }

@@ -42,6 +42,9 @@ pub enum Command {
     /// A SELECT of nothing but calls of `set_config` and `current_setting`.
     Setting(Vec<SettingCall>),
     Discard(Discard),
+    Declare(Declaration),
+    Fetch(Motion),
+    Close(String),
     /// `CLOSE ALL`, which pools send to clean a connection.
     CloseAll,
     /// `UNLISTEN *`, likewise. Nobody can be listening.
@@ -60,6 +63,37 @@ pub enum Command {
         query: String,
         options: CopyOptions,
     },
+}
+
+/// `DECLARE ... CURSOR`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declaration {
+    pub name: String,
+    /// A statement for the engine.
+    pub query: String,
+    /// `WITH HOLD`: it outlasts its transaction, if that commits.
+    pub holds: bool,
+    /// False after `NO SCROLL`.
+    pub scrolls: bool,
+}
+
+/// `FETCH`, or `MOVE`, which returns no rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Motion {
+    pub cursor: String,
+    pub returns_rows: bool,
+    pub way: Way,
+}
+
+/// A negative number goes backwards, or counts from the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// Over so many rows.
+    Over(i64),
+    /// To the one row with this number.
+    Absolute(i64),
+    /// To the one row that is this far from the current one.
+    Relative(i64),
 }
 
 /// SET or SHOW in the form of a function call, which may have parameters.

@@ -2,7 +2,7 @@
 //!
 //! Each record is a kind, the name of its object, and a text:
 //!
-//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`: a statement. Those of one
+//! - `schema`, `table`, `sequence`, `index`, `function`, `foreign key`, `view`, `comment`, `role`, `setting`: a statement. Those of one
 //!   kind are in an order in which they can be run.
 //! - `column`, `key`: the columns of a table's rows, internal ones last, and those that they are stored by, in order and quoted.
 //! - `home`: a table's home site.
@@ -132,6 +132,10 @@ pub fn records(access: &mut dyn Access) -> Result<Vec<[Value; 3]>> {
         let setting = view.search_path.map_or(String::new(), |path| format!("SET LOCAL search_path = {path}; "));
         add("view", &view.name, format!("{setting}CREATE VIEW {name} ({}) AS {}", columns.join(", "), view.source));
         comments.push((format!("VIEW {name}"), view.comment));
+    }
+    for (role, value) in catalog.text_key_rules()? {
+        let role = if role.is_empty() { "ALL".to_owned() } else { quoted(&role) };
+        add("setting", &role, format!("ALTER ROLE {role} SET {} = {value}", crate::setting::TEXT_KEYS_NAME_OWNERS));
     }
     for (subject, text) in comments {
         text.inspect(|text| add("comment", &subject, format!("COMMENT ON {subject} IS {}", literal(text))));

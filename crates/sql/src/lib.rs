@@ -36,9 +36,11 @@ mod system;
 mod validation;
 
 pub use answer::{Answer, Column, Description, Notice, RowVersion, Severity, Tag};
-pub use catalog::{Series, summarize};
+pub use catalog::{Series, set_search_path, summarize};
 pub use cleanup::{clean_up, garbage};
-pub use command::{Argument, Command, CopyFormat, CopyOptions, Discard, Modes, SettingCall, Statement};
+pub use command::{
+    Argument, Command, CopyFormat, CopyOptions, Declaration, Discard, Modes, Motion, SettingCall, Statement, Way,
+};
 pub use compile::spend_on_statement;
 pub use drawing::{Demand, Draws, LastValues, Reserved, Shortfall, Supply};
 pub use dump::TableParts;

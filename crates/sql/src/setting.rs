@@ -3,6 +3,8 @@
 //!
 //! A setting that would change what SQL means, such as the time zone, accepts only the value that is implemented.
 
+use tidemark_value::ChangedSettings;
+
 use crate::error::{SqlError, fail, sqlstate};
 
 /// A setting that every connection has.
@@ -26,6 +28,10 @@ pub enum Kind {
     /// Any text, and this by default. Most of these tune parts of PostgreSQL that Tidemark does not have.
     Free(&'static str),
 }
+
+/// Whether a new table whose primary key starts with a `text` column has that as its owner column. If the session has no value,
+/// its role's counts, then the database's, and then `on`.
+pub const TEXT_KEYS_NAME_OWNERS: &str = "tidemark.text_keys_name_owners";
 
 const ISOLATION: Kind = Kind::OneOf(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ON: Kind = Kind::OneOf(&["on", "true", "yes", "1"]);
@@ -98,7 +104,7 @@ pub const KNOWN: &[Known] = &[
     quiet("random_page_cost", Kind::Free("4")),
     quiet("role", Kind::Constant("none")),
     quiet("row_security", Kind::Free("on")),
-    quiet("search_path", Kind::OneOf(&["\"$user\", public", "$user", "public", "pg_catalog"])),
+    quiet("search_path", Kind::Free("\"$user\", public")),
     reported("server_encoding", Kind::Constant("UTF8")),
     reported("server_version", Kind::Constant(concat!("15.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))),
     quiet("server_version_num", Kind::Constant("150000")),
@@ -118,6 +124,7 @@ pub const KNOWN: &[Known] = &[
     quiet("tidemark.position", Kind::Session),
     quiet("tidemark.request_id", Kind::Field("")),
     quiet("tidemark.site", Kind::Session),
+    quiet(TEXT_KEYS_NAME_OWNERS, Kind::Free("")),
     quiet("tidemark.waited_for", Kind::Session),
     reported("TimeZone", UTC),
     quiet("transaction_deferrable", Kind::Free("off")),
@@ -145,6 +152,20 @@ impl Known {
 
 pub fn known(name: &str) -> Option<&'static Known> {
     KNOWN.iter().find(|known| known.name.eq_ignore_ascii_case(name))
+}
+
+/// A setting's value among those that a session has changed.
+#[inline]
+pub fn changed<'a>(settings: Option<&'a ChangedSettings>, name: &str) -> Option<&'a str> {
+    settings?.iter().find(|(other, _)| other == name).map(|(_, value)| value.as_str())
+}
+
+pub fn parse_bool(name: &str, value: &str) -> Result<bool, SqlError> {
+    match value.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
+        _ => Err(SqlError::invalid_parameter(format!("parameter \"{name}\" requires a Boolean value"))),
+    }
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

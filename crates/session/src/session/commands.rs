@@ -79,7 +79,13 @@ impl<H: Host> Session<H> {
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => self.settings.reset_all().map(|()| "RESET")?,
             Command::Discard(discard) => self.discard(*discard)?,
+            Command::Declare(declaration) => {
+                return Ok(self.declare(declaration, Statement::plain(&declaration.query), Vec::new())?);
+            }
+            Command::Fetch(motion) => return Ok(self.fetch(motion, None).await?),
+            Command::Close(name) => self.cursors.close(name).map(|()| "CLOSE CURSOR")?,
             Command::CloseAll => {
+                self.cursors.close_all();
                 self.portals.clear();
                 "CLOSE CURSOR ALL"
             }
@@ -132,6 +138,7 @@ impl<H: Host> Session<H> {
             name: name.to_owned(),
             calls: self.block.transaction.as_ref().map_or(0, |transaction| transaction.call_count()),
             portals: self.portals.count(),
+            cursors: self.cursors.count(),
             settings: self.settings.save(),
             read_only: self.block.read_only,
         });
@@ -143,6 +150,7 @@ impl<H: Host> Session<H> {
         let savepoint = self.block.savepoints.innermost().expect("the caller has seen one");
         self.block.transaction.iter_mut().for_each(|transaction| transaction.roll_back_to(savepoint.calls));
         self.portals.close_after(savepoint.portals);
+        self.cursors.close_after(savepoint.cursors);
         self.settings.restore(&savepoint.settings);
         self.block.read_only = savepoint.read_only;
     }
@@ -164,6 +172,7 @@ impl<H: Host> Session<H> {
             Discard::All => {
                 self.settings.reset_all()?;
                 self.statements.remove_named();
+                self.cursors.close_all();
                 self.runner.last_values = Default::default();
                 "DISCARD ALL"
             }

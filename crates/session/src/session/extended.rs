@@ -55,6 +55,14 @@ impl<H: Host> Session<H> {
         let (oids, kind) = match parts.pop() {
             None => (type_oids, Kind::Empty),
             Some((range, Command::Engine)) => self.prepare(&query[range], type_oids).await?,
+            Some((_, Command::Declare(declaration))) => match self.prepare(&declaration.query, type_oids).await? {
+                (oids, Kind::Query(query, _)) => (oids, Kind::Declare(Box::new(declaration), query)),
+                _ => unreachable!("a query was prepared"),
+            },
+            Some((_, Command::Fetch(motion))) => {
+                let columns = self.cursor_columns(&motion.cursor).await?.filter(|_| motion.returns_rows);
+                (type_oids, Kind::Fetch(motion, columns))
+            }
             Some((_, command)) => (parameter_oids(&command, type_oids), Kind::Command(Box::new(command))),
         };
         let is_unnamed = name.is_empty();
@@ -106,7 +114,8 @@ impl<H: Host> Session<H> {
         self.runner.run_in_background(self.workload, limit, read).await?
     }
 
-    pub(super) fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<()> {
+    /// Returns the name of a portal that does not exist, which may be a cursor's.
+    pub(super) fn describe_message(&mut self, frame: Frame, unsent: Unsent) -> Result<Option<String>> {
         let Describe { target_type, name, .. } = frame.decode()?;
         let name = name.unwrap_or_default();
         let (out, has_failed) = (&mut self.replies.output, self.block.status == BlockStatus::Failed);
@@ -120,7 +129,7 @@ impl<H: Host> Session<H> {
                 (prepared, &Formats::Text)
             }
             PORTAL => {
-                let portal = self.portals.get_mut(&name).map_err(|error| missing_portal(error, has_failed))?;
+                let Ok(portal) = self.portals.get_mut(&name) else { return Ok(Some(name)) };
                 if unsent == Unsent::Bound && name.is_empty() {
                     self.exchange.unsent = Unsent::Described(out.len());
                 }
@@ -131,6 +140,15 @@ impl<H: Host> Session<H> {
         match prepared.columns() {
             Some(columns) => reply::row_description(out, &columns, formats),
             None => reply::bare(out, reply::NO_DATA),
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn describe_cursor(&mut self, name: &str) -> Result<()> {
+        let has_failed = self.block.status == BlockStatus::Failed;
+        match self.cursor_columns(name).await?.filter(|_| !has_failed) {
+            Some(columns) => reply::row_description(&mut self.replies.output, &columns, &Formats::Text),
+            None => self.portals.get_mut(name).map(drop).map_err(|error| missing_portal(error, has_failed))?,
         }
         Ok(())
     }
@@ -151,6 +169,12 @@ impl<H: Host> Session<H> {
             (Kind::Empty, _) => reply::bare(&mut self.replies.output, reply::EMPTY_QUERY),
             (Kind::Command(command), PortalProgress::Bound(values)) => {
                 Box::pin(self.command(command, &values, Protocol::Extended)).await?
+            }
+            (Kind::Declare(declaration, query), PortalProgress::Bound(values)) => {
+                self.declare(declaration, query.clone(), values)?
+            }
+            (Kind::Fetch(motion, columns), PortalProgress::Bound(_)) => {
+                Box::pin(self.fetch(motion, Some((columns.as_deref(), formats)))).await?
             }
             (Kind::Query(statement, description), PortalProgress::Bound(values)) => {
                 let mut call = Call { rows_max, ..Call::new(statement.clone(), Input::Parameters(values)) };
@@ -210,6 +234,7 @@ impl<H: Host> Session<H> {
             schema_changes: transaction.and_then(|transaction| transaction.schema_changes()),
             runs_at: self.history.stalled_position(&statement.text).or(runs_at),
             statement,
+            search_path: self.settings.search_path().map(str::to_owned),
             request: ReadRequest {
                 began,
                 freshness: Freshness::default(),

@@ -4,6 +4,7 @@
 //! messages themselves are interpreted in [`simple`] and [`extended`], and statements such as BEGIN and SET in [`commands`].
 
 mod commands;
+mod cursors;
 mod extended;
 mod simple;
 
@@ -16,6 +17,7 @@ use tidemark_value::{Result, SqlError, SqlState, sqlstate};
 
 use self::extended::Unsent;
 use crate::block::{Block, BlockStatus};
+use crate::cursors::Cursors;
 use crate::history::History;
 use crate::job::{INLINE_BYTES_MAX, TimeLimit};
 use crate::portals::{EarlyCall, Portals};
@@ -67,6 +69,7 @@ pub struct Session<H: Host> {
     settings: ScopedSettings,
     statements: Statements,
     portals: Portals,
+    cursors: Cursors,
     block: Block,
     replies: Replies,
     history: History,
@@ -100,6 +103,7 @@ impl<H: Host> Session<H> {
             settings: ScopedSettings::new(login.settings),
             statements: Statements::new(memory.reserve(), limits.statements_max),
             portals: Portals::new(limits.statements_max),
+            cursors: Cursors::new(limits.statements_max),
             block: Block::new(memory.reserve(), limits.transaction_bytes_max),
             replies: Replies::new(memory.clone()),
             history: History::new(login.position),
@@ -162,7 +166,11 @@ impl<H: Host> Session<H> {
                     tag::QUERY => self.query(frame).await?,
                     tag::PARSE => Box::pin(self.parse(frame)).await?,
                     tag::BIND => self.bind(frame, unsent).await?,
-                    tag::DESCRIBE => self.describe_message(frame, unsent)?,
+                    tag::DESCRIBE => {
+                        if let Some(cursor) = self.describe_message(frame, unsent)? {
+                            Box::pin(self.describe_cursor(&cursor)).await?;
+                        }
+                    }
                     tag::EXECUTE => self.execute(frame, unsent).await?,
                     _ => self.close(frame)?,
                 }
@@ -257,6 +265,7 @@ impl<H: Host> Session<H> {
     fn may_write(&self, call: &Call) -> bool {
         let (engine, statement) = (&self.runner.shared.executor.engine, &*call.statement);
         let is_read = |access: &mut dyn Access| {
+            tidemark_sql::set_search_path(self.settings.search_path(), access);
             let describe = || engine.describe(&statement.text, &statement.parameters, access);
             catch_panic(describe).is_ok_and(|description| !description.can_write)
         };
@@ -325,6 +334,7 @@ impl<H: Host> Session<H> {
         self.runner.release(self.block.transaction.as_deref());
         self.block.reset(status);
         self.portals.clear();
+        self.cursors.end_transaction(has_committed);
     }
 
     /// Runs the calls that have no answer yet, and fills their gaps. After an error the caller must [`Self::fail`].

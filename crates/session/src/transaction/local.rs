@@ -42,6 +42,7 @@ pub enum LocalResult {
 pub struct Classify {
     pub identity: Option<Arc<Identity>>,
     pub statements: Vec<Arc<Statement>>,
+    pub search_path: Option<String>,
     pub request: ReadRequest,
 }
 
@@ -72,7 +73,8 @@ impl Transaction {
         }
         let statements = || self.possible_writes().filter(|_| may_leave && !self.has_written());
         let newest = ReadRequest { freshness: Freshness::default(), previous: Position::MIN, ..self.demands.read };
-        let (found, receipt) = done!(classify(self.program.identity.as_deref(), statements, newest, attempt));
+        let (found, receipt) =
+            done!(classify(self.program.identity.as_deref(), self.search_path(), statements, newest, attempt));
         let rights = match found.rights {
             Ok(rights) => rights,
             Err(_) if !has_caught_up => return Progress::Done(LocalResult::MayBeOutOfDate),
@@ -173,7 +175,13 @@ impl Job for Classify {
     type Output = Position;
 
     fn attempt(&mut self, attempt: &Attempt) -> Progress<Position> {
-        let (_, receipt) = done!(classify(self.identity.as_deref(), || self.statements.iter(), self.request, attempt));
+        let (_, receipt) = done!(classify(
+            self.identity.as_deref(),
+            self.search_path.as_deref(),
+            || self.statements.iter(),
+            self.request,
+            attempt
+        ));
         Progress::Done(receipt.map_or(Position::MIN, |receipt| receipt.position))
     }
 }
@@ -185,6 +193,7 @@ pub fn is_missing_name(error: &SqlError) -> bool {
 /// There is no receipt if it needed no read, as for the founder's statements inside a block.
 fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     identity: Option<&Identity>,
+    search_path: Option<&str>,
     statements: impl Fn() -> Statements,
     request: ReadRequest,
     attempt: &Attempt,
@@ -206,6 +215,7 @@ fn classify<'a, Statements: Iterator<Item = &'a Arc<Statement>>>(
     let answer = done!(attempt.read(Workload::Write, request, |access| {
         let rights = Error::apart(rights_of(identity, access))?;
         let (access, mut draws) = (&mut Guard::reading(access), false);
+        tidemark_sql::set_search_path(search_path, access);
         for Statement { text, parameters, .. } in to_compile().map(|statement| &**statement) {
             let description = Error::apart(catch_panic(|| engine.describe(text, parameters, access)))?;
             draws |= description.as_ref().is_ok_and(|description| description.draws);

@@ -245,6 +245,11 @@ impl Transaction {
         &self.program.calls[self.answered..]
     }
 
+    /// That of the first unanswered call. Only a guess at where the transaction should run goes by it.
+    fn search_path(&self) -> Option<&str> {
+        self.unanswered().first()?.search_path()
+    }
+
     /// The unanswered statements that the client has not declared read-only.
     fn possible_writes(&self) -> impl Iterator<Item = &Arc<Statement>> {
         self.unanswered().iter().filter(|call| !call.read_only).map(|call| &call.statement)

@@ -171,6 +171,7 @@ impl CatchingUp {
         Classify {
             identity: transaction.program.identity.clone(),
             statements: transaction.possible_writes().cloned().collect(),
+            search_path: transaction.search_path().map(str::to_owned),
             request: crate::describe::at_the_present(now),
         }
     }

@@ -44,6 +44,7 @@ const INDEX: u8 = b'i';
 const SEQUENCE: u8 = b'q';
 const VIEW: u8 = b'w';
 const SCHEMA: u8 = b'n';
+const TEXT_KEY_RULE: u8 = b'k';
 const LAST_SERIAL: u8 = b's';
 /// The entries of these two are [`crate::role`]'s own.
 pub const ROLE: u8 = b'u';
@@ -85,6 +86,9 @@ enum Entry {
     View(#[n(0)] Box<View>),
     #[n(6)]
     Schema(#[n(0)] Namespace),
+    /// A role's name, which is empty for all roles, and its value of [`crate::setting::TEXT_KEYS_NAME_OWNERS`].
+    #[n(7)]
+    TextKeyRule(#[n(0)] String, #[n(1)] bool),
 }
 
 impl<'run> Catalog<'run> {

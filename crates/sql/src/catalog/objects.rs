@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use tidemark_base::Stop;
 
 use super::names::{PUBLIC, parse_name};
-use super::{Catalog, Entry, SCHEMA, SEQUENCE, Sequence, Table, VIEW, decode, key, scan, unreadable};
+use super::{Catalog, Entry, SCHEMA, SEQUENCE, Sequence, TEXT_KEY_RULE, Table, VIEW, decode, key, scan, unreadable};
 use crate::Column;
 use crate::error::{Result, fail, sqlstate};
 use crate::plan::Reference;
@@ -136,6 +136,22 @@ impl Catalog<'_> {
 
     pub fn remove_schema(&mut self, name: &str) -> Result<(), Stop> {
         self.access.delete(key(SCHEMA, name))
+    }
+
+    /// The stored values of [`crate::setting::TEXT_KEYS_NAME_OWNERS`], each after its role. The one for all roles has no name.
+    pub fn text_key_rules(&mut self) -> Result<Vec<(String, bool)>> {
+        let rule = |value: &bytes::Bytes| match decode(value)? {
+            Entry::TextKeyRule(role, names_owners) => Ok((role, names_owners)),
+            _ => Err(unreadable().into()),
+        };
+        scan(TEXT_KEY_RULE, self.access)?.iter().map(rule).collect()
+    }
+
+    pub fn set_text_key_rule(&mut self, role: &str, names_owners: Option<bool>) -> Result<(), Stop> {
+        match names_owners {
+            Some(value) => self.write(key(TEXT_KEY_RULE, role), &Entry::TextKeyRule(role.to_owned(), value)),
+            None => self.access.delete(key(TEXT_KEY_RULE, role)),
+        }
     }
 
     /// A table that the catalog itself names, and that must therefore exist.

@@ -27,6 +27,7 @@ use self::dependents::Removal;
 pub use self::index::add as add_index;
 use crate::catalog::{Catalog, Table, full_name, name_beside, own_name, set_search_path};
 use crate::error::{Checked, Result, SqlError, fail, sqlstate, unsupported};
+use crate::setting::{TEXT_KEYS_NAME_OWNERS, changed};
 use crate::syntax::NAME_BYTES_MAX;
 use crate::syntax::schema_tree::{RelationKind, Renaming, Schema};
 use crate::syntax::tree::Name;
@@ -97,6 +98,9 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
             Ok(Tag::DropSchema)
         }
         Schema::Comment(subject, text) => comment::set(subject, text.as_deref(), catalog).map(|()| Tag::Comment),
+        Schema::SetTextKeyRule { role, names_owners, tag } => {
+            set_text_key_rule(role.as_deref(), *names_owners, statement, catalog).map(|()| *tag)
+        }
         Schema::CreateFunction(written) => function::create(written, catalog).map(|()| Tag::CreateFunction),
         Schema::DropFunctions { functions, if_exists, cascade } => {
             let mut removal = Removal::default();
@@ -115,6 +119,20 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
     }
 }
 
+fn set_text_key_rule(
+    role: Option<&str>,
+    value: Option<bool>,
+    statement: &Statement,
+    catalog: &mut Catalog,
+) -> Result<()> {
+    if let Some(role) = role.filter(|role| *role != statement.engine.founder())
+        && crate::Role::find(role, catalog.access)?.is_none()
+    {
+        return Err(missing(sqlstate::UNDEFINED_OBJECT, "role", role).into());
+    }
+    Ok(catalog.set_text_key_rule(role.unwrap_or_default(), value)?)
+}
+
 impl Statement<'_> {
     /// Runs a statement on rows, in which names mean what they do in the checks of `table`.
     fn query(&mut self, text: &str, table: &Table, catalog: &mut Catalog) -> Result<Vec<Vec<Value>>> {
@@ -125,8 +143,12 @@ impl Statement<'_> {
         Ok(answer?.rows)
     }
 
-    fn text_names_owner(&self, _: &mut Catalog) -> Result<bool> {
-        Ok(true)
+    /// The value of [`TEXT_KEYS_NAME_OWNERS`] for this statement.
+    fn text_names_owner(&self, catalog: &mut Catalog) -> Result<bool> {
+        let (session, rules) = (&self.context.session, catalog.text_key_rules()?);
+        let own = changed(session.settings.as_deref(), TEXT_KEYS_NAME_OWNERS).map(|value| value == "on");
+        let stored = |name: &str| rules.iter().find(|(role, _)| role == name).map(|&(_, value)| value);
+        Ok(own.or(stored(session.user.as_deref().unwrap_or(self.engine.founder()))).or(stored("")).unwrap_or(true))
     }
 }
 

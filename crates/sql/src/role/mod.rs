@@ -90,6 +90,7 @@ impl Role {
     }
 
     fn delete(self, access: &mut dyn Access) -> Result<(), Stop> {
+        crate::catalog::Catalog::new(access).set_text_key_rule(&self.name, None)?;
         access.delete(key(ROLE, &self.name))
     }
 

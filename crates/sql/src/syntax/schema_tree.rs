@@ -53,6 +53,12 @@ pub enum Schema {
         cascade: bool,
     },
     Comment(CommentSubject, Option<String>),
+    /// Sets or resets [`crate::setting::TEXT_KEYS_NAME_OWNERS`] for a role, or without one for all.
+    SetTextKeyRule {
+        role: Option<String>,
+        names_owners: Option<bool>,
+        tag: crate::Tag,
+    },
     CreateIndex {
         table: Name,
         if_not_exists: bool,

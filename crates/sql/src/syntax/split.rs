@@ -24,6 +24,9 @@ const SESSION_WORDS: &[&str] = &[
     "savepoint",
     "release",
     "close",
+    "declare",
+    "fetch",
+    "move",
     "unlisten",
 ];
 

@@ -27,7 +27,7 @@ fn session_commands_are_told_from_engine_statements() {
         ),
         ("end work", Command::Commit),
         ("SET LOCAL Tidemark.Max_Lag TO '500ms'", set("tidemark.max_lag", Some("500ms"), true)),
-        ("SET search_path = a, \"B\"", set("search_path", Some("a, B"), false)),
+        ("SET search_path = a, \"B\"", set("search_path", Some("a, \"B\""), false)),
         ("SET extra_float_digits = -3", set("extra_float_digits", Some("-3"), false)),
         ("SET TIME ZONE DEFAULT", set("timezone", None, false)),
         ("SHOW tidemark.position", Command::Show(Some("tidemark.position".into()))),

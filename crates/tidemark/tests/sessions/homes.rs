@@ -51,6 +51,29 @@ fn a_real_copy_of_a_home_table_can_be_referred_to_and_a_report_copy_cannot() {
 }
 
 #[test]
+fn the_rule_for_text_keys_is_turned_off_for_a_session_a_role_or_all() {
+    let (cluster, mut wire, _) = start();
+    let mut migrator = log_in_as(&cluster, "A", "migrator", "tidemark_admin");
+    let accepts_any_key = |wire: &mut Wire| {
+        let replies =
+            wire.query("BEGIN; CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES ('ckx1')").replies();
+        let is_accepted = replies.ends_with("open");
+        assert!(is_accepted || wire.error[&'H'].contains("tidemark.text_keys_name_owners"), "{replies}");
+        wire.check("ROLLBACK", "ROLLBACK; idle");
+        is_accepted
+    };
+    for (change, expected) in [
+        ("ALTER ROLE migrator SET tidemark.text_keys_name_owners = off", [false, true]),
+        ("ALTER DATABASE tidemark SET tidemark.text_keys_name_owners = off", [true, true]),
+        ("ALTER ROLE migrator SET tidemark.text_keys_name_owners = on", [true, false]),
+        ("SET tidemark.text_keys_name_owners = true; ALTER ROLE migrator RESET ALL", [false, true]),
+    ] {
+        assert!(!wire.query(change).replies().contains('!'));
+        assert_eq!([accepts_any_key(&mut wire), accepts_any_key(&mut migrator)], expected, "{change}");
+    }
+}
+
+#[test]
 fn a_child_and_the_delete_of_its_parent_never_both_commit() {
     let (_cluster, mut wire, mut other) = start();
     let child = "CREATE TABLE holds (owner text, stock integer, PRIMARY KEY (owner, stock),

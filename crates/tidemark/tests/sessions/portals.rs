@@ -26,6 +26,19 @@ fn a_row_limit_bounds_what_a_query_writes() {
 }
 
 #[test]
+fn a_cursor_takes_parameters_and_its_rows_must_hold_at_commit() {
+    let (_cluster, mut wire, mut other) = start();
+    wire.check(&format!("{TAKE_FUNCTION}; COMMIT; BEGIN"), "CREATE FUNCTION; ?25P01; COMMIT; BEGIN; open");
+    wire.parse("", "DECLARE c CURSOR FOR SELECT free FROM stock WHERE id >= $1").bind("", "", &["2"], false);
+    wire.execute("", 0).message(b'D', &[b"Pc\0"]).check_sync("parsed; bound; DECLARE CURSOR; <free>; open");
+    other.check("UPDATE stock SET free = 3", "UPDATE 2; idle");
+    wire.parse("", "FETCH 5 FROM c").bind("", "", &[], false).execute("", 0);
+    wire.check_sync("parsed; bound; [10]; FETCH 1; open");
+    wire.check(&format!("{TAKE}; COMMIT"), "!40001; idle");
+    wire.check("BEGIN; DECLARE c CURSOR FOR SELECT take()", "BEGIN; !0A000; failed");
+}
+
+#[test]
 fn a_query_does_not_see_what_is_written_after_its_bind() {
     let (_cluster, mut wire, _) = start();
     wire.check(&format!("{TAKE_FUNCTION}; COMMIT; BEGIN"), "CREATE FUNCTION; ?25P01; COMMIT; BEGIN; open");

@@ -5,9 +5,11 @@ use pg_query::protobuf::{self as pg, DropBehavior, ObjectType, ViewCheckOption};
 
 use super::names::{given, identifiers, name, qualified, table_name};
 use super::{Lowering, each, function, inner, items, refuse, refused, required};
-use crate::error::Checked;
+use crate::error::{Checked, unsupported};
+use crate::setting::{TEXT_KEYS_NAME_OWNERS, parse_bool};
 use crate::syntax::schema_tree::{CommentSubject, CreateView, RelationKind, Renaming, Schema};
 use crate::syntax::tree::Statement;
+use crate::{Command, Tag};
 
 impl Lowering<'_> {
     pub fn rename(self, written: &pg::RenameStmt) -> Checked<Schema> {
@@ -67,6 +69,22 @@ impl Lowering<'_> {
             (kind, _) => CommentSubject::Relation(self.relation_kind(kind)?, name(items(object)?)?),
         };
         Ok(Schema::Comment(subject, given(comment)))
+    }
+
+    /// `ALTER ROLE ... SET` or `ALTER DATABASE ... SET`.
+    pub fn stored_setting(self, role: Option<String>, set: &Option<pg::VariableSetStmt>, tag: Tag) -> Checked<Schema> {
+        let value = match self.set(required(set)?)? {
+            Command::Set { name, value, .. } if name == TEXT_KEYS_NAME_OWNERS => value,
+            Command::Reset(name) if name.as_ref().is_none_or(|name| name == TEXT_KEYS_NAME_OWNERS) => None,
+            _ => {
+                return Err(unsupported(
+                    "storing this setting",
+                    "Give it in the connection string: options=-c name=value.",
+                ));
+            }
+        };
+        let names_owners = value.map(|value| parse_bool(TEXT_KEYS_NAME_OWNERS, &value)).transpose()?;
+        Ok(Schema::SetTextKeyRule { role, names_owners, tag })
     }
 
     pub fn relation_kind(self, kind: ObjectType) -> Checked<RelationKind> {

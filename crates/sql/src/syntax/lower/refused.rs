@@ -14,14 +14,13 @@ const STATEMENTS: &[(&[&str], &str)] = &[
     (&["checkpoint", "cluster", "reindex"],
         "Leave it out: there are no statistics, and old row versions are collected by themselves."),
     (&["prepare", "execute"], "Use your driver's prepared statements, or a function."),
-    (&["declare", "fetch", "move"], "Set your driver's fetch size, or page with WHERE key > $1 ORDER BY key LIMIT n."),
     (&["listen", "notify"], "Poll tidemark.changes(table_name, owner, after_seq, max_rows)."),
     (&["lock"], "Every transaction is serializable without it. SELECT ... FOR UPDATE queues for rows."),
     (&["merge"], "Use INSERT ... ON CONFLICT."),
     (&["call"], "Make it a function, and SELECT it."),
     (&["comment", "import", "load", "reassign", "refresh", "security"], "Leave it out."),
     // Each of these works as a statement of its own.
-    (&["abort", "begin", "close", "commit", "copy", "deallocate", "discard", "explain", "grant",
+    (&["abort", "begin", "close", "commit", "copy", "deallocate", "declare", "discard", "explain", "fetch", "move", "grant",
         "release", "reset", "revoke", "rollback", "savepoint", "set", "show", "start", "truncate", "unlisten"],
         "Only SELECT, INSERT, UPDATE and DELETE can stand in a function or after EXPLAIN."),
 ];

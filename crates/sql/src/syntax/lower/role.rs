@@ -49,7 +49,7 @@ fn role_names(written: &[Node]) -> Checked<Vec<String>> {
     each!(written, RoleSpec).map(|role| role_name(role?)).collect()
 }
 
-fn role_name(written: &pg::RoleSpec) -> Checked<String> {
+pub fn role_name(written: &pg::RoleSpec) -> Checked<String> {
     match written.roletype() {
         RoleSpecType::RolespecCstring => Ok(written.rolename.clone()),
         RoleSpecType::RolespecPublic => Ok("public".to_owned()),

@@ -1,10 +1,11 @@
 //! Lowers the commands that a session runs by itself.
 
-use pg_query::protobuf::{self as pg, DiscardMode, TransactionStmtKind, VariableSetKind};
+use pg_query::protobuf::{self as pg, DiscardMode, FetchDirection, TransactionStmtKind, VariableSetKind};
 use pg_query::{Node, NodeEnum};
 
 use super::{Lowering, each, refuse, refused};
-use crate::command::{Command, Discard, Modes};
+use crate::catalog::quoted;
+use crate::command::{Command, Declaration, Discard, Modes, Motion, Way};
 use crate::error::{Checked, unsupported};
 
 impl Lowering<'_> {
@@ -22,9 +23,18 @@ impl Lowering<'_> {
                 DiscardMode::DiscardTemp => Discard::Temp,
             }),
             NodeEnum::ClosePortalStmt(close) if close.portalname.is_empty() => Command::CloseAll,
-            NodeEnum::ClosePortalStmt(_) => {
-                return Err(unsupported("CLOSE of one cursor", "Your driver closes its portals by itself."));
-            }
+            NodeEnum::ClosePortalStmt(close) => Command::Close(close.portalname.clone()),
+            NodeEnum::DeclareCursorStmt(declare) => Command::Declare(self.declaration(declare)?),
+            NodeEnum::FetchStmt(fetch) => Command::Fetch(Motion {
+                cursor: fetch.portalname.clone(),
+                returns_rows: !fetch.ismove,
+                way: match fetch.direction() {
+                    FetchDirection::FetchForward | FetchDirection::Undefined => Way::Over(fetch.how_many),
+                    FetchDirection::FetchBackward => Way::Over(fetch.how_many.saturating_neg()),
+                    FetchDirection::FetchAbsolute => Way::Absolute(fetch.how_many),
+                    FetchDirection::FetchRelative => Way::Relative(fetch.how_many),
+                },
+            }),
             NodeEnum::UnlistenStmt(_) => Command::Unlisten,
             NodeEnum::DeallocateStmt(pg::DeallocateStmt { name, isall, location: _ }) => {
                 Command::Deallocate((!isall).then(|| name.clone()))
@@ -59,13 +69,30 @@ impl Lowering<'_> {
                 Command::Set { value: Some(self.plain_value(cast.arg.as_deref())?), name, local }
             }
             (VariableSetKind::VarSetValue, _) => {
-                let values = args.iter().map(|value| self.plain_value(Some(value))).collect::<Checked<Vec<_>>>()?;
+                let mut values = args.iter().map(|value| self.plain_value(Some(value))).collect::<Checked<Vec<_>>>()?;
+                if name == "search_path" {
+                    values.iter_mut().for_each(|schema| {
+                        *schema = quoted(&schema[..schema.floor_char_boundary(super::NAME_BYTES_MAX)])
+                    });
+                }
                 Command::Set { name, value: Some(values.join(", ")), local }
             }
             (VariableSetKind::VarSetCurrent | VariableSetKind::Undefined, _) => {
                 return Err(unsupported("SET ... FROM CURRENT", "Give the value."));
             }
         })
+    }
+
+    fn declaration(
+        self,
+        pg::DeclareCursorStmt { portalname, options, query: _ }: &pg::DeclareCursorStmt,
+    ) -> Checked<Declaration> {
+        // The bits of `CURSOR_OPT_BINARY`, `CURSOR_OPT_NO_SCROLL` and `CURSOR_OPT_HOLD`.
+        let [is_binary, never_scrolls, holds] = [0x1, 0x4, 0x20].map(|bit| options & bit != 0);
+        refuse(&[(is_binary, "a BINARY cursor")], "Ask for binary results when you fetch.")?;
+        let start = self.end_of_first(0..self.text.len(), &["for"])?;
+        let query = self.text_until_closed(start..self.text.len()).to_owned();
+        Ok(Declaration { name: portalname.clone(), query, holds, scrolls: !never_scrolls })
     }
 
     fn transaction(self, written: &pg::TransactionStmt) -> Checked<Command> {

@@ -31,6 +31,13 @@ impl Lowering<'_> {
             NodeEnum::DropStmt(drop) => Statement::Schema(self.drop(drop)?),
             NodeEnum::CreateRoleStmt(create) => Statement::Role(role::create(create)?),
             NodeEnum::AlterRoleStmt(alter) => Statement::Role(role::alter(alter)?),
+            NodeEnum::AlterRoleSetStmt(alter) => {
+                let role = alter.role.as_ref().map(role::role_name).transpose()?;
+                Statement::Schema(self.stored_setting(role, &alter.setstmt, crate::Tag::AlterRole)?)
+            }
+            NodeEnum::AlterDatabaseSetStmt(alter) => {
+                Statement::Schema(self.stored_setting(None, &alter.setstmt, crate::Tag::AlterDatabase)?)
+            }
             NodeEnum::DropRoleStmt(drop) => Statement::Role(role::drop(drop)?),
             NodeEnum::GrantRoleStmt(grant) => Statement::Role(role::grant(grant)?),
             NodeEnum::GrantStmt(_) => return Err(role::privilege_on_an_object()),

@@ -124,7 +124,7 @@ impl Restore {
         for (table, parts) in tables {
             self.defaults_and_checks(table, &parts.alterations)?;
         }
-        for kind in ["foreign key", "view", "comment", "role"] {
+        for kind in ["foreign key", "view", "comment", "role", "setting"] {
             for object in manifest.definitions(kind) {
                 self.define_or_list(&format!("{kind} {}", object.name), &object.statement)?;
             }
