@@ -32,6 +32,9 @@ pub struct Tuning {
     pub entry_interval: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
+    /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
+    pub head_start: Duration,
+    pub head_start_from: usize,
     /// How long a standing fence stays closed after a writer upstream has read behind it. Long, so that few find it open.
     pub interest_max: Duration,
     /// How long a transaction may wait in the queue for rows that it selects `FOR UPDATE`...
@@ -141,6 +144,8 @@ impl Default for Tuning {
             choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
             hold_max: Duration::from_millis(600),
+            head_start: Duration::from_millis(40),
+            head_start_from: 48,
             interest_max: Duration::from_secs(30),
             queue_max: Duration::from_secs(5),
             place_max: Duration::from_secs(1),

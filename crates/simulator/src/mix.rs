@@ -311,6 +311,8 @@ fn draw_tuning(dice: &mut Dice, plan: &Plan) -> Tuning {
         feed_age_max: dice.pick(&[usual.feed_age_max, usual.feed_age_max, millis(2000)]),
         feed_bytes_max: dice.pick(&[usual.feed_bytes_max, usual.feed_bytes_max, 2000]),
         memory_pool_bytes: dice.pick(&[usual.memory_pool_bytes, usual.memory_pool_bytes.map(|_| 2000)]),
+        // No draw is spent on this, so that every earlier seed keeps its faults.
+        head_start_from: 1 + sites % 2,
         ..usual
     }
 }

@@ -14,6 +14,7 @@ use tidemark_base::{Lane, Moment, Tick};
 use super::contacts::Contacts;
 use super::following::Following;
 use super::timetable::Timetable;
+use crate::Tuning;
 use crate::context::Context;
 use crate::network_time::NetworkTime;
 use crate::site::Frontier;
@@ -39,11 +40,11 @@ impl Clock {
             .into_iter()
             .map(|site| (site, frontier.promises(site).marks.of_lane(lane)));
         let lag = context.plan.lag(context.site) + context.tuning.mark_interval;
-        // An early clock that has followed nobody is ahead of all the marks, which does not show that any has stalled.
+        // A clock that has followed nobody, or has a head start, is ahead of the marks although none has stalled.
         let clock = if frontier.has_late_lane() {
             frontier.clock(Lane::Late) - context.tuning.stall
         } else {
-            frontier.clock(Lane::Early)
+            frontier.clock(Lane::Early) - head_start_reach(&context.tuning)
         };
         let upstream = Following::new(context.clone(), now, clock, lag, marks);
         Self { context, upstream, slip: Duration::ZERO, checked_at: now, floor: Tick::MAX, followed_lane: lane }
@@ -73,6 +74,14 @@ impl Clock {
             self.floor = self.floor.min(target);
         }
         target
+    }
+
+    /// Whether `tide` is on its way down the order, and its last mark should be here within the head start.
+    pub fn is_nearly_due(&self, time: Tick, target: Tick, tide: Tick) -> bool {
+        let Context { plan, site, tuning, .. } = &*self.context;
+        let is_soon =
+            time + tuning.head_start >= tide + plan.lag(*site) && tide.since(target) <= head_start_reach(tuning);
+        is_soon && self.upstream.has_any_passed(tide) && !self.upstream.is_in_doubt()
     }
 
     pub fn wake_at(&self, now: Moment, time: NetworkTime, timetable: &Timetable) -> Moment {
@@ -110,4 +119,9 @@ impl Clock {
         let (last, next) = timetable.steps_around(Tick(time.0.saturating_sub(self.past(Tick(0)).0)));
         (self.past(last), self.past(next))
     }
+}
+
+/// A head start takes a clock no further than this beyond any mark that it follows. Marks move in steps.
+fn head_start_reach(tuning: &Tuning) -> Duration {
+    2 * tuning.idle_mark_interval + tuning.head_start
 }

@@ -122,7 +122,10 @@ impl EarlyLane {
             self.fences.release(&mut it.claim, env.pending, waiting);
         }
         self.fences.postpone_past(&it.claim, limit.through, env.pending);
-        if limit.fence.is_some() {
+        if limit.fence.is_none() {
+            // The clock is ahead of a mark, whose site may be holding its own clock for this transaction's fence.
+            self.fences.postpone_to(&it.claim, env.pending.frontier.clock(Lane::Early), env.pending);
+        } else {
             // However long it waits, the fence's writer must go on hearing that someone is waiting.
             env.contacts.note_read(env.now, limit.fragment);
             let is_standing = kind == Some(FenceKind::Standing);
@@ -161,7 +164,7 @@ impl EarlyLane {
         let limits = reads.unwrap_or(&it.last_run.reads).limits(&self.context, frontier, Position::MAX, Lane::Early);
         let (partners, clock): (Sites, _) = (limits.map(|it| it.writer).collect(), frontier.clock(Lane::Early));
         let stop = self.turns.assign(&mut it.early_turn, TurnWanted { time, clock, from: clock, partners: &partners });
-        self.fences.postpone_to_turn(&it.claim, stop, env.pending);
+        self.fences.postpone_to(&it.claim, stop, env.pending);
         Some(stop)
     }
 

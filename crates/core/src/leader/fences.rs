@@ -260,9 +260,9 @@ impl Fences {
         }
     }
 
-    /// The claim's transaction cannot run before its turn at `stop`. A peer that stood at an earlier stop for its fence
-    /// could be the very site that the turn waits for.
-    pub fn postpone_to_turn(&mut self, claim: &Claim, stop: Tick, pending: &mut Pending) {
+    /// The claim's transaction cannot run before `stop`. A peer that held its clock earlier than that for its fence
+    /// could be the very site that the transaction waits for.
+    pub fn postpone_to(&mut self, claim: &Claim, stop: Tick, pending: &mut Pending) {
         let Some(fence) = claim.own else { return };
         let asked = self.asked.get_mut(&fence).expect("a claim's fence is asked for");
         if asked.earliest.tick < stop {

@@ -65,6 +65,10 @@ impl Following {
         self.sites.is_empty()
     }
 
+    pub fn has_any_passed(&self, tick: Tick) -> bool {
+        self.sites.values().any(|followed| followed.mark >= tick)
+    }
+
     /// The lowest mark among the sites that are not left behind.
     pub fn lowest_mark(&self) -> Option<Tick> {
         self.slowest().map(|site| self.sites[&site].mark)

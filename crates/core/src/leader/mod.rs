@@ -506,14 +506,20 @@ impl Leader {
                 self.clocks.tides.note_starvation(now);
             }
             let (clock, tide) = (self.pending.frontier.clock(Lane::Early), self.clocks.tides.next);
-            if !self.scheduler.lets_clock_move(now, &self.pending.frontier, target, tide) {
+            let wants_head_start = target.max(clock) < tide
+                && self.clocks.early.is_nearly_due(time.at(now), target, tide)
+                && self.scheduler.has_large_batch_at(tide);
+            let goal = if wants_head_start { tide } else { target };
+            let is_ahead_of_marks = self.clocks.tides.has_head_start && target < tide;
+            if is_ahead_of_marks || !self.scheduler.lets_clock_move(now, &self.pending.frontier, goal, tide) {
                 return Ok(());
             }
+            self.clocks.tides.has_head_start |= wants_head_start;
             if clock == tide {
                 let Some(resumed) = self.turn_tide(now, time.at(now), target) else { return Ok(()) };
                 target = resumed;
             }
-            let step = target.min(self.clocks.tides.next);
+            let step = if wants_head_start { tide } else { target.min(self.clocks.tides.next) };
             if step <= clock {
                 return Ok(());
             }

@@ -347,6 +347,10 @@ impl Scheduler {
         self.transactions.waiting.first_late_tick()
     }
 
+    pub fn has_large_batch_at(&self, tide: Tick) -> bool {
+        self.transactions.waiting.has_batch_at(tide, self.context.tuning.head_start_from)
+    }
+
     /// Whether the early clock may move toward `target`, with the next tide at `tide`.
     pub fn lets_clock_move(&mut self, now: Moment, frontier: &Frontier, target: Tick, tide: Tick) -> bool {
         let is_at_tide = frontier.clock(Lane::Early) == tide;

@@ -9,6 +9,10 @@
 //! lengthens it. A site holds only while its transactions are in danger of starving behind fences, and meanwhile every fence that it
 //! grants starts at a tide: one that started just before would cost a round trip of holding, at each site in turn.
 //!
+//! The batches at the sites on a tide's way would run one after another, and the period would be their sum. But most of a
+//! batch does not read the rows of the site just before. So a site with a large batch takes a *head start*: it moves its clock
+//! to the tide shortly before the last upstream mark is due, and when that comes, only its readers are left to run.
+//!
 //! Holding cannot deadlock. It waits only on fences that start before the tide, at sites further down; their clocks can
 //! reach any tick before it; and a writer that cannot use a fence until later postpones it.
 
@@ -35,6 +39,8 @@ pub(super) struct Tides {
     pub next: Tick,
     /// The last that was turned.
     pub last: Tick,
+    /// Whether the clock has gone to the next tide ahead of the marks that it follows.
+    pub has_head_start: bool,
     reached_at: Option<Moment>,
     starving_until: Moment,
     /// By upstream site: each next tide that it has announced, with the latest mark that came with it.
@@ -60,6 +66,7 @@ impl Tides {
             timetable,
             hold_max: context.tuning.hold_max,
             last: Tick(0),
+            has_head_start: false,
             reached_at: None,
             starving_until: Moment(0),
             announced: upstream.into_iter().map(|site| (site, VecDeque::new())).collect(),
@@ -146,12 +153,12 @@ impl Tides {
         self.holds += u64::from(held > self.work_allowance());
         self.holds_expired += u64::from(held >= self.hold_max);
         tracing::trace!(tide = self.next.0, next = next.0, ?held, "turning");
-        (self.last, self.next, self.reached_at) = (self.next, next, None);
+        (self.last, self.next, self.reached_at, self.has_head_start) = (self.next, next, None, false);
     }
 
     /// There are no tides while the site has two lanes. The early clock's stops stand in for them, and it has reached `stop`.
     pub fn note_stop(&mut self, stop: Tick) {
-        (self.last, self.next, self.reached_at) = (stop.previous(), stop, None);
+        (self.last, self.next, self.reached_at, self.has_head_start) = (stop.previous(), stop, None, false);
         self.announced.values_mut().for_each(VecDeque::clear);
         self.rounds.clear();
     }

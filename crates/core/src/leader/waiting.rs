@@ -95,6 +95,12 @@ impl Waiting {
         self.wake_range(..=(Blocker::Clock(tick), TransactionId::MAX), usize::MAX);
     }
 
+    /// Whether at least `count` are waiting for the early clock to reach `tick`.
+    pub fn has_batch_at(&self, tick: Tick, count: usize) -> bool {
+        let (first, last) = ((Blocker::Clock(tick), TransactionId(0)), (Blocker::Clock(tick), TransactionId::MAX));
+        self.blocked.range(first..=last).nth(count - 1).is_some()
+    }
+
     pub fn wake_late_clock(&mut self, tick: Tick) {
         let first = (Blocker::LateClock(Tick(0)), TransactionId(0));
         self.wake_range(first..=(Blocker::LateClock(tick), TransactionId::MAX), usize::MAX);
