@@ -28,7 +28,7 @@ impl Consensus {
             return Ok(());
         }
         self.tick_at = now + self.config.heartbeat;
-        self.syncs.note_heartbeat();
+        self.syncs.note_heartbeat(self.raft.raft.raft_log.last_index());
         if self.is_leader() {
             self.raft.tick();
             self.offer_snapshots();
@@ -74,7 +74,7 @@ impl Consensus {
 
     /// One disk that is full, stuck or damaged should cost the site no more than one dead node does.
     fn seek_successor(&mut self, now: Moment) {
-        let is_stuck = self.is_disk_stuck(2 * self.config.election);
+        let is_stuck = self.is_only_own_disk_stuck(2 * self.config.election);
         let must_go = self.is_leaving || !self.store.is_usable;
         if must_go || is_stuck {
             self.transfer_to_best(now, self.members.others(), must_go);

@@ -13,6 +13,8 @@ use crate::{Consensus, DiskError, EntryId, HardState, LogEntry, LogIndex, LogWri
 const CATCH_UP_FACTOR: u64 = 32;
 /// How much of the log is read from disk at once for a store that is catching up with it.
 const REPLAY_BYTES: u64 = 1 << 20;
+/// A sync that takes longer than this has hung.
+const SLOW_SYNC_MAX: Duration = Duration::from_millis(1500);
 
 /// The log writes that are under way.
 pub(crate) struct Syncs {
@@ -26,6 +28,10 @@ pub(crate) struct Syncs {
     announced: u64,
     /// How many heartbeats have passed with writes under way and none finishing.
     stuck_heartbeats: u32,
+    /// The last write that had a term or a vote.
+    hard_state_write: u64,
+    /// Where the log ended at each of the last few heartbeats, the oldest first.
+    recent_ends: [u64; 4],
 }
 
 /// Acknowledgements and votes, which promise that everything up to a write is durable.
@@ -38,14 +44,25 @@ struct Waiting {
 impl Syncs {
     pub fn new(hard_state: HardState, reset: Option<EntryId>) -> Self {
         let next = LogWrite { reset, ..LogWrite::default() };
-        Self { hard_state, next, last_number: 0, waiting: VecDeque::new(), announced: 0, stuck_heartbeats: 0 }
+        Self {
+            hard_state,
+            next,
+            last_number: 0,
+            waiting: VecDeque::new(),
+            announced: 0,
+            stuck_heartbeats: 0,
+            hard_state_write: 0,
+            recent_ends: [0; 4],
+        }
     }
 
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    pub fn note_heartbeat(&mut self) {
+    pub fn note_heartbeat(&mut self, last_index: u64) {
+        self.recent_ends.rotate_left(1);
+        self.recent_ends[3] = last_index;
         self.stuck_heartbeats = if self.waiting.is_empty() { 0 } else { self.stuck_heartbeats.saturating_add(1) };
     }
 }
@@ -76,11 +93,13 @@ impl Consensus {
         self.raft.mut_store().append(&write.entries);
         let hard_state = HardState { term: self.term(), vote: self.raft.raft.vote };
         if std::mem::replace(&mut self.syncs.hard_state, hard_state) != hard_state {
-            write.hard_state = Some(hard_state);
+            (write.hard_state, self.syncs.hard_state_write) = (Some(hard_state), self.syncs.last_number + 1);
         }
 
         self.note_committed();
-        let messages = self.address_all(ready.take_persisted_messages());
+        let (prompt, held) = ready.take_persisted_messages().into_iter().partition(|it| self.need_not_wait(it));
+        outputs.extend(self.address_all(prompt));
+        let messages = self.address_all(held);
         let synced = ready.take_committed_entries().last().map(|last| last.index);
         let number = ready.number();
         self.raft.advance_append_async(ready);
@@ -173,6 +192,16 @@ impl Consensus {
         is_log_stuck || self.store.stalled_for > span
     }
 
+    /// Whether a leader's own disk is what is stuck, and not only the slowest of several that are all slow.
+    pub(crate) fn is_only_own_disk_stuck(&self, span: Duration) -> bool {
+        let are_others_prompt = self.raft.raft.raft_log.committed >= self.syncs.recent_ends[0];
+        self.is_disk_stuck(if are_others_prompt || self.store.stalled_for > span {
+            span
+        } else {
+            span.max(SLOW_SYNC_MAX)
+        })
+    }
+
     /// Trims the log, given that the store holds everything up to `flushed` durably. What another member still lacks
     /// is kept, up to a limit: it is much cheaper to send than a snapshot. The limit is far higher while that member is
     /// there and catching up, or a large snapshot would be too old by the time that it had arrived, again and again.
@@ -192,6 +221,16 @@ impl Consensus {
         if let Some(base) = self.raft.mut_store().trim(through) {
             self.syncs.next.trim = Some(base);
         }
+    }
+
+    /// The answer to a heartbeat promises only the term. Behind slow syncs it would come so late that the leader took itself
+    /// for cut off, and an election on those same disks would silence the site for seconds. A disk that hangs still shows.
+    fn need_not_wait(&self, message: &eraftpb::Message) -> bool {
+        let syncs = &self.syncs;
+        let first_unsynced = syncs.waiting.front().map_or(syncs.last_number + 1, |waiting| waiting.write);
+        message.get_msg_type() == eraftpb::MessageType::MsgHeartbeatResponse
+            && syncs.hard_state_write < first_unsynced
+            && self.config.heartbeat * syncs.stuck_heartbeats < SLOW_SYNC_MAX
     }
 
     fn write_then_send(

@@ -350,3 +350,20 @@ fn a_follower_whose_disk_hangs_refuses_writes_instead_of_keeping_them_waiting() 
     cluster.commit(leader, notes, 1)?;
     cluster.finish().map(drop)
 }
+
+#[test]
+fn a_site_whose_disks_are_all_slow_keeps_its_leader() -> Script {
+    let mut cluster = start()?;
+    let (leader, notes, slots) = (cluster.roles(TOP)[0], cluster.place("notes", "TOP"), cluster.place("slots", "LOW"));
+    let term = cluster.hard_state(leader).term;
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SlowDisk(node, millis(650))))?;
+    for key in 0..100 {
+        cluster.submit(leader, vec![Op::put(notes, key)])?;
+        cluster.run_for(millis(200))?;
+    }
+    assert_eq!((cluster.leader(TOP), cluster.hard_state(leader).term), (Some(leader), term));
+    members(TOP).into_iter().try_for_each(|node| cluster.inject(Fault::SlowDisk(node, millis(0))))?;
+    cluster.run_for(millis(1000))?;
+    cluster.commit(members(LOW)[0], slots, 0)?;
+    cluster.finish().map(drop)
+}
