@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-/// Draining ends once no connection has left for this long, and at the latest after the longer time.
-const DRAIN_QUIET: Duration = Duration::from_millis(100);
-const DRAIN_TIME_MAX: Duration = Duration::from_millis(3500);
+/// Draining ends once no connection has left for this long for each that remains, counting no more than that many.
+const DRAIN_QUIET: (Duration, usize) = (Duration::from_millis(50), 20);
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 const CLOSING_STEP: Duration = Duration::from_millis(10);
 const CLOSING_STEPS_MAX: usize = 200;
 const CLOSED_AT_ONCE_MIN: usize = 4;
@@ -85,10 +85,14 @@ impl Registry {
     /// waiting for that. So the connections that are in use get some time to end in that way first.
     pub async fn close_all(&self) {
         self.is_draining.store(true, Ordering::Relaxed);
-        let (began, mut before) = (Instant::now(), usize::MAX);
-        while (1..std::mem::replace(&mut before, self.count())).contains(&before) && began.elapsed() < DRAIN_TIME_MAX {
-            tokio::time::sleep(DRAIN_QUIET).await;
-        }
+        let drain = async {
+            let mut before = usize::MAX;
+            while self.count() < before {
+                before = self.count();
+                tokio::time::sleep(DRAIN_QUIET.0 * before.min(DRAIN_QUIET.1) as u32).await;
+            }
+        };
+        let _ = tokio::time::timeout(DRAIN_TIME_MAX, drain).await;
         self.close_present().await;
     }
 

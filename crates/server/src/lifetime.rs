@@ -19,7 +19,7 @@ use crate::mailbox::{Event, Mailbox};
 use crate::peer::Injector;
 
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(1);
-const STOP_TIME_MAX: Duration = Duration::from_secs(8);
+const STOP_TIME_MAX: Duration = Duration::from_secs(12);
 
 pub struct Lifetime {
     pub mailbox: Arc<Mailbox>,

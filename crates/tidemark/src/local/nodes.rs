@@ -17,7 +17,7 @@ use crate::local::{Condition, Folder, Lock, Process, wait_until_gone};
 use crate::survey::{Member, Roster};
 
 /// How long nodes may take to stop by themselves. Killing them then loses nothing, but makes their next start slower.
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const STOP_PATIENCE: Duration = Duration::from_secs(14);
 
 /// The nodes that run on a folder's data, by name.
 pub struct Processes(BTreeMap<String, Process>);
