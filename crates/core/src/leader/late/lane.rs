@@ -64,7 +64,7 @@ impl LateLane {
             written.extend(queued.iter().map(|key| Fragment::of(key)));
             written.dedup();
         }
-        written.iter().for_each(|&fragment| self.terms.note_write(fragment, env.pending));
+        self.terms.note_writes(&written, env.pending);
         let frontier = &env.pending.frontier;
         // A short run is cheaper to repeat than to take all its writes for changes of a summary that it did not know.
         if ran.memo.is_some() && written.iter().any(|&it| ran.summary_changes.within(&frontier.own, it).is_none()) {
