@@ -152,8 +152,10 @@ impl EarlyLane {
         kind: Option<FenceKind>,
     ) -> Option<Tick> {
         let (time, frontier) = (env.time + env.clocks.lead.current(), &env.pending.frontier);
-        // Most fences on single rows are lifted before another comes, and the clock need not stand for that.
-        let is_passing = kind == Some(FenceKind::Early) && (it.waited_for.is_empty() || limit.fragment.is_schema());
+        // Most fences on single rows are lifted before another comes, and the clock need not stand for that. But other clocks
+        // may stand for a transaction's own fence, and only a turn moves that fence past what it is waiting for.
+        let is_first = it.waited_for.is_empty() && !it.claim.has_own_fence();
+        let is_passing = kind == Some(FenceKind::Early) && (is_first || limit.fragment.is_schema());
         // A clock that stood for a copy so far behind would only spread that copy's trouble to this site's holders.
         let is_too_far = time.since(limit.through.tick) > self.context.tuning.hold_max
             && it.early_turn < Some(frontier.clock(Lane::Early));

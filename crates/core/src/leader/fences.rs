@@ -67,6 +67,10 @@ impl Claim {
         self.own.is_some() || self.is_sharing()
     }
 
+    pub fn has_own_fence(&self) -> bool {
+        self.own.is_some()
+    }
+
     /// Whether it relies on standing fences.
     pub fn is_sharing(&self) -> bool {
         !self.shared.is_empty()

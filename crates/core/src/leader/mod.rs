@@ -392,6 +392,8 @@ impl Leader {
         if self.schema.publish(host, &self.contacts, &self.pending) && host.can_propose && !self.is_adopting {
             self.wake_at = host.now;
         }
+        // Under load that is more recent than what the members' heartbeats show.
+        host.majority_at = host.majority_at.max(self.pending.backed_at);
         let (now, replica) = (host.now, host.replica);
         let report = |contacts: &Contacts, site| self.readiness.report(now, site, replica, &self.sender, contacts);
         self.contacts.ping(host, &self.pending.frontier, self.clocks.tides.timetable.news(), report, is_beat);

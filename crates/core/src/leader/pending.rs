@@ -22,6 +22,8 @@ use crate::{LogIndex, Outcome, Tuning};
 
 pub(super) struct Pending {
     pub frontier: Frontier,
+    /// When the latest entry that has been committed was proposed. A majority has heard from this leader since.
+    pub backed_at: Moment,
     pub overlay: Overlay,
     pub changed: Changed,
     /// What has been written since this was last taken, while any long transaction must know.
@@ -63,6 +65,7 @@ impl Pending {
         Self {
             context,
             frontier: state.frontier.clone(),
+            backed_at: Moment(0),
             overlay: Overlay::default(),
             changed: Changed::new(&state.frontier),
             written: None,
@@ -230,7 +233,9 @@ impl Pending {
     }
 
     pub fn take_proposed(&mut self, index: LogIndex) -> Option<Vec<Event>> {
-        self.proposed.pop_front_if(|(proposed, ..)| *proposed == index).map(|(.., events)| events)
+        let (_, proposed_at, events) = self.proposed.pop_front_if(|(proposed, ..)| *proposed == index)?;
+        self.backed_at = proposed_at;
+        Some(events)
     }
 
     /// How long the oldest entry that is not committed yet has waited.

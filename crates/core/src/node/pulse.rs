@@ -13,16 +13,16 @@ impl Node {
             transactions: self.gateway.open_count(),
             ..Pulse::default()
         };
-        // An answer may wait for a heartbeat at each end.
-        let overdue = |answered_at: Moment| {
+        // An answer may wait for a heartbeat at each end, and between sites for two.
+        let overdue = |answered_at: Moment, heartbeats: u32| {
             let silence = now.since(answered_at);
-            silence.checked_sub(2 * tuning.heartbeat).filter(|_| silence < tuning.window)
+            silence.checked_sub(heartbeats * tuning.heartbeat).filter(|_| silence < tuning.window)
         };
         let members = placement.nodes(self.id.site).filter(|&node| node != self.id);
-        let members = members.filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?)?, node)));
+        let members = members.filter_map(|node| Some((overdue(self.consensus.answered_at(node.member)?, 2)?, node)));
         let member = members.max().map(|(overdue, node)| (placement.node_name(node), overdue));
         let sites = self.leader.as_ref().map(|leader| leader.take_pulse(now, &mut pulse)).into_iter().flatten();
-        let site = sites.filter_map(|(site, answered_at)| Some((overdue(answered_at)?, site))).max();
+        let site = sites.filter_map(|(site, answered_at)| Some((overdue(answered_at, 4)?, site))).max();
         let site = site.map(|(overdue, site)| (placement.site_name(site).to_owned(), overdue));
         Pulse { overdue_peer: member.into_iter().chain(site).max_by_key(|(_, overdue)| *overdue), ..pulse }
     }

@@ -11,7 +11,7 @@ use tidemark_wire::promises::Sites;
 use super::{Contact, Contacts, Heard};
 use crate::leader::Host;
 use crate::site::Frontier;
-use crate::{Output, Term};
+use crate::{Output, Term, Tuning};
 
 impl Contacts {
     pub fn note_gap(&mut self, writer: SiteId, sent: (Term, Moment)) {
@@ -73,7 +73,9 @@ impl Contacts {
         for (&site, contact) in &mut self.sites {
             let has_fences =
                 !pending.inbox(site).promises.fences.is_empty() || !pending.inbox(site).promises.late.is_empty();
-            if std::mem::take(&mut contact.is_ping_due) || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat)
+            if std::mem::take(&mut contact.is_ping_due)
+                || is_beat && contact.is_due_at_beat(now, has_fences, heartbeat)
+                || contact.is_due_between_beats(now, &self.context.tuning)
             {
                 contact.pinged_at = now;
                 due.push(site);
@@ -117,6 +119,14 @@ impl Contact {
     fn is_due_at_beat(&self, now: Moment, has_fences: bool, heartbeat: Duration) -> bool {
         let needs_every_beat = has_fences || now < self.busy_until;
         self.is_active(now) && (needs_every_beat || now.since(self.pinged_at) >= heartbeat * 3 / 2)
+    }
+
+    /// A write needs proof from within [`Tuning::silence`], and that is already a round trip old when it comes. With so slow a
+    /// link, the waits for a beat at each end would use up the rest. Both ends see the same round trip.
+    fn is_due_between_beats(&self, now: Moment, tuning: &Tuning) -> bool {
+        let is_far = self.round_trip.is_some_and(|round_trip| round_trip + 3 * tuning.heartbeat > tuning.silence);
+        let is_answering = self.is_active(now) && !self.is_silent(now, tuning.silence);
+        is_far && is_answering && now.since(self.pinged_at) >= tuning.heartbeat / 4
     }
 
     /// The answer to its latest ping.

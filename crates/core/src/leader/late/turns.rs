@@ -9,7 +9,7 @@
 //!
 //! A turn can outlast its phase, when a partner is slow or its transactions make a chain of sites. If every phase then had
 //! turns, the clock would fall ever further behind. So the further behind it is, the fewer phases get new ones: one pair in
-//! two, or one in four. All sites pick the same pairs, without having to agree, and stop as soon as they have caught up.
+//! two, or one in four. All sites pick the same pairs, without having to agree, and stop soon after they have caught up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +32,8 @@ pub(in crate::leader) struct Turns {
     /// How many turns have been asked for lately, and since when they have been counted.
     recent: (u32, Tick),
     alternating_until: Tick,
+    /// The longest stride that has lately been called for, and until when it stays.
+    stride: (u64, Tick),
 }
 
 /// A transaction's request for a turn.
@@ -53,6 +55,7 @@ impl Turns {
             due: BTreeMap::new(),
             recent: (0, Tick(0)),
             alternating_until: Tick(0),
+            stride: (1, Tick(0)),
         }
     }
 
@@ -64,7 +67,8 @@ impl Turns {
         self.leave(turn);
         let order = self.phases.order_for(partners.iter().map(|&site| self.context.placement().index(site)));
         // A clock that has fallen behind skips the phases that are over.
-        let fresh = self.phases.stop_for(from.max(self.phases.last_stop(time)), order, self.stride(time, clock));
+        let stride = self.stride(time, clock);
+        let fresh = self.phases.stop_for(from.max(self.phases.last_stop(time)), order, stride);
         let mut shared = self.due.range(from.max(clock.next())..).map(|(&stop, _)| stop);
         let stop = shared.find(|&stop| self.phases.suits(stop, order)).map_or(fresh, |stop| stop.min(fresh));
         *self.due.entry(stop).or_default() += 1;
@@ -98,9 +102,17 @@ impl Turns {
     }
 
     /// One pair of phases in this many may get new turns. A clock that keeps time is up to one phase behind it.
-    fn stride(&self, time: Tick, clock: Tick) -> u64 {
-        let pairs_behind = time.since(clock).as_micros() / (2 * self.phases.length()).as_micros();
-        (pairs_behind.min(u128::from(STRIDE_MAX - 1)) as u64 + 1).next_power_of_two()
+    ///
+    /// A long turn begins on time like any other. So a stride stays for two of its rounds, or the transactions that came
+    /// just then would fill the very phases that it is meant to leave empty.
+    fn stride(&mut self, time: Tick, clock: Tick) -> u64 {
+        let pair = 2 * self.phases.length();
+        let pairs_behind = time.since(clock).as_micros() / pair.as_micros();
+        let needed = (pairs_behind.min(u128::from(STRIDE_MAX - 1)) as u64 + 1).next_power_of_two();
+        if needed >= self.stride.0 || time >= self.stride.1 {
+            self.stride = (needed, time + pair * (2 * needed as u32));
+        }
+        self.stride.0
     }
 
     fn note_demand(&mut self, time: Tick) {
