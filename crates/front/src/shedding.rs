@@ -1,59 +1,88 @@
 //! Refuses part of the new transactions while the client threads cannot keep up, so that the rest stay quick.
 //!
 //! The sign is how long a task that is ready waits for its turn. Now and then a transaction sends a probe to the back
-//! of the queue. The share that is refused rises while probes keep coming back late, and falls when they do not.
+//! of the queue. That also shows a machine that is short of cores, since the client threads have the lowest priority of
+//! those that a transaction needs.
+//!
+//! Shedding begins only once probes have been late for over a second, because many clients give up for good at their first
+//! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidemark_base::Moment;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
-const LATE: Duration = Duration::from_millis(25);
-/// This many late probes are only a burst, such as a crowd logging in. Many clients give up for good at their
-/// first error, so it takes more than a second.
-const BURST: u32 = 64;
-/// The pressure at which all would be refused. It stops short of that.
-const WHOLE: u32 = 64;
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// Probes that are this late for so long are more than a burst, such as a crowd logging in.
+const LATE: Duration = Duration::from_millis(12);
+const BURST: Duration = Duration::from_millis(1300);
+/// What a probe may wait while the node is shedding.
+const TARGET: Duration = Duration::from_millis(3);
+/// Shedding is over once nothing has had to be refused for this long.
+const CALM: Duration = Duration::from_millis(500);
+/// Shares are in parts of this. Some transactions are always taken on.
+const WHOLE: u32 = 128;
+const SHARE_MAX: u32 = WHOLE - 8;
 
 #[derive(Default)]
 pub struct Shedding {
     probe_at: AtomicU64,
-    pressure: AtomicU32,
+    /// A copy of the controller's, so that a transaction takes no lock.
+    share: AtomicU32,
     arrivals: AtomicU32,
+    controller: Mutex<Controller>,
+}
+
+#[derive(Default)]
+struct Controller {
+    /// How much longer probes have lately been late than on time.
+    late_for: Duration,
+    shedding_until: Moment,
+    share: u32,
+    noted_at: Moment,
 }
 
 impl Shedding {
     pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
         let due = self.probe_at.load(Relaxed);
         if now.0 >= due && self.probe_at.compare_exchange(due, (now + PROBE_INTERVAL).0, Relaxed, Relaxed).is_ok() {
-            // Nobody was waiting while nobody came.
-            let rested = now.since(Moment(due)).as_millis() / PROBE_INTERVAL.as_millis();
-            self.adjust(|pressure| pressure.saturating_sub(u32::try_from(rested).unwrap_or(u32::MAX)));
+            if now.since(Moment(due)) > CALM {
+                // Nobody was waiting while nobody came.
+                self.share.store(0, Relaxed);
+            }
             let (this, sent) = (self.clone(), Instant::now());
             tokio::spawn(async move {
                 tokio::task::yield_now().await;
-                this.note_probe(sent.elapsed());
+                let waited = sent.elapsed();
+                this.share.store(this.controller.lock().note_probe(now + waited, waited), Relaxed);
             });
         }
-        self.admits_next()
-    }
-
-    fn admits_next(&self) -> bool {
-        let share = self.pressure.load(Relaxed).saturating_sub(BURST);
+        let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
-        share == 0 || self.arrivals.fetch_add(25, Relaxed) % WHOLE >= share
+        share == 0 || self.arrivals.fetch_add(49, Relaxed) % WHOLE >= share
     }
+}
 
-    fn note_probe(&self, waited: Duration) {
-        self.adjust(
-            |pressure| if waited >= LATE { (pressure + 1).min(BURST + WHOLE - 4) } else { pressure.saturating_sub(1) },
-        );
-    }
-
-    fn adjust(&self, change: impl Fn(u32) -> u32) {
-        self.pressure.store(change(self.pressure.load(Relaxed)), Relaxed);
+impl Controller {
+    /// A probe has come back. Returns the share to refuse from now on.
+    fn note_probe(&mut self, now: Moment, waited: Duration) -> u32 {
+        let elapsed = now.since(self.noted_at);
+        self.noted_at = self.noted_at.max(now);
+        // One stall of the process says little, however long it was.
+        let late_for = self.late_for + elapsed.min(waited + PROBE_INTERVAL).min(BURST / 8);
+        self.late_for = if waited >= LATE { late_for.min(BURST) } else { self.late_for.saturating_sub(elapsed) };
+        self.share = match () {
+            () if self.late_for < BURST && now >= self.shedding_until => 0,
+            () if waited >= LATE => (self.share + 3).min(SHARE_MAX),
+            () if waited >= TARGET => (self.share + 1).min(SHARE_MAX),
+            () => self.share.saturating_sub(1),
+        };
+        if self.share > 0 {
+            self.shedding_until = now + CALM;
+        }
+        self.share
     }
 }
 
@@ -62,15 +91,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_sheds_only_while_probes_stay_late_and_never_everything() {
-        let shedding = Shedding::default();
-        let admitted_after = |probes, waited| {
-            (0..probes).for_each(|_| shedding.note_probe(waited));
-            (0..WHOLE).filter(|_| shedding.admits_next()).count() as u32
+    fn it_sheds_only_after_a_burst_and_then_until_the_queue_is_short_and_never_everything() {
+        let (mut controller, mut now) = (Controller::default(), Moment(0));
+        let mut share_after = |span: Duration, waited| {
+            let probes = (0..span.as_millis() / PROBE_INTERVAL.as_millis()).map(|_| {
+                now = now + PROBE_INTERVAL;
+                controller.note_probe(now, waited)
+            });
+            probes.fold(0, |_, share| share)
         };
-        assert_eq!(admitted_after(BURST, LATE), WHOLE);
-        assert_eq!(admitted_after(WHOLE / 2, LATE), WHOLE / 2);
-        assert_eq!(admitted_after(1000, LATE), 4);
-        assert_eq!(admitted_after(WHOLE, Duration::ZERO), WHOLE);
+        assert_eq!(share_after(10 * BURST, TARGET), 0, "a queue that is not long starts nothing");
+        assert_eq!(share_after(BURST - PROBE_INTERVAL, LATE), 0);
+        assert_eq!(share_after(10 * PROBE_INTERVAL, LATE), 30);
+        assert_eq!(share_after(BURST, TARGET), SHARE_MAX);
+        assert_eq!(share_after(2 * BURST, Duration::ZERO), 0);
+        assert_eq!(share_after(BURST, TARGET), 0, "it is over");
     }
 }

@@ -28,6 +28,11 @@ impl Prefetch {
         Self { term, queue: BTreeMap::new(), jobs: 0 }
     }
 
+    /// How many are waiting for a thread.
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn push(&mut self, id: TransactionId, program: Bytes) {
         self.queue.insert(id.0, program);
     }

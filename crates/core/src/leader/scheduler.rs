@@ -118,7 +118,7 @@ impl Scheduler {
         let refusal = if env.is_disk_full {
             Some(Refusal::DiskFull)
         } else {
-            let is_shed = !self.admission.admits(env.now, open);
+            let is_shed = !self.admission.admits(env.now, open, self.transactions.queued_count() + self.prefetch.len());
             env.outlook().lost_among(&request.peers, env.now).or(is_shed.then_some(Refusal::Overloaded))
         };
         if let Some(outcome) = refusal.map(Outcome::Refused) {

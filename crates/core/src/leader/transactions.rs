@@ -43,6 +43,11 @@ impl Transactions {
         self.open.is_empty()
     }
 
+    /// About how many are in line for their first run.
+    pub fn queued_count(&self) -> usize {
+        self.queued.len()
+    }
+
     /// The id that the next to arrive will get.
     pub fn next_id(&self) -> TransactionId {
         self.next_id
