@@ -34,6 +34,8 @@ pub struct Report {
     pub stale_plans: Option<StalePlans>,
     /// How late transactions were sent. If it is large, there are too few terminals or the driver lacks CPU.
     pub start_lag: Quantiles,
+    /// If any transaction got `53T01`: how long those waited for it, and how long the bookings took that were answered.
+    pub overload: Option<(Quantiles, Quantiles)>,
     /// Absent if the servers are on other machines.
     pub server_cpu_us_per_transaction: Option<f64>,
     pub driver_cpu_us_per_transaction: Option<f64>,
@@ -114,6 +116,8 @@ impl Report {
             ports,
             copy_age: Quantiles::of_samples(&all.copy_ages),
             start_lag: Quantiles::new(&all.start_lags, all.start_lags.count()),
+            overload: Quantiles::of_samples(&all.shed_latencies)
+                .zip(all.kinds.get(&Kind::Book).and_then(|tally| Quantiles::of_samples(&tally.latencies))),
             server_cpu_us_per_transaction: cost(measured.server_cpu_seconds),
             driver_cpu_us_per_transaction: cost(measured.driver_cpu_seconds),
             refusal_examples: all.examples,
@@ -227,6 +231,9 @@ impl fmt::Display for Report {
                 write!(out, ", by up to {staleness_ms_max:.1} ms")?;
             }
             writeln!(out, ")")?;
+        }
+        if let Some((shed, accepted)) = &self.overload {
+            writeln!(out, "shed after       {shed}\naccepted book    {accepted}")?;
         }
         writeln!(out, "start lag        {}", self.start_lag)?;
         let costs = [("servers", self.server_cpu_us_per_transaction), ("driver", self.driver_cpu_us_per_transaction)];

@@ -38,6 +38,8 @@ pub struct Tally {
 pub struct SiteTally {
     pub kinds: BTreeMap<Kind, Tally>,
     pub start_lags: Durations,
+    /// From the scheduled start to `53T01`.
+    pub shed_latencies: Durations,
     pub copy_ages: Durations,
     /// The beats of the window in which a write was answered.
     pub write_beats: BTreeSet<u32>,
@@ -141,6 +143,7 @@ impl SiteTally {
         for (kind, tally) in &other.kinds {
             self.kinds.entry(*kind).or_default().add(tally);
         }
+        self.shed_latencies.add(&other.shed_latencies);
         self.start_lags.add(&other.start_lags);
         self.copy_ages.add(&other.copy_ages);
         self.write_beats.extend(&other.write_beats);

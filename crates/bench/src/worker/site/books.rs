@@ -54,6 +54,9 @@ impl Books {
                 Ok(_) => tally.latencies.record(now - scheduled),
                 Err(failure) => *tally.refusals.entry(failure.code().to_owned()).or_default() += 1,
             }
+            if result.as_ref().is_err_and(|failure| failure.code() == "53T01") {
+                self.tally.shed_latencies.record(now - scheduled);
+            }
         }
         if !result.as_ref().is_err_and(Failure::outcome_unknown) {
             self.tally.ledger.add_unknown(kind, -1);
