@@ -14,12 +14,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_base::Moment;
 
+/// Between two probes while the node is shedding, and otherwise.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const CALM_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes that are this late for so long are more than a burst, such as a crowd logging in.
-const LATE: Duration = Duration::from_millis(12);
+const LATE: Duration = Duration::from_millis(25);
 const BURST: Duration = Duration::from_millis(1300);
 /// What a probe may wait while the node is shedding.
-const TARGET: Duration = Duration::from_millis(3);
+const TARGET: Duration = Duration::from_millis(5);
 /// Shedding is over once nothing has had to be refused for this long.
 const CALM: Duration = Duration::from_millis(500);
 /// Shares are in parts of this. Some transactions are always taken on.
@@ -47,21 +49,28 @@ struct Controller {
 impl Shedding {
     pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
         let due = self.probe_at.load(Relaxed);
-        if now.0 >= due && self.probe_at.compare_exchange(due, (now + PROBE_INTERVAL).0, Relaxed, Relaxed).is_ok() {
+        if now.0 >= due && self.probe_at.compare_exchange(due, (now + CALM_PROBE_INTERVAL).0, Relaxed, Relaxed).is_ok()
+        {
             if now.since(Moment(due)) > CALM {
                 // Nobody was waiting while nobody came.
                 self.share.store(0, Relaxed);
             }
-            let (this, sent) = (self.clone(), Instant::now());
-            tokio::spawn(async move {
-                tokio::task::yield_now().await;
-                let waited = sent.elapsed();
-                this.share.store(this.controller.lock().note_probe(now + waited, waited), Relaxed);
-            });
+            tokio::spawn(self.clone().probe(now, Instant::now()));
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
         share == 0 || self.arrivals.fetch_add(49, Relaxed) % WHOLE >= share
+    }
+
+    /// A thread's own queue is short, and what does not fit there waits in one that all the threads share. Only a task that
+    /// is woken from outside is sure to go through that one.
+    async fn probe(self: Arc<Self>, now: Moment, sent: Instant) {
+        let Ok(woken) = tokio::task::spawn_blocking(Instant::now).await else { return };
+        let (mut controller, back_at) = (self.controller.lock(), now + sent.elapsed());
+        self.share.store(controller.note_probe(back_at, woken.elapsed()), Relaxed);
+        if back_at < controller.shedding_until {
+            self.probe_at.fetch_min((now + PROBE_INTERVAL).0, Relaxed);
+        }
     }
 }
 
@@ -71,7 +80,7 @@ impl Controller {
         let elapsed = now.since(self.noted_at);
         self.noted_at = self.noted_at.max(now);
         // One stall of the process says little, however long it was.
-        let late_for = self.late_for + elapsed.min(waited + PROBE_INTERVAL).min(BURST / 8);
+        let late_for = self.late_for + elapsed.min(BURST / 8);
         self.late_for = if waited >= LATE { late_for.min(BURST) } else { self.late_for.saturating_sub(elapsed) };
         self.share = match () {
             () if self.late_for < BURST && now >= self.shedding_until => 0,

@@ -36,7 +36,7 @@ impl Outlook<'_> {
         let is_followed = limit.fence.is_none() && limit.lane == Lane::Early;
         let has_stalled = !is_followed && self.contacts.is_silent(self.now, limit.writer)
             || limit.fence.is_none() && self.clocks.has_given_up_on(self.now, self.time, limit.writer);
-        has_stalled.then(|| limit.refusal(self.time))
+        has_stalled.then(|| limit.refusal(self.time_of(transaction)))
     }
 
     /// The refusal for a transaction whose time is up. One that is running in the background stops by itself, and
@@ -67,11 +67,11 @@ impl Outlook<'_> {
                 (!unheard.is_empty()).then_some(Refusal::SitesAway(unheard))
             }
             State::Waiting(Blocker::Mark(_) | Blocker::Lift(..) | Blocker::LateLift(_)) => {
-                transaction.limit.map(|it| it.refusal(self.time))
+                transaction.limit.map(|it| it.refusal(self.time_of(transaction)))
             }
             State::Waiting(Blocker::Clock(_) | Blocker::LateClock(_)) => {
                 let slowest = self.clocks.following(transaction.lane).slowest();
-                let for_turn = transaction.limit.map(|limit| limit.refusal(self.time));
+                let for_turn = transaction.limit.map(|limit| limit.refusal(self.time_of(transaction)));
                 for_turn.or(Some(self.behind(slowest.unwrap_or(self.site))))
             }
             _ => None,
@@ -113,6 +113,11 @@ impl Outlook<'_> {
 
     fn sites_unheard_since(&self, moment: Moment) -> Vec<SiteId> {
         self.contacts.active(self.now).filter(|&site| !self.contacts.was_reachable_at(moment, site)).collect()
+    }
+
+    /// The time in the transaction's lane. A copy that is complete at the present may still be behind that.
+    fn time_of(&self, transaction: &Transaction) -> Tick {
+        if transaction.lane == Lane::Early { self.time + self.clocks.lead.current() } else { self.time }
     }
 
     /// The site's own clock is behind, because of `site`.
