@@ -17,7 +17,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [TPC-C against PostgreSQL](tpcc.md)
 - [Two lanes make bookings local](lanes.md)
 - [Exact reads take turns](turns.md)
-- [How far ahead the early lane runs](lead.md)
+- [How far ahead the early lane runs](lead.md), and what replaced that: [a replan no longer waits for every port](alternating-early-lane.md)
+- [One sick port must not slow the rest](sick-port.md)
+- [A head start at the tide](head-start.md)
 - [Learning the lanes from the traffic](choosing-lanes.md)
 - [The lanes on a real cluster](lanes-measured.md)
 - [Bookings that use a replaced berth plan](stale-plans.md)
@@ -32,6 +34,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Stable ids, and ranks only in positions](stable-ids.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)
 - [Too much work, and too many logins](overload.md)
+- [A flight recorder, and the stalls that it showed](flight-recorder.md)
+- [Stopping a node without breaking a request](graceful-stop.md)
 - [A large transaction must not look like a dead node](large-transactions.md), and the cure: [large updates travel in pieces](pieces.md)
 - [TLS between nodes, and who a peer is](tls.md)
 

@@ -1,5 +1,7 @@
 # How far ahead the early lane runs
 
+This describes a measured lead that all sites shared. It has [since been replaced](alternating-early-lane.md), and so have the early lane's tides.
+
 **The problem.** Early writes must reach every holder before the present gets to them. With too short a *lead*, late clocks trail the time, and
 bookings use older plans. With too long a lead, every replan and lease waits that much longer for its answer. The plan gives a least value, which is
 the longest chain of clocks plus one link. Real work adds to it, so the sites measure what they need, and pass the longest around.

@@ -56,5 +56,5 @@ and the whole node peaked at 226 MiB. The limit is now the same as for a transac
 ## Left as it is
 
 - A new index on a late table starts in the early lane. Until the chooser moves it, a few seconds later, that table's writes
-  need a fence. Bookings took up to 0.55 s then.
+  need a fence. Bookings took up to 0.55 s then. (Since mended: an index that the choice does not list yet goes by the tables that it is written with.)
 - `SELECT ... FOR UPDATE` on an early row and its COMMIT each wait for the lead. Such a block took 0.57 s, against 0.01 s on a late row.
