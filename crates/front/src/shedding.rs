@@ -8,7 +8,7 @@
 //! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -31,7 +31,8 @@ const SHARE_MAX: u32 = WHOLE - 8;
 #[derive(Default)]
 pub struct Shedding {
     probe_at: AtomicU64,
-    /// A copy of the controller's, so that a transaction takes no lock.
+    /// These two copy the controller's state, so that a transaction takes no lock.
+    is_shedding: AtomicBool,
     share: AtomicU32,
     arrivals: AtomicU32,
     controller: Mutex<Controller>,
@@ -49,28 +50,27 @@ struct Controller {
 impl Shedding {
     pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
         let due = self.probe_at.load(Relaxed);
-        if now.0 >= due && self.probe_at.compare_exchange(due, (now + CALM_PROBE_INTERVAL).0, Relaxed, Relaxed).is_ok()
-        {
+        let interval = if self.is_shedding.load(Relaxed) { PROBE_INTERVAL } else { CALM_PROBE_INTERVAL };
+        if now.0 >= due && self.probe_at.compare_exchange(due, (now + interval).0, Relaxed, Relaxed).is_ok() {
             if now.since(Moment(due)) > CALM {
                 // Nobody was waiting while nobody came.
                 self.share.store(0, Relaxed);
             }
-            tokio::spawn(self.clone().probe(now, Instant::now()));
+            // A thread's own queue is short, and what does not fit there waits in one that all the threads share. Only a
+            // task that is spawned from outside is sure to go through that one.
+            let this = self.clone();
+            tokio::task::spawn_blocking(move || drop(tokio::spawn(this.probe(now, Instant::now()))));
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
         share == 0 || self.arrivals.fetch_add(49, Relaxed) % WHOLE >= share
     }
 
-    /// A thread's own queue is short, and what does not fit there waits in one that all the threads share. Only a task that
-    /// is woken from outside is sure to go through that one.
     async fn probe(self: Arc<Self>, now: Moment, sent: Instant) {
-        let Ok(woken) = tokio::task::spawn_blocking(Instant::now).await else { return };
-        let (mut controller, back_at) = (self.controller.lock(), now + sent.elapsed());
-        self.share.store(controller.note_probe(back_at, woken.elapsed()), Relaxed);
-        if back_at < controller.shedding_until {
-            self.probe_at.fetch_min((now + PROBE_INTERVAL).0, Relaxed);
-        }
+        let (waited, mut controller) = (sent.elapsed(), self.controller.lock());
+        let back_at = now + waited;
+        self.share.store(controller.note_probe(back_at, waited), Relaxed);
+        self.is_shedding.store(back_at < controller.shedding_until, Relaxed);
     }
 }
 
