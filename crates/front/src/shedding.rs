@@ -25,7 +25,7 @@ const TARGET: Duration = Duration::from_millis(5);
 /// Shedding is over once nothing has had to be refused for this long.
 const CALM: Duration = Duration::from_millis(500);
 /// Shares are in parts of this. Some transactions are always taken on.
-const WHOLE: u32 = 128;
+const WHOLE: u32 = 256;
 const SHARE_MAX: u32 = WHOLE - 8;
 
 #[derive(Default)]
@@ -63,7 +63,7 @@ impl Shedding {
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
-        share == 0 || self.arrivals.fetch_add(49, Relaxed) % WHOLE >= share
+        share == 0 || self.arrivals.fetch_add(99, Relaxed) % WHOLE >= share
     }
 
     async fn probe(self: Arc<Self>, now: Moment, sent: Instant) {
@@ -84,8 +84,8 @@ impl Controller {
         self.late_for = if waited >= LATE { late_for.min(BURST) } else { self.late_for.saturating_sub(elapsed) };
         self.share = match () {
             () if self.late_for < BURST && now >= self.shedding_until => 0,
-            () if waited >= LATE => (self.share + 3).min(SHARE_MAX),
-            () if waited >= TARGET => (self.share + 1).min(SHARE_MAX),
+            () if waited >= LATE => (self.share + 6).min(SHARE_MAX),
+            () if waited >= TARGET => (self.share + 2).min(SHARE_MAX),
             () => self.share.saturating_sub(1),
         };
         if self.share > 0 {
@@ -111,9 +111,9 @@ mod tests {
         };
         assert_eq!(share_after(10 * BURST, TARGET), 0, "a queue that is not long starts nothing");
         assert_eq!(share_after(BURST - PROBE_INTERVAL, LATE), 0);
-        assert_eq!(share_after(10 * PROBE_INTERVAL, LATE), 30);
+        assert_eq!(share_after(10 * PROBE_INTERVAL, LATE), 60);
         assert_eq!(share_after(BURST, TARGET), SHARE_MAX);
-        assert_eq!(share_after(2 * BURST, Duration::ZERO), 0);
+        assert_eq!(share_after(3 * BURST, Duration::ZERO), 0);
         assert_eq!(share_after(BURST, TARGET), 0, "it is over");
     }
 }
