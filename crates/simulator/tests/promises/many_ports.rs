@@ -130,6 +130,7 @@ impl Ports {
             placement: Placement::new(spec),
             round_trips: (0..count).map(from).collect(),
             relays: BTreeMap::new(),
+            addresses: Default::default(),
             lags: (0..count).map(|rank| millis(52) * rank.into()).collect(),
             settings: Settings::default(),
         });
