@@ -107,10 +107,21 @@ pub enum Input {
     StoreSetAside,
     /// The wall clock, read just before `now`. It needs no poll. The more often, the more exact are reported lags.
     WallClock(Tick),
+    /// The load has changed. A node starts by assuming none.
+    Load(Load),
     /// The node is about to stop: it should let another lead.
     HandOver,
     /// The node leaves its site's Raft group for good. End the process once [`crate::Status::has_stopped`].
     Stop,
+}
+
+/// How hard a node is working. It decides only how the node trades CPU against waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// The node's own thread has little time to spare, so other threads should do what they can of its work.
+    pub is_thread_busy: bool,
+    /// Clients are waiting for the machine's cores. Fewer and larger log entries then save more time than they cost.
+    pub is_crowded: bool,
 }
 
 /// Which inputs can wait for a wake-up that comes anyway. A driver may ignore this: it only saves work.

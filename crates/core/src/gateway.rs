@@ -35,7 +35,7 @@ pub(crate) struct Gateway {
     /// Not with any leader, so they can still be refused.
     held: VecDeque<Open>,
     /// By sequence. Every try at a request has its own.
-    sent: BTreeMap<u64, Sent>,
+    sent: BTreeMap<u64, Box<Sent>>,
     next_sequence: u64,
     /// The probes of held requests, with their results once they have finished.
     probes: BTreeMap<Ticket, Option<ProbeResult>>,
@@ -162,7 +162,7 @@ impl Gateway {
 
     /// The log has the request's outcome. [`Self::take_answers`] gives it out.
     pub fn conclude(&mut self, now: Moment, sequence: u64, outcome: &Outcome, is_spreading: bool) {
-        let Some(Sent { open, mut answer_start, .. }) = self.sent.remove(&sequence) else { return };
+        let Some(Sent { open, mut answer_start, .. }) = self.sent.remove(&sequence).map(|sent| *sent) else { return };
         let mut outcome = outcome.clone();
         if let Outcome::Finished(finished) = &mut outcome
             && !answer_start.is_empty()
@@ -279,7 +279,7 @@ impl Gateway {
         let forwarded = open.forward(now, sequence);
         // A large program takes long to carry and to run, and a needless repeat of it holds up two nodes.
         let wait = self.context.tuning.silence * (1 + (open.request.program.len() >> 20) as u32);
-        self.sent.insert(sequence, Sent { open, term, repeat: (now + wait, wait), answer_start: Vec::new() });
+        self.sent.insert(sequence, Box::new(Sent { open, term, repeat: (now + wait, wait), answer_start: Vec::new() }));
         forwarded
     }
 

@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 use crate::background::BackgroundPool;
 use crate::directory::Directory;
 use crate::disk::{Disk, Writers};
+use crate::load::LoadMeter;
 use crate::mailbox::{Event, Mailbox};
 use crate::peer::{Arrival, Injector, Network, Switchboard};
 use crate::recorder::{self, Recorder};
@@ -47,6 +48,7 @@ pub struct Driver {
     pulse_at: Moment,
     /// The plan that the services have last been told of.
     plan: Option<Arc<Plan>>,
+    load: LoadMeter,
 }
 
 /// The snapshot that the node last asked for.
@@ -67,6 +69,7 @@ impl Driver {
             has_news: true,
             pulse_at: Moment(0),
             plan: None,
+            load: LoadMeter::new(clock::now()),
         }
     }
 
@@ -100,7 +103,11 @@ impl Driver {
             let wake_at = self.node.wake_at().min(self.services.network.wake_at()).min(now + SLEEP_MAX);
             let timeout = self.services.mailbox.fall_asleep(now, wake_at, self.node.patience());
             self.end_turn(now, now + timeout);
-            self.services.network.wait(timeout, &mut arrivals);
+            self.services.network.sleep(timeout);
+            if let Some(load) = self.load.note_sleep(now, clock::now(), || self.services.recorder.usual_client_wait()) {
+                self.handle(Input::Load(load));
+            }
+            self.services.network.receive(&mut arrivals);
             self.services.recorder.turn.start(clock::now().min(now + timeout));
         }
     }
@@ -183,7 +190,8 @@ impl Driver {
                 let answers = answers.collect();
                 // Other nodes are waiting to hear of the same commit, and should not wait for this node's store too.
                 self.services.network.flush(clock::now(), |peer| self.services.switchboard.dial(peer));
-                self.services.writers.apply(apply.batch, apply.view, answers, &self.services.disk);
+                let disk = (!self.load.load().is_thread_busy).then_some(&*self.services.disk);
+                self.services.writers.apply(apply.batch, apply.view, answers, disk);
             }
             // The client may have gone.
             Output::Answer { ticket, outcome } => drop(self.reply_to(ticket).send(outcome)),

@@ -27,6 +27,7 @@ mod hot_rows;
 mod lifetime;
 mod limited_port;
 mod listeners;
+mod load;
 mod mailbox;
 mod memory;
 mod peer;

@@ -22,6 +22,7 @@ pub(super) struct Environment<'a> {
     pub time: Tick,
     pub view: &'a Arc<View>,
     pub is_congested: bool,
+    pub is_thread_busy: bool,
     pub is_disk_full: bool,
     pub pending: &'a mut Pending,
     pub contacts: &'a mut Contacts,

@@ -1,5 +1,7 @@
 //! What the node lends to its leader.
 
+use std::time::Duration;
+
 use tidemark_base::Moment;
 
 use crate::Output;
@@ -17,5 +19,8 @@ pub(crate) struct Host<'a> {
     /// Too much is on its way through the log, so nothing more should be taken on.
     pub is_congested: bool,
     pub is_disk_full: bool,
+    pub is_thread_busy: bool,
+    /// The least time between two log entries, at the present load.
+    pub entry_interval: Duration,
     pub outputs: &'a mut Vec<Output>,
 }

@@ -314,8 +314,8 @@ impl Leader {
         }
         if self.is_adopting {
             // The store's reports do not wake the node.
-            let entry = self.pending.seal(now, &self.context.tuning);
-            self.wake_at = self.pending.seal_at(&self.context.tuning).min(now + self.context.tuning.entry_interval / 4);
+            let entry = self.pending.seal(now, host.entry_interval);
+            self.wake_at = self.pending.seal_at(host.entry_interval).min(now + self.context.tuning.entry_interval / 4);
             return Ok(entry);
         }
         self.agree_on_schema(host);
@@ -340,14 +340,14 @@ impl Leader {
         self.review_lanes(host);
         self.collect_garbage(now);
 
-        let entry = self.pending.seal(now, &self.context.tuning);
+        let entry = self.pending.seal(now, host.entry_interval);
         let has_work = self.scheduler.has_work() && !host.is_congested && !self.recognition.is_waiting();
         let work_at = if has_work { now } else { self.scheduler.wake_at() };
         let early_at = self.clocks.early_wake_at(now, host.time);
         let late_at =
             self.clocks.late.as_ref().map(|late| late.wake_at(now, host.time, self.scheduler.first_late_tick()));
         let clock_at = late_at.map_or(early_at, |late_at| late_at.min(early_at));
-        self.wake_at = work_at.min(self.pending.seal_at(&self.context.tuning)).min(clock_at);
+        self.wake_at = work_at.min(self.pending.seal_at(host.entry_interval)).min(clock_at);
         if is_staging || is_installing {
             // The next step waits for the store, whose reports do not wake the node.
             self.wake_at = self.wake_at.min(now + self.context.tuning.entry_interval);
@@ -575,6 +575,7 @@ impl Leader {
             time: host.time.at(host.now),
             view: &host.replica.view,
             is_congested: host.is_congested,
+            is_thread_busy: host.is_thread_busy,
             is_disk_full: host.is_disk_full,
             pending: &mut self.pending,
             contacts: &mut self.contacts,

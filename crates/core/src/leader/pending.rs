@@ -208,18 +208,19 @@ impl Pending {
         self.record(Event::Publish(Item::Notice { to, notice, rank: self.rank() }));
     }
 
-    pub fn seal_at(&self, tuning: &Tuning) -> Moment {
+    pub fn seal_at(&self, entry_interval: Duration) -> Moment {
+        let tuning = &self.context.tuning;
         match () {
             () if self.is_full(tuning) => Moment(0),
             () if self.events.is_empty() => Moment::MAX,
-            () if self.is_urgent => self.sealed_at + tuning.entry_interval,
+            () if self.is_urgent => self.sealed_at + entry_interval,
             () => self.sealed_at + 2 * tuning.idle_mark_interval,
         }
     }
 
     /// The next entry, if one is due. [`Self::note_proposed`] must follow.
-    pub fn seal(&mut self, now: Moment, tuning: &Tuning) -> Option<Vec<Event>> {
-        if self.closed.is_empty() && now >= self.seal_at(tuning) {
+    pub fn seal(&mut self, now: Moment, entry_interval: Duration) -> Option<Vec<Event>> {
+        if self.closed.is_empty() && now >= self.seal_at(entry_interval) {
             self.close();
             self.sealed_at = now;
         }

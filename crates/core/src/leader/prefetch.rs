@@ -1,8 +1,8 @@
 //! Keeps disk reads off the serial path.
 //!
-//! While the store is having to wait for its disk, each new transaction first runs on another thread, for nothing but
-//! to bring its rows into the cache. Many such runs wait for the disk side by side. When the rows are in memory anyway
-//! this would only be more work, so it is not done.
+//! While the store is having to wait for its disk, or the leader's thread is busy, each new transaction first runs on
+//! another thread, for nothing but to bring its rows into the cache. Many such runs wait for the disk side by side. At
+//! other times this would only be more work, so it is not done.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -126,6 +126,7 @@ impl Scheduler {
         }
         env.clocks.late.iter_mut().for_each(|late| late.note_activity(env.now));
         let is_prefetched = env.view.store.is_waiting_for_disk()
+            || env.is_thread_busy
             || self.admission.is_busy(open)
             || self.context.tuning.always_prefetches;
         let mut transaction = Transaction::new(env.now, origin, forwarded, is_prefetched);
@@ -593,6 +594,7 @@ impl Scheduler {
         // What a run read says nothing about an earlier position, so it is of no use after a move to the late lane.
         // Nor is it when a late run must be made afresh.
         let is_of_use = !matches!(decision, Decision::Again) || it.lane == Lane::Early;
+        env.pending.changed.note_wanted(&env.pending.frontier);
         it.last_run = self.execution.long.keep(id, ran).filter(|_| is_of_use).map(LastRun::new).unwrap_or_default();
         decision
     }
@@ -725,7 +727,7 @@ impl Scheduler {
         self.stager.discard(id, pending);
         self.prefetch.forget(id);
         self.schema_queue.forget(id);
-        transaction
+        *transaction
     }
 
     /// Refuses the transactions whose time is up, or whose wait is known to be hopeless.

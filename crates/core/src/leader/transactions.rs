@@ -10,7 +10,7 @@ use super::waiting::{Blocker, TransactionId, Waiting};
 pub(super) struct Transactions {
     next_id: TransactionId,
     /// A transaction is taken out of here while it is [`State::Running`].
-    open: BTreeMap<TransactionId, Transaction>,
+    open: BTreeMap<TransactionId, Box<Transaction>>,
     /// It may still name transactions that have since been refused.
     queued: VecDeque<TransactionId>,
     pub waiting: Waiting,
@@ -29,7 +29,7 @@ pub(super) enum Order {
 /// A transaction that has been taken out of [`Transactions`], to be put back or ended.
 pub(super) struct Taken {
     pub id: TransactionId,
-    pub transaction: Transaction,
+    pub transaction: Box<Transaction>,
     /// What it had been waiting for.
     pub blocker: Option<Blocker>,
 }
@@ -54,11 +54,11 @@ impl Transactions {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TransactionId, &Transaction)> {
-        self.open.iter().map(|(&id, transaction)| (id, transaction))
+        self.open.iter().map(|(&id, transaction)| (id, &**transaction))
     }
 
     pub fn get_mut(&mut self, id: TransactionId) -> Option<&mut Transaction> {
-        self.open.get_mut(&id)
+        self.open.get_mut(&id).map(Box::as_mut)
     }
 
     pub fn add(&mut self, transaction: Transaction) -> TransactionId {
@@ -67,7 +67,7 @@ impl Transactions {
         if *transaction.state() == State::Queued {
             self.queued.push_back(id);
         }
-        self.open.insert(id, transaction);
+        self.open.insert(id, Box::new(transaction));
         id
     }
 
@@ -112,7 +112,7 @@ impl Transactions {
         Some(Taken { id, transaction, blocker })
     }
 
-    pub fn put_back(&mut self, id: TransactionId, mut transaction: Transaction, state: State) {
+    pub fn put_back(&mut self, id: TransactionId, mut transaction: Box<Transaction>, state: State) {
         if let State::Waiting(blocker) = &state {
             self.waiting.block(id, blocker.clone());
         }

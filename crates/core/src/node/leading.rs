@@ -86,6 +86,7 @@ impl Node {
     }
 
     pub(super) fn with_leader<T>(&mut self, now: Moment, act: impl FnOnce(&mut Leader, &mut Host) -> T) -> Option<T> {
+        let entry_interval = self.entry_interval();
         let leader = self.leader.as_mut()?;
         let mut host = Host {
             now,
@@ -96,6 +97,8 @@ impl Node {
             majority_at: self.consensus.majority_at(now),
             is_congested: self.consensus.log_bytes_after(self.replica.stored) > self.context.tuning.backlog_bytes_max,
             is_disk_full: !self.consensus.majority_has_space(),
+            is_thread_busy: self.load.is_thread_busy,
+            entry_interval,
             outputs: &mut self.outbox,
         };
         Some(act(leader, &mut host))

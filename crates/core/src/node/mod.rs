@@ -7,6 +7,7 @@ mod messages;
 mod pulse;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +30,7 @@ use crate::replica::{Replica, load_replica};
 use crate::site::PieceRecords;
 use crate::storage::Storage;
 use crate::{
-    Apply, BackgroundResult, Batch, DiskError, EntryId, Input, LogEntry, LogId, LogIndex, Output, Part, Patience,
+    Apply, BackgroundResult, Batch, DiskError, EntryId, Input, Load, LogEntry, LogId, LogIndex, Output, Part, Patience,
     Refusal, RowRequest, Setup, Status, Store, Term, TideStatus, WriteKind,
 };
 
@@ -59,6 +60,7 @@ pub struct Node {
     grace_until: Moment,
     /// The last index in the log, and when it came.
     last_entry: (u64, Moment),
+    load: Load,
     /// Outputs made while handling inputs, until the next poll.
     outbox: Vec<Output>,
 }
@@ -94,6 +96,7 @@ impl Node {
             ran_at: setup.now,
             grace_until: Moment(0),
             last_entry: (0, Moment(0)),
+            load: Load::default(),
             outbox: Vec::new(),
         };
         node.check_store(damage.map_or(Ok(()), Err))?;
@@ -152,6 +155,7 @@ impl Node {
             }
             Input::StoreSetAside => drop(self.storage.set_aside.insert(Part::Store)),
             Input::WallClock(wall) => self.time.follow_wall(now, wall),
+            Input::Load(load) => self.load = load,
             Input::HandOver => self.consensus.hand_over(),
             Input::Stop => self.consensus.stop(now),
         }
@@ -218,8 +222,8 @@ impl Node {
 
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
-        // The leader closes its next entry an interval after the last. A quarter of that is left for it to run the requests.
-        let submit_by = self.last_entry.1 + self.context.tuning.entry_interval * 3 / 4;
+        // The leader closes its next entry an interval after the last. It needs a while before that to run the requests.
+        let submit_by = self.last_entry.1 + self.entry_interval().saturating_sub(self.context.tuning.submit_margin);
         Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited() }
     }
 
@@ -314,6 +318,10 @@ impl Node {
             && self.storage.is_whole(state.applied.index)
             && state.frontier.present().tick > Tick(0)
             && !self.context.placement().is_joining(self.id.site)
+    }
+
+    fn entry_interval(&self) -> Duration {
+        self.context.tuning.entry_interval * if self.load.is_crowded { 3 } else { 1 }
     }
 
     fn is_congested(&self) -> bool {

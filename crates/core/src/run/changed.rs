@@ -6,18 +6,22 @@
 //! before p, the run at p saw the write.
 //!
 //! The late lane's writes are most of the traffic, and its transactions seldom wait. So those are noted only by fragment.
+//! And while no transaction at all has had to wait, nothing is noted.
 //!
 //! It may wrongly say that keys have changed, which costs a read. It never wrongly says that they have not.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tidemark_base::{Fragment, Keys, Lane, Position};
+use tidemark_base::{Fragment, Keys, Lane, Position, Tick};
 use tidemark_wire::event::Event;
 
 use crate::site::Frontier;
 
 /// More writes than this in a period or two are a bulk load, which nobody is waiting to read.
 const KEYS_MAX: usize = 100_000;
+/// Longer than most transactions wait.
+const WANTED_FOR: Duration = Duration::from_secs(2);
 
 pub(crate) struct Changed {
     keys: BTreeMap<Abridged, Position>,
@@ -26,6 +30,8 @@ pub(crate) struct Changed {
     floor: Position,
     /// No key has changed later than this.
     ceiling: Position,
+    /// Keys are noted until the early clock is here.
+    wanted_until: Tick,
 }
 
 /// The start of a key. It keeps the keys' order, and compares without following a pointer.
@@ -35,7 +41,18 @@ struct Abridged(u128, u128);
 impl Changed {
     pub fn new(frontier: &Frontier) -> Self {
         let newest = frontier.newest_version();
-        Self { keys: BTreeMap::new(), late_fragments: BTreeMap::new(), floor: newest, ceiling: newest }
+        Self {
+            keys: BTreeMap::new(),
+            late_fragments: BTreeMap::new(),
+            floor: newest,
+            ceiling: newest,
+            wanted_until: Tick(0),
+        }
+    }
+
+    /// A transaction has kept its run for later, and so others probably will.
+    pub fn note_wanted(&mut self, frontier: &Frontier) {
+        self.wanted_until = frontier.clock(Lane::Early) + WANTED_FOR;
     }
 
     /// Whether everything has changed since a run at `at`, for all that is known.
@@ -61,7 +78,8 @@ impl Changed {
             let changed = update.position.max(present);
             self.ceiling = self.ceiling.max(changed);
             // Every run reads the schema, and it seldom changes. So those reads are not checked one by one.
-            let is_sweeping = self.keys.len() + update.writes.len() > KEYS_MAX
+            let is_sweeping = present.tick > self.wanted_until
+                || self.keys.len() + update.writes.len() > KEYS_MAX
                 || update.manifest.is_some()
                 || update.writes.iter().any(|write| Fragment::of(&write.key).is_schema());
             if is_sweeping {
@@ -105,7 +123,7 @@ impl Abridged {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use tidemark_base::{LayoutId, Operation, OwnerId, Placement, PlacementSpec, Rank, SiteId, TableId, Tick};
+    use tidemark_base::{LayoutId, Operation, OwnerId, Placement, PlacementSpec, Rank, SiteId, TableId};
 
     use super::*;
     use tidemark_wire::promises::Marks;
@@ -158,7 +176,9 @@ mod tests {
     impl Site {
         fn new() -> Self {
             let frontier = Frontier::new(SiteId(0), Rank(0));
-            Self { changed: Changed::new(&frontier), frontier }
+            let mut changed = Changed::new(&frontier);
+            changed.note_wanted(&frontier);
+            Self { changed, frontier }
         }
 
         fn take(&mut self, event: Event) {

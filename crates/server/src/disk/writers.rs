@@ -21,7 +21,7 @@ use crate::process;
 use crate::queue::Queue;
 use crate::recorder::Recorder;
 
-/// A batch with more versions than this is worth a wake-up, so that a busy leader can go on with its transactions.
+/// A batch with more versions than this is worth a wake-up, so that the core thread is not held up.
 const INLINE_VERSIONS_MAX: usize = 400;
 
 #[derive(Clone)]
@@ -70,10 +70,11 @@ impl Writers {
         self.log_writes.push(write);
     }
 
-    /// Never waits for the disk.
-    pub fn apply(&self, batch: Batch, view: Option<Arc<View>>, answers: Answers, disk: &Disk) {
+    /// Never waits for the disk. Without `disk`, it leaves all the work to the store's thread.
+    pub fn apply(&self, batch: Batch, view: Option<Arc<View>>, answers: Answers, disk: Option<&Disk>) {
         self.publisher.push(view, answers);
-        if batch.versions.len() <= INLINE_VERSIONS_MAX && self.store_backlog.load(Ordering::SeqCst) == 0 {
+        let is_quick = batch.versions.len() <= INLINE_VERSIONS_MAX && self.store_backlog.load(Ordering::SeqCst) == 0;
+        if let Some(disk) = disk.filter(|_| is_quick) {
             let store = disk.folder.store();
             if store.try_write(&batch) {
                 return self.finish(batch, &store, &disk.mailbox);

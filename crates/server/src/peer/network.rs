@@ -186,10 +186,14 @@ impl Network {
         self.active.values().filter_map(|activity| activity.release_at).min().unwrap_or(Moment::MAX)
     }
 
-    /// Sleeps until a socket is ready, the poller is woken or the time is up, and appends what has arrived.
-    pub fn wait<M: Decodable>(&mut self, timeout: Duration, arrivals: &mut Vec<Arrival<M>>) {
+    /// Sleeps until a socket is ready, the poller is woken or the time is up.
+    pub fn sleep(&mut self, timeout: Duration) {
         let timeout = if self.closed.is_empty() && self.ready.is_empty() { timeout } else { Duration::ZERO };
         self.poller.wait(timeout, &mut self.ready).expect("a poller that has worked once goes on working");
+    }
+
+    /// Appends what had arrived when the last sleep ended.
+    pub fn receive<M: Decodable>(&mut self, arrivals: &mut Vec<Arrival<M>>) {
         while let Some(token) = self.ready.pop() {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
             let from = connection.peer;

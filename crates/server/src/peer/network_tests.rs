@@ -47,7 +47,8 @@ impl End {
     fn wait_until(&mut self, done: impl Fn(&Network, &[Arrival<ByteVec>]) -> bool) -> Vec<Arrival<ByteVec>> {
         let mut arrivals = Vec::new();
         while !done(&self.network, &arrivals) {
-            self.network.wait(Duration::from_secs(1), &mut arrivals);
+            self.network.sleep(Duration::from_secs(1));
+            self.network.receive(&mut arrivals);
         }
         arrivals
     }
@@ -226,7 +227,8 @@ fn a_huge_message_gets_through_and_a_full_queue_drops_the_next() {
     let mut arrivals = Vec::new();
     while arrivals.is_empty() {
         near.flush(at(0));
-        far.network.wait(Duration::from_millis(1), &mut arrivals);
+        far.network.sleep(Duration::from_millis(1));
+        far.network.receive(&mut arrivals);
     }
     assert!(arrivals == [Arrival::Message { from: near.node, message: huge }]);
 }
@@ -293,7 +295,8 @@ async fn messages_of_any_size_get_through_tls_and_a_death_is_still_noticed() {
     let mut arrivals = Vec::new();
     while arrivals.len() < messages.len() {
         near.flush(at(0));
-        far.network.wait(Duration::from_millis(1), &mut arrivals);
+        far.network.sleep(Duration::from_millis(1));
+        far.network.receive(&mut arrivals);
     }
     let dead = near.node;
     assert!(arrivals == messages.map(|message| Arrival::Message { from: dead, message }));

@@ -110,6 +110,13 @@ impl Recorder {
         self.stalls.lock().clone()
     }
 
+    /// How long a task has usually waited for a client thread, in the last half second.
+    pub fn usual_client_wait(&self) -> Duration {
+        let mut waits: Vec<_> = self.samples.lock().iter().rev().take(9).map(|sample| sample.client_queue).collect();
+        waits.sort_unstable();
+        waits.get(waits.len() / 2).copied().unwrap_or_default()
+    }
+
     fn recent(&self) -> Vec<Sample> {
         self.samples.lock().iter().cloned().collect()
     }
