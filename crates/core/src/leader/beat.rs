@@ -1,6 +1,6 @@
-//! Decides when a leader pings the other sites and reviews its streams: about once in each heartbeat interval.
+//! Decides when a leader pings the other sites and reviews its streams: at least once in each heartbeat interval.
 //!
-//! A site with summaries sends its holders a mark far more often than that. The beat then falls on one of those marks, so
+//! A site with summaries sends its holders a mark far more often than that. The beat then comes early, with one of those marks, so
 //! that each ping shares a system call and a wake-up with a packet.
 
 use tidemark_base::{Moment, Tick};
@@ -9,8 +9,9 @@ use crate::Tuning;
 use crate::site::Frontier;
 
 pub(super) struct Beat {
+    /// From this on it goes with a mark.
     due_at: Moment,
-    /// It may be put off until this, to wait for a mark.
+    /// It is never put off past this. Other sites' writes need recent proof that this one is there.
     latest: Moment,
     summary_mark: Tick,
 }
@@ -30,8 +31,8 @@ impl Beat {
         let has_new_mark = std::mem::replace(&mut self.summary_mark, marks.summary).max(marks.late) < marks.summary;
         let is_due = now >= if has_new_mark { self.due_at } else { self.latest };
         if is_due {
-            let leeway = if marks.summary > marks.late { tuning.heartbeat / 5 } else { Default::default() };
-            (self.due_at, self.latest) = (now + (tuning.heartbeat - leeway), now + tuning.heartbeat + leeway);
+            self.latest = now + tuning.heartbeat;
+            self.due_at = now + tuning.heartbeat.saturating_sub(tuning.late_mark_interval).max(tuning.heartbeat / 2);
         }
         is_due
     }
