@@ -30,8 +30,6 @@ pub struct Tuning {
     pub choice_interval: Duration,
     /// The least time between two log entries. It is three times this on a crowded machine.
     pub entry_interval: Duration,
-    /// Requests may gather at their nodes until this long before the next entry is due.
-    pub submit_margin: Duration,
     /// How long a site may hold its clock at a tide for its transactions to have their turn.
     pub hold_max: Duration,
     /// How long before the last upstream mark is due a site goes to the tide, if this many transactions wait for it.
@@ -145,7 +143,6 @@ impl Default for Tuning {
             answer_margin: Duration::from_millis(2),
             choice_interval: Duration::from_millis(700),
             entry_interval: Duration::from_millis(4),
-            submit_margin: Duration::from_micros(1500),
             hold_max: Duration::from_millis(600),
             head_start: Duration::from_millis(40),
             head_start_from: 48,

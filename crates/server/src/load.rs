@@ -10,6 +10,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// The shares of a window that the thread must be awake for, to become busy and to stay so. A busy thread gives about
 /// a third of its work to others.
 const BUSY_SHARES: [f32; 2] = [0.7, 0.45];
+/// On a crowded machine its work only competes with theirs, so it asks for help later.
+const CROWDED_BUSY_SHARES: [f32; 2] = [0.9, 0.7];
 /// The same for how long tasks wait for a client thread. With cores to spare, that is a tenth of a millisecond.
 const CROWDED_WAITS: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(500)];
 
@@ -36,8 +38,9 @@ impl LoadMeter {
             return None;
         }
         let awake = length.saturating_sub(std::mem::take(&mut self.asleep));
+        let shares = if self.load.is_crowded { CROWDED_BUSY_SHARES } else { BUSY_SHARES };
         let load = Load {
-            is_thread_busy: awake >= length.mul_f32(BUSY_SHARES[usize::from(self.load.is_thread_busy)]),
+            is_thread_busy: awake >= length.mul_f32(shares[usize::from(self.load.is_thread_busy)]),
             is_crowded: client_wait() >= CROWDED_WAITS[usize::from(self.load.is_crowded)],
         };
         self.began = now;
@@ -53,7 +56,7 @@ mod tests {
     fn it_follows_the_load_without_flapping() {
         let (mut meter, mut now) = (LoadMeter::new(Moment(0)), Moment(0));
         for (percent, wait_micros, expected) in
-            [(60, 1000, false), (80, 3000, true), (60, 1000, true), (30, 100, false)]
+            [(60, 1000, false), (80, 3000, true), (75, 1000, true), (30, 100, false)]
         {
             let since = now + WINDOW * percent / 100;
             now = now + WINDOW;

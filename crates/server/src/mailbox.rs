@@ -20,7 +20,7 @@ use crate::{PeerStatus, clock};
 
 const EVENTS_MAX: usize = 1 << 16;
 /// More submissions than this do not wait, or the leader could not run them all before it closes its next entry.
-const HELD_SUBMISSIONS_MAX: usize = 5;
+const HELD_SUBMISSIONS_MAX: usize = 20;
 /// Rows that were found free wake the core at most this often. Until the other members have heard, they may find them free too.
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(1);
 

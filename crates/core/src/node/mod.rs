@@ -222,8 +222,9 @@ impl Node {
 
     /// It holds until the next poll.
     pub fn patience(&self) -> Patience {
-        // The leader closes its next entry an interval after the last. It needs a while before that to run the requests.
-        let submit_by = self.last_entry.1 + self.entry_interval().saturating_sub(self.context.tuning.submit_margin);
+        // The leader closes its next entry an interval after the last. With less than the usual interval to spare, some
+        // requests would miss it. So they gather only on a crowded machine.
+        let submit_by = self.last_entry.1 + (self.entry_interval() - self.context.tuning.entry_interval);
         Patience { submit_by, sync_can_wait: !self.consensus.is_sync_awaited() }
     }
 
