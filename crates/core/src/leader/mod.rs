@@ -5,7 +5,6 @@
 //! simply dropped; the next one lifts its fences and asks each holder how far the stream got.
 
 mod admission;
-mod beat;
 mod change;
 mod changing;
 mod chooser;
@@ -61,7 +60,6 @@ use tidemark_wire::schema::{ChangeNumber, SchemaMessage};
 use tidemark_wire::stream::{Notice, Record, StreamId};
 use tidemark_wire::traffic::{LaneChoice, LateTables, Traffic};
 
-use self::beat::Beat;
 use self::change::adopter::Adopter;
 use self::change::coordinator::Coordinator;
 use self::change::fill::Fills;
@@ -109,7 +107,7 @@ pub(crate) struct Leader {
     /// By member: the run that this leader has proposed to admit, and the entry once it is committed.
     admissions: BTreeMap<u8, (Incarnation, Option<EntryId>)>,
     deduplicator: Deduplicator,
-    beat: Beat,
+    beat_at: Moment,
     collected_at: Moment,
     wake_at: Moment,
 }
@@ -153,7 +151,7 @@ impl Leader {
             installer: Installer::default(),
             admissions: BTreeMap::new(),
             deduplicator: Deduplicator::default(),
-            beat: Beat::new(now),
+            beat_at: now,
             collected_at: now,
             wake_at: now,
         }
@@ -384,8 +382,9 @@ impl Leader {
 
     /// Tells other sites what is committed.
     pub fn publish(&mut self, host: &mut Host) -> Result<(), DiskError> {
-        let is_beat = self.beat.is_due(host.now, &host.replica.state.frontier, &self.context.tuning);
+        let is_beat = host.now >= self.beat_at;
         if is_beat {
+            self.beat_at = host.now + self.context.tuning.heartbeat;
             self.contacts.need_those_with_business(host.now, &host.replica.state);
             self.coordinate(host);
         }
@@ -403,11 +402,8 @@ impl Leader {
         self.sender.settle_doubt(host.replica.state.applied.index, self.pending.next_index())?;
         let has_more = self.sender.send(host, &self.contacts, &self.clocks, is_beat)?;
         self.wake_at = self.wake_at.min(self.fills.poll(host, &self.contacts, self.scheduler.has_work())?);
-        self.wake_at = self.wake_at.min(if has_more {
-            host.now + self.context.tuning.entry_interval
-        } else {
-            self.beat.wake_at()
-        });
+        self.wake_at =
+            self.wake_at.min(if has_more { host.now + self.context.tuning.entry_interval } else { self.beat_at });
         Ok(())
     }
 
