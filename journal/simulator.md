@@ -172,7 +172,8 @@ Five checks were themselves wrong, and were changed:
 | 31edc17 | 20,400 | none |
 | 31edc17, new seeds | 120,000 | 6 |
 
-That left failures at about one seed in 20,000. None was a wrong answer. Each has a script that fails without its fix.
+That left failures at about one seed in 20,000. None was a wrong answer. These are their causes, with those of later sweeps.
+Each script fails without its fix.
 
 | what went wrong | cause and fix | script in |
 | --- | --- | --- |
@@ -183,6 +184,7 @@ That left failures at about one seed in 20,000. None was a wrong answer. Each ha
 | A reseed's last chunk passed the bound of an entry. | It carried all of the writer's open fences. They are now spread over the last chunks. | `lanes/many_fences.rs` |
 | A read that demanded nothing had to wait. | A reseed replaced the start of a fence, which the holder had granted, with the earlier one that the writer had asked for. No snapshot had been kept there. | `core/src/site/notices.rs` |
 | Four disks of five stayed full of log. | Their leader kept offering to hand over to the fifth, whose log hung, and so proposed nothing, not even the entries that let logs be trimmed. A leader that is out of room now offers only to a member that has kept up. | `disks.rs` |
+| An answer left 0.1 ms ahead of its view. | A rebuilt store still counted as blocked while its first batches were being written. | none; seed 19502614 at `7466b8e` |
 | A read waited for ever for another site's position. | The two sites shared no rows, and so exchanged no time. The plan now joins every site to the first. | `clocks.rs` |
 | An early write's outcome was unknown, 14 s before its timeout. | Its node was briefly out of touch when a shorter limit, meant for other waits, ran out. | `lanes.rs` |
 

@@ -171,7 +171,7 @@ impl Node {
     pub(super) fn is_store_blocked(&self) -> bool {
         self.storage.stall.length > self.context.tuning.wait_max
             || self.storage.space.is_refusing(WriteKind::Store)
-            || !self.storage.is_whole(self.replica.stored)
+            || !self.storage.is_whole(self.replica.state.applied.index)
     }
 
     pub(super) fn has_entries_to_apply(&self) -> bool {
