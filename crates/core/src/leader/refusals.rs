@@ -61,6 +61,8 @@ impl Outlook<'_> {
             {
                 Some(Refusal::Behind { owner: None, site: self.site, lag: self.clocks.mark_delay.current() })
             }
+            // It has queued behind this site's own late transactions, so no copy is behind.
+            State::Waiting(Blocker::LateLift(writer)) if *writer == self.site => None,
             State::Waiting(Blocker::Adoption) => Some(self.behind(self.site)),
             State::Waiting(Blocker::Ballot) => {
                 let unheard = self.sites_unheard_since(transaction.arrived);

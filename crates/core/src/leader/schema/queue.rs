@@ -95,7 +95,9 @@ impl SchemaQueue {
         let (state, at) = (&env.pending.frontier.changes, env.pending.frontier.next_position(it.lane));
         let floor = if ran.needs_all_sites { env.proposer.adopted_everywhere_by() } else { Some(Default::default()) };
         let Some(floor) = floor.filter(|_| env.proposer.has_free_ballot(state)) else {
-            (self.had_free_ballot, self.had_all_sites) = (false, false);
+            // One that lacks only some site's report must not be woken for a ballot that was free already.
+            self.had_free_ballot &= env.proposer.has_free_ballot(state);
+            self.had_all_sites = false;
             return Some(Decision::Wait(Blocker::Ballot));
         };
         #[cfg(debug_assertions)]
