@@ -1,16 +1,12 @@
 //! psql's describing commands print the same for a Tidemark node as for PostgreSQL 15 with the same schema.
 
-mod support;
-
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use support::Cluster;
+use crate::postgres::{PROGRAMS, Postgres, psql};
+use crate::support::Cluster;
 
-const PROGRAMS: &str = "/usr/lib/postgresql/15/bin";
-const FREIGHT: &str = include_str!("../../../workloads/freight/schema.sql");
+const FREIGHT: &str = include_str!("../../../../workloads/freight/schema.sql");
 const ODDITIES: &str = r#"
 CREATE TABLE "Odd Table" (
     "Owner" text, "order" uuid, price numeric(10,2) DEFAULT 1.5 CONSTRAINT cheap CHECK (price IS NOT NULL),
@@ -28,7 +24,7 @@ CREATE FUNCTION pair() RETURNS SETOF integer AS $$ SELECT 1 $$ LANGUAGE sql;
 fn describing_commands_print_what_they_print_for_postgres() {
     let schema = format!("{FREIGHT}{ODDITIES}");
     let (cluster, postgres) = (Cluster::start("[sites]\nSGSIN = 1\n", &schema), Postgres::start());
-    let (ours, theirs) = (cluster.dsn("SGSIN"), format!("host={} user=tidemark dbname=postgres", postgres.0.display()));
+    let (ours, theirs) = (cluster.dsn("SGSIN"), postgres.dsn());
     let groups = "CREATE ROLE tidemark_reader; CREATE ROLE tidemark_writer; CREATE ROLE tidemark_admin";
     assert!(!psql(&theirs, &format!("{schema}{groups}")).contains("ERROR"));
     let roles = "CREATE USER desk IN ROLE tidemark_writer; CREATE ROLE chief SUPERUSER";
@@ -80,44 +76,4 @@ fn the_tab_key_completes_names_and_leaves_the_transaction_whole() {
     for expected in ["public|quote|integer", "tidemark_writer|Cannot login", "capacity 42"] {
         assert!(shown.contains(expected) && !shown.contains("ERROR"), "{shown}");
     }
-}
-
-fn psql(dsn: &str, command: &str) -> String {
-    let output = Command::new(format!("{PROGRAMS}/psql")).args(["-X", dsn, "-c", command]).output().unwrap();
-    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-}
-
-/// A PostgreSQL that listens only on a socket in its folder.
-struct Postgres(PathBuf);
-
-impl Postgres {
-    fn start() -> Self {
-        let server = Self(tempfile::tempdir().unwrap().keep());
-        if is_root() {
-            assert!(Command::new("chown").arg("postgres").arg(&server.0).status().unwrap().success());
-        }
-        assert!(server.run("initdb", &["-U", "tidemark", "-A", "trust", "--no-sync", "--locale=C", "-E", "UTF8"]));
-        let options = format!("-k {} -c listen_addresses= -c fsync=off", server.0.display());
-        assert!(server.run("pg_ctl", &["-l", "log", "-o", &options, "start"]));
-        server
-    }
-
-    fn run(&self, program: &str, arguments: &[&str]) -> bool {
-        // PostgreSQL refuses to run as root.
-        let prefix: &[&str] = if is_root() { &["/usr/sbin/runuser", "-u", "postgres", "--"] } else { &[] };
-        let mut command = Command::new("env");
-        command.args(prefix).arg(format!("{PROGRAMS}/{program}")).args(["-D", "data"]).args(arguments);
-        command.current_dir(&self.0).output().unwrap().status.success()
-    }
-}
-
-impl Drop for Postgres {
-    fn drop(&mut self) {
-        self.run("pg_ctl", &["-m", "immediate", "stop"]);
-        let _ = std::fs::remove_dir_all(&self.0);
-    }
-}
-
-fn is_root() -> bool {
-    std::fs::metadata("/proc/self").unwrap().uid() == 0
 }

@@ -1,0 +1,7 @@
+//! Stock tools, ORMs and drivers that know nothing of Tidemark, against real nodes.
+
+mod postgres;
+mod psql;
+mod quick_starts;
+#[path = "../support/mod.rs"]
+mod support;
