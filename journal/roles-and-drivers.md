@@ -40,6 +40,8 @@ given its predecessor's answers.
 
 ## psql's `\d`
 
+*This was later [replaced by real tables](system-catalogs.md).*
+
 `\d TABLE` sends ten queries, with `regclass`, `ARRAY(SELECT ...)`, UNION and a dozen functions that we lack. A real
 `pg_catalog` was out of proportion. Matching whole query texts would fit one psql version and one set of flags. Matching loosely
 would answer somebody's own query on `pg_class` with rows that it did not ask for.
