@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_executor::{Answer, footprint};
-use tidemark_sql::{Column, CopyOptions, Description, Tag};
+use tidemark_sql::{Column, CopyFormat, CopyOptions, Description, Tag};
 use tidemark_value::{SqlError, Value};
 
 use crate::Host;
@@ -49,6 +49,7 @@ enum Gap {
 pub struct AnswerGap {
     pub style: Style,
     pub notice_level: NoticeLevel,
+    pub has_iso_intervals: bool,
     /// The state that the session goes back to if the call fails.
     pub checkpoint: Checkpoint,
 }
@@ -99,6 +100,19 @@ impl Unfetched {
 
     pub fn rows(&self) -> &[Vec<Value>] {
         self.rows.as_slice()
+    }
+}
+
+impl Style {
+    fn is_text(&self, column: usize) -> bool {
+        match self {
+            Self::Simple { .. } => true,
+            Self::Portal(formats) | Self::DescribedPortal(formats, _) | Self::Fetch(Fetch { formats, .. }) => {
+                !formats.is_binary(column)
+            }
+            Self::CopyOut(options) => options.format != CopyFormat::Binary,
+            Self::CopyIn | Self::Keep(_) => false,
+        }
     }
 }
 
@@ -222,6 +236,10 @@ impl Replies {
     }
 
     async fn write_answer(&mut self, mut answer: Answer, gap: AnswerGap, host: &mut impl Host) {
+        if gap.has_iso_intervals {
+            let cells = answer.rows.iter_mut().flat_map(|row| row.iter_mut().enumerate());
+            cells.filter(|(column, _)| gap.style.is_text(*column)).for_each(|(_, value)| show_in_iso_8601(value));
+        }
         let columns = answer.columns.as_deref().unwrap_or_default();
         if let Style::DescribedPortal(formats, _) = &gap.style {
             reply::row_description(&mut self.output, columns, formats);
@@ -286,5 +304,16 @@ impl Replies {
                 Box::pin(host.yield_now()).await;
             }
         }
+    }
+}
+
+/// Replaces each interval by its text under `SET IntervalStyle = iso_8601`.
+fn show_in_iso_8601(value: &mut Value) {
+    match value {
+        Value::Interval(interval) => *value = interval.to_iso_8601().into(),
+        Value::Array(elements) if elements.iter().any(|element| matches!(element, Value::Interval(_))) => {
+            Arc::make_mut(elements).iter_mut().for_each(show_in_iso_8601);
+        }
+        _ => {}
     }
 }

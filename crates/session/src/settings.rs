@@ -14,6 +14,7 @@ use tidemark_value::{ChangedSettings, Result, SqlError, Type, sqlstate};
 
 const VALUE_BYTES_MAX: usize = 1024;
 const CUSTOM_SETTINGS_MAX: usize = 100;
+const INTERVAL_STYLES: [&str; 2] = ["postgres", "iso_8601"];
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -27,6 +28,8 @@ pub struct Settings {
     pub default_read_only: bool,
     /// `client_min_messages`.
     pub notice_level: NoticeLevel,
+    /// `IntervalStyle`, which bears only on how results are sent.
+    pub has_iso_intervals: bool,
     /// Those that no code here acts on, by lower-case name, where they differ from the default.
     others: BTreeMap<Cow<'static, str>, String>,
     /// What goes with each statement, for `current_setting` and `pg_settings`. Most connections have nothing to send.
@@ -90,6 +93,13 @@ impl Settings {
             "statement_timeout" => self.statement_timeout = timeout()?,
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = timeout()?,
             "default_transaction_read_only" => self.default_read_only = parse_bool(name, value)?,
+            "intervalstyle" => {
+                let hint = "Use postgres or iso_8601.";
+                let style = INTERVAL_STYLES.iter().position(|style| style.eq_ignore_ascii_case(value));
+                let style = style
+                    .ok_or_else(|| SqlError::unsupported(format_args!("setting IntervalStyle to \"{value}\""), hint))?;
+                self.has_iso_intervals = style == 1;
+            }
             "client_min_messages" => {
                 self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
             }
@@ -136,6 +146,7 @@ impl Settings {
             "idle_in_transaction_session_timeout" => {
                 show_duration(self.idle_in_transaction_timeout.unwrap_or_default())
             }
+            "intervalstyle" => INTERVAL_STYLES[usize::from(self.has_iso_intervals)].to_owned(),
             "default_transaction_read_only" => show_bool(self.default_read_only),
             _ => self.others.get(name).map(String::as_str).or_else(|| known(name)?.default())?.to_owned(),
         })

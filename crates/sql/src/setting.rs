@@ -80,7 +80,7 @@ pub const KNOWN: &[Known] = &[
     quiet("idle_session_timeout", Kind::OneOf(&["0"])),
     reported("in_hot_standby", Kind::Constant("off")),
     reported("integer_datetimes", Kind::Constant("on")),
-    reported("IntervalStyle", Kind::OneOf(&["postgres"])),
+    reported("IntervalStyle", Kind::Field("postgres")),
     reported("is_superuser", Kind::Constant("off")),
     quiet("jit", Kind::Free("off")),
     quiet("lc_collate", Kind::Constant("C")),

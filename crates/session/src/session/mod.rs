@@ -257,7 +257,8 @@ impl<H: Host> Session<H> {
         transaction.add(call, self.exchange.arrived, &self.settings)?;
         let savepoints = self.block.savepoints.state();
         let checkpoint = Checkpoint { block: self.block.status, savepoints, statements: self.statements.savepoint() };
-        self.replies.leave_gap(AnswerGap { style, notice_level: self.settings.notice_level, checkpoint });
+        let Settings { notice_level, has_iso_intervals, .. } = *self.settings;
+        self.replies.leave_gap(AnswerGap { style, notice_level, has_iso_intervals, checkpoint });
         Ok(())
     }
 

@@ -167,8 +167,10 @@ fn routine_named(objects: &Objects, text: &str, has_arguments: bool) -> Checked<
         }
         (Some(routine), _) => Ok(Some(routine.oid)),
         (None, _) => {
-            let is_built_in = is_function(&name) || is_aggregate(&name) || types::support_functions().contains(&name);
-            Ok((is_built_in && inputs.is_none() && is_searched(CATALOG_SCHEMA)).then(|| hashed_oid(&name)))
+            // Those that read and write types have one form each.
+            let is_built_in = types::support_functions().contains(&name)
+                || inputs.is_none() && (is_function(&name) || is_aggregate(&name));
+            Ok((is_built_in && is_searched(CATALOG_SCHEMA)).then(|| hashed_oid(&name)))
         }
     }
 }

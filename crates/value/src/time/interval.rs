@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 
 use minicbor::{Decode, Encode};
 
-use super::{DAY, out_of_range, write_clock};
+use super::{DAY, HOUR, MINUTE, out_of_range, write_clock};
 use crate::Result;
 
 /// Compares as if every month had 30 days, as in PostgreSQL.
@@ -24,6 +24,20 @@ impl Interval {
     /// The length in microseconds that comparisons use.
     pub fn span(self) -> i128 {
         (i128::from(self.months) * 30 + i128::from(self.days)) * i128::from(DAY) + i128::from(self.micros)
+    }
+
+    /// Such as `P1Y2DT3H0.5S`.
+    pub fn to_iso_8601(self) -> String {
+        let fields = |all: &[(i64, char)]| -> String {
+            all.iter().filter(|(count, _)| *count != 0).map(|(count, unit)| format!("{count}{unit}")).collect()
+        };
+        let date =
+            fields(&[((self.months / 12).into(), 'Y'), ((self.months % 12).into(), 'M'), (self.days.into(), 'D')]);
+        let mut time = fields(&[(self.micros / HOUR, 'H'), (self.micros % HOUR / MINUTE, 'M')]);
+        if self.micros % MINUTE != 0 || date.is_empty() && time.is_empty() {
+            time += &format!("{}S", (self.micros % MINUTE) as f64 / 1e6);
+        }
+        format!("P{date}{}{time}", if time.is_empty() { "" } else { "T" })
     }
 
     pub(crate) fn checked(months: i128, days: i128, micros: i128) -> Result<Self> {

@@ -154,6 +154,13 @@ pub static TABLES: &[SystemTable] = &[
             conproc:regproc condefault:bool",
         rows: none,
     },
+    SystemTable {
+        name: "pg_policies",
+        oid: 12018,
+        columns: "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text qual:text \
+            with_check:text",
+        rows: none,
+    },
 ];
 
 pub fn none(_: &Objects, _: &mut Rows) {}

@@ -123,6 +123,13 @@ pub static TABLES: &[SystemTable] = &[
             idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 tidx_blks_read:int8 tidx_blks_hit:int8",
         rows: statistics,
     },
+    SystemTable {
+        name: "pg_stat_user_indexes",
+        oid: 12192,
+        columns: "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 idx_tup_read:int8 \
+            idx_tup_fetch:int8",
+        rows: index_statistics,
+    },
 ];
 
 fn classes(objects: &Objects, rows: &mut Rows) {
@@ -256,6 +263,13 @@ fn sequence_summaries(objects: &Objects, rows: &mut Rows) {
 fn statistics(objects: &Objects, rows: &mut Rows) {
     for table in of_kind(objects, 'r').filter(|table| table.row_type != 0) {
         row!(rows, relid: table.oid, schemaname: objects.schema_name(table.schema), relname: &table.name);
+    }
+}
+
+fn index_statistics(objects: &Objects, rows: &mut Rows) {
+    for (relation, index) in objects.indexes() {
+        row!(rows, relid: index.table, indexrelid: relation.oid, schemaname: objects.schema_name(relation.schema),
+            relname: objects.relation(index.table).map(|table| &table.name), indexrelname: &relation.name);
     }
 }
 

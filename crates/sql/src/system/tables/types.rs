@@ -12,8 +12,8 @@ use crate::system::objects::{Objects, hashed_oid};
 
 pub const RECORD: u32 = 2249;
 /// No value has these types, but queries on the catalog name them.
-pub const PSEUDO_TYPES: [(u32, &str); 4] =
-    [(RECORD, "record"), (2279, "trigger"), (2281, "internal"), (3838, "event_trigger")];
+pub const PSEUDO_TYPES: [(u32, &str); 5] =
+    [(RECORD, "record"), (2275, "cstring"), (2279, "trigger"), (2281, "internal"), (3838, "event_trigger")];
 const DEFAULT_COLLATION: u32 = 100;
 const C_COLLATION: u32 = 950;
 
