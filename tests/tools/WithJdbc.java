@@ -46,7 +46,8 @@ public class WithJdbc {
         connection.setAutoCommit(true);
         ResultSet joined = statement.executeQuery("SELECT name, draft FROM ships JOIN calls ON ships.id = ship_id");
         ResultSetMetaData columns = joined.getMetaData();
-        check("varchar 40", columns.getColumnTypeName(1) + " " + columns.getPrecision(1));
+        check("ships varchar 40", columns.getTableName(1) + " " + columns.getColumnTypeName(1) + " " + columns.getPrecision(1));
+        check(ResultSetMetaData.columnNoNulls, columns.isNullable(1));
         check("Ever Ready 14.5", rows(joined, "name", "draft"));
     }
 

@@ -25,7 +25,7 @@ pub struct Description {
     pub draws: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Column {
     #[n(0)]
     pub name: String,
@@ -33,6 +33,10 @@ pub struct Column {
     pub of: Type,
     #[n(2)]
     pub modifier: Modifier,
+    /// The OID of the table and the number of the column that it comes straight from. Equality leaves this out, so that a
+    /// prepared statement outlives a table that is dropped and made again.
+    #[n(3)]
+    pub origin: Option<(u32, i16)>,
 }
 
 /// The result of a statement.
@@ -154,9 +158,17 @@ pub enum Severity {
     Warning,
 }
 
+impl PartialEq for Column {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, self.of, self.modifier) == (&other.name, other.of, other.modifier)
+    }
+}
+
+impl Eq for Column {}
+
 impl Column {
     pub fn new(name: impl Into<String>, of: Type) -> Self {
-        Self { name: name.into(), of, modifier: Modifier::None }
+        Self { name: name.into(), of, modifier: Modifier::None, origin: None }
     }
 
     /// Roughly the memory that it takes.

@@ -21,7 +21,8 @@ use crate::role::Role;
 use crate::syntax::parse_statement;
 use crate::syntax::schema_tree::{IndexKind, Schema, TableOptions};
 use crate::syntax::tree::Statement;
-use crate::system::{argument, quoted};
+use crate::catalog::quoted;
+use crate::system::argument;
 
 /// A dump's `CREATE TABLE` in two parts, for a restore to load the rows in between. Rows that were accepted once need
 /// not pass a check again: it may use `now()`, or a function that has been replaced or that reads another table.

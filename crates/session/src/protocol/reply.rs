@@ -101,8 +101,9 @@ pub fn row_description(out: &mut Vec<u8>, columns: &[Column], formats: &Formats)
         out.put_u16(columns.len() as u16);
         for (index, column) in columns.iter().enumerate() {
             string(out, &column.name);
-            out.put_u32(0); // No table...
-            out.put_u16(0); // ...and so no column of one.
+            let (table, number) = column.origin.unwrap_or_default();
+            out.put_u32(table);
+            out.put_i16(number);
             out.put_u32(column.of.oid());
             out.put_i16(column.of.size());
             out.put_i32(column.modifier.typmod());

@@ -82,7 +82,7 @@ impl ForeignKey {
 
 impl ReferenceRules {
     /// With a space before each.
-    fn clauses(self) -> String {
+    pub fn clauses(self) -> String {
         let mut clauses = String::from(if self.matches_fully { " MATCH FULL" } else { "" });
         for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
             if action != ReferentialAction::NoAction {

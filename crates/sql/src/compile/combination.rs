@@ -27,7 +27,7 @@ impl Compiler<'_> {
                 require_order(of)?;
             }
             let modifier = if one.modifier == other.modifier { one.modifier } else { Modifier::None };
-            Ok(Column { name: one.name.clone(), of, modifier })
+            Ok(Column { modifier, ..Column::new(&one.name, of) })
         };
         let columns = left_columns.iter().zip(&right_columns).map(common).collect::<Checked<Vec<_>>>()?;
         let branches = [self.branch(left, &left_columns, &columns)?, self.branch(right, &right_columns, &columns)?];

@@ -72,7 +72,8 @@ impl Compiler<'_> {
         let compile = |(index, output): (usize, &Output)| {
             let typed = self.item(&output.item)?;
             let Typed { expr, of, modifier } = self.settle(typed, hints.get(index).copied())?;
-            Ok((expr, Column { name: output.name.clone(), of, modifier }))
+            let origin = if let Item::Column(path) = output.item { self.origin(path) } else { None };
+            Ok((expr, Column { name: output.name.clone(), of, modifier, origin }))
         };
         outputs.iter().enumerate().map(compile).collect()
     }

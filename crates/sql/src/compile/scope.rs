@@ -83,7 +83,7 @@ impl Relation {
 impl Compiler<'_> {
     pub fn table_relation(&mut self, table: &Arc<Table>, name: Option<&str>) -> Result<Relation> {
         self.count_nodes(table.columns.len())?;
-        let column = |name: &str, of, modifier| Column { name: name.to_owned(), of, modifier };
+        let column = |name: &str, of, modifier| Column { modifier, ..Column::new(name, of) };
         let mut columns: Vec<_> = table.columns.iter().map(|one| column(&one.name, one.of, one.modifier)).collect();
         columns.push(column(VERSION, Type::Int8, Modifier::None));
         let name = name.unwrap_or(own_name(&table.name)).to_owned();
@@ -150,6 +150,17 @@ impl Compiler<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// See [`Column::origin`].
+    pub fn origin(&self, path: ColumnPath) -> Option<(u32, i16)> {
+        let relation = &self.scopes[path.level].relations[path.relation];
+        match &relation.table {
+            Some(table) if path.column < table.columns.len() => {
+                Some((crate::system::table_oid(table), table.attribute_number(path.column) as i16))
+            }
+            _ => relation.columns[path.column].origin,
+        }
     }
 
     pub fn column(&mut self, path: ColumnPath) -> Typed {

@@ -55,7 +55,7 @@ impl Place {
 
 impl Compiler<'_> {
     pub fn place(&mut self, name: &str, of: Type, modifier: Modifier) -> Place {
-        let column = Column { name: name.to_owned(), of, modifier };
+        let column = Column { modifier, ..Column::new(name, of) };
         Place { slot: self.allocate(1), column, constant: false, not_null: false }
     }
 

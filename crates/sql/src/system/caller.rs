@@ -2,7 +2,6 @@
 
 use tidemark_value::{SessionFacts, Text};
 
-use super::names::identifiers;
 use crate::error::{Checked, unsupported};
 use crate::setting::{self, Kind};
 
@@ -34,12 +33,5 @@ impl Caller {
             }
             _ => Ok(known.default()),
         }
-    }
-
-    /// The schemas that `search_path` names, whether or not they exist.
-    pub fn search_path(&self) -> Vec<String> {
-        let path =
-            self.setting("search_path").ok().flatten().and_then(|path| identifiers(path, ',')).unwrap_or_default();
-        path.into_iter().map(|schema| if schema == "$user" { self.user().to_owned() } else { schema }).collect()
     }
 }

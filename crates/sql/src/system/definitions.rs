@@ -5,21 +5,17 @@
 
 use std::collections::HashMap;
 
-use tidemark_value::{Modifier, Type, Value, quote_identifier, wire};
+use tidemark_value::{Modifier, Type, Value, wire};
 
-use super::names::{full_name, identifiers, relation_name, type_name};
+use super::names::{full_name, relation_name, type_name};
 use super::objects::{Constraint, Index, Objects, Relation, Routine};
-use crate::catalog::{Argument, Function, Language};
+use crate::catalog::{Argument, Function, Language, identifiers, quoted};
 use crate::syntax::scan::{self, Piece};
 
 const KEYWORDS: [&str; 7] =
     ["CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_USER", "LOCALTIMESTAMP", "LOCALTIME", "true", "false"];
 /// A longer literal is shown as it was written, since reading it is not paid for.
 const LITERAL_BYTES_MAX: usize = 1024;
-
-pub fn quoted(name: &str) -> String {
-    quote_identifier(name).expect("a name is short")
-}
 
 /// The default `source` of a column of type `of`.
 pub fn default_text(source: &str, of: Type) -> String {
@@ -70,21 +66,16 @@ pub fn index(objects: &Objects, relation: &Relation, index: &Index, is_pretty: b
 
 pub fn constraint(objects: &Objects, constraint: &Constraint, is_pretty: bool) -> Option<String> {
     let columns = list(objects.relation(constraint.table)?, &constraint.columns);
-    let mut text = match (&constraint.check, &constraint.foreign) {
+    let text = match (&constraint.check, &constraint.foreign) {
         (Some(source), _) => format!("CHECK ({})", expression(source, is_pretty)),
         (_, Some(foreign)) => {
             let table = objects.relation(foreign.table)?;
             let target = format!("{}({})", relation_name(objects, table), list(table, &foreign.columns));
-            let on =
-                |event, letter| if letter == 'a' { String::new() } else { format!(" ON {event} {}", action(letter)) };
-            let matching = if foreign.matches_fully { " MATCH FULL" } else { "" };
-            let actions = on("UPDATE", foreign.on_update) + &on("DELETE", foreign.on_delete);
-            format!("FOREIGN KEY ({columns}) REFERENCES {target}{matching}{actions}")
+            let validity = if foreign.is_valid { "" } else { " NOT VALID" };
+            format!("FOREIGN KEY ({columns}) REFERENCES {target}{}{validity}", foreign.rules.clauses())
         }
         _ => format!("{} ({columns})", constraint_kind(constraint)),
     };
-    text.extend(constraint.is_deferrable.then_some(" DEFERRABLE"));
-    text.extend(constraint.is_deferred.then_some(" INITIALLY DEFERRED"));
     Some(text)
 }
 
@@ -111,17 +102,6 @@ pub fn constraint_kind(constraint: &Constraint) -> &'static str {
         'u' => "UNIQUE",
         'f' => "FOREIGN KEY",
         _ => "CHECK",
-    }
-}
-
-/// What a foreign key does, from its letter.
-pub fn action(letter: char) -> &'static str {
-    match letter {
-        'r' => "RESTRICT",
-        'c' => "CASCADE",
-        'n' => "SET NULL",
-        'd' => "SET DEFAULT",
-        _ => "NO ACTION",
     }
 }
 

@@ -8,9 +8,9 @@ use tidemark_value::Type::{
 use tidemark_value::{Element, Type, Value, choose_user_function};
 
 use super::names::{self, look_up_if_any};
-use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role};
-use super::tables::descriptions;
+use super::objects::{CATALOG_SCHEMA, DATABASE_NAME, Objects, Role, class};
 use super::{Caller, definitions};
+use crate::catalog::quoted;
 use crate::error::{Checked, SqlError, fail, sqlstate, unsupported};
 use crate::{Rights, setting};
 
@@ -175,16 +175,15 @@ impl Functions {
             let class = a
                 .get(1)
                 .map(|name| objects.relation_named(Some(CATALOG_SCHEMA), text(name)).map_or(0, |table| table.oid));
-            let found = descriptions::of_object(objects, oid(&a[0]));
-            Ok(found.filter(|(found, _)| class.is_none_or(|class| class == *found)).map(|(_, comment)| comment).into())
+            let found = objects.comments.get(&(oid(&a[0]), 0));
+            Ok(found
+                .filter(|(found, _)| class.is_none_or(|class| class == *found))
+                .map(|(_, comment)| comment.as_str())
+                .into())
         });
         self.of_schema("col_description", &[&[Oid, Int4]], Text, |objects, a| {
-            let relation = objects.relation(oid(&a[0]));
-            Ok(match oid(&a[1]) {
-                0 => relation.and_then(|relation| relation.comment.as_deref()),
-                number => relation.and_then(|relation| relation.column(number.cast_signed())?.comment.as_deref()),
-            }
-            .into())
+            let found = objects.comments.get(&(oid(&a[0]), oid(&a[1]).cast_signed()));
+            Ok(found.filter(|(found, _)| *found == class::RELATION).map(|(_, comment)| comment.as_str()).into())
         });
     }
 
@@ -198,9 +197,7 @@ impl Functions {
             };
             Ok(match a.get(1).map_or(0, oid).cast_signed() {
                 0 => definitions::index(objects, relation, index, is_true(a.get(2))).into(),
-                number => {
-                    relation.column(number).map_or(String::new(), |column| definitions::quoted(&column.name)).into()
-                }
+                number => relation.column(number).map_or(String::new(), |column| quoted(&column.name)).into(),
             })
         });
         self.of_schema("pg_get_constraintdef", &[&[Oid], &[Oid, Bool]], Text, |objects, a| {

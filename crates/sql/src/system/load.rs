@@ -1,148 +1,256 @@
 //! Makes the [`Objects`] from our catalog.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 
 use tidemark_base::{Access, TableId};
+use tidemark_value::{Modifier, Text, Type};
 
 use super::definitions::{columns_mentioned, default_text};
+use super::names::relation_name;
 use super::objects::{
-    Attribute, CATALOG_SCHEMA, Constraint, FIRST_HASHED_OID, FIRST_USER_OID, FOUNDER, INFORMATION_SCHEMA, Index,
-    Objects, PUBLIC_SCHEMA, Relation, Role, Routine, Schema, hashed_oid,
+    Attribute, CATALOG_SCHEMA, Constraint, FIRST_HASHED_OID, FIRST_USER_OID, FOUNDER, Foreign, INFORMATION_SCHEMA,
+    Index, Objects, PUBLIC_SCHEMA, Relation, Role, Routine, Schema, Sequence, class, hashed_oid,
 };
 use super::tables::{self, types::RECORD};
 use super::{Caller, ROW_NANOSECONDS};
 use crate::Rights;
-use crate::catalog::{Catalog, Function, Table};
+use crate::catalog::{
+    self, Catalog, Commented, Deferral, ForeignKey, Function, Identity, Namespace, PUBLIC, Table, View, literal,
+    own_name, parse_name, split_name,
+};
 use crate::error::Result;
 use crate::run::pay;
-use crate::syntax::schema_tree::IndexKind;
 
 const FIRST_GROUP_OID: u32 = 6000;
 const SOURCE_BYTE_NANOSECONDS: usize = 50;
 
-struct Loader {
+struct Loader<'tables> {
     objects: Objects,
     hashed_oids: HashSet<u32>,
+    /// By the catalog's names for them.
+    tables: HashMap<&'tables str, &'tables Table>,
 }
 
 pub fn load(caller: Caller, access: &mut dyn Access) -> Result<Objects> {
-    let schemas =
-        [(CATALOG_SCHEMA, "pg_catalog"), (PUBLIC_SCHEMA, "public"), (INFORMATION_SCHEMA, "information_schema")];
-    let objects = Objects {
-        caller,
-        schemas: schemas.map(|(oid, name)| Schema { oid, name: name.into() }).into(),
-        search_path: Vec::new(),
-        relations: Vec::new(),
-        constraints: Vec::new(),
-        routines: Vec::new(),
-        roles: Vec::new(),
-        places: HashMap::new(),
-        relations_by_name: HashMap::new(),
-    };
-    let mut loader = Loader { objects, hashed_oids: HashSet::new() };
-    tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
-    for table in Catalog::new(access).tables()? {
-        let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
-        let source_bytes: usize = defaults.chain(table.checks.iter().map(|check| &check.source)).map(String::len).sum();
-        pay(access, table.columns.len() * ROW_NANOSECONDS + source_bytes * SOURCE_BYTE_NANOSECONDS)?;
-        loader.add_table(&table);
-    }
-    for function in Catalog::new(access).all_functions()? {
-        pay(access, ROW_NANOSECONDS + function.body.len())?;
-        loader.add_function(function);
-    }
-    loader.add_roles(crate::Role::all(access)?);
-    let mut objects = loader.objects;
-    for name in objects.caller.search_path() {
+    let mut catalog = Catalog::new(access);
+    let tables = catalog.tables()?;
+    let mut loader = Loader::new(caller, &tables);
+    catalog.schema(PUBLIC)?.into_iter().chain(catalog.schemas()?).for_each(|schema| loader.add_schema(schema));
+    for name in catalog.search_path() {
+        let objects = &mut loader.objects;
         let schema = objects.schema_named(&name).filter(|schema| !objects.search_path.contains(schema));
         objects.search_path.extend(schema);
     }
-    Ok(objects)
+    tables::as_relations().iter().for_each(|relation| loader.add_relation(relation.clone()));
+    for sequence in catalog.sequences()? {
+        pay(catalog.access, ROW_NANOSECONDS)?;
+        loader.add_sequence(sequence);
+    }
+    for table in &tables {
+        let defaults = table.columns.iter().filter_map(|column| column.default.as_ref());
+        let source_bytes: usize = defaults.chain(table.checks.iter().map(|check| &check.source)).map(String::len).sum();
+        pay(catalog.access, table.columns.len() * ROW_NANOSECONDS + source_bytes * SOURCE_BYTE_NANOSECONDS)?;
+        loader.add_table(table);
+    }
+    for view in catalog.views()? {
+        pay(catalog.access, view.columns.len() * ROW_NANOSECONDS + view.source.len())?;
+        loader.add_view(view);
+    }
+    for function in catalog.all_functions()? {
+        pay(catalog.access, ROW_NANOSECONDS + function.body.len())?;
+        loader.add_function(function);
+    }
+    loader.add_roles(crate::Role::all(catalog.access)?);
+    Ok(loader.objects)
 }
 
-impl Loader {
-    fn add_table(&mut self, table: &Table) {
-        let oid = relation_oid(table.id);
-        let mut columns = Vec::new();
-        for (column, number) in table.columns.iter().zip(1..) {
-            let default = column.default.as_ref().map(|source| default_text(source, column.of));
-            columns.push(Attribute {
-                not_null: column.not_null,
-                default: default.map(|text| (self.new_oid(&format!("default {oid} {number}")), text)),
-                ..Attribute::new(&column.name, number, column.of, column.modifier)
-            });
-        }
-        let relation = Relation {
-            oid,
-            name: table.name.as_str().into(),
-            schema: PUBLIC_SCHEMA,
-            kind: 'r',
-            row_type: self.new_oid(&format!("type {oid}")),
-            columns,
-            has_indexes: true,
-            check_count: table.checks.len() as i32,
-            ..Relation::default()
+impl<'tables> Loader<'tables> {
+    fn new(caller: Caller, tables: &'tables [Arc<Table>]) -> Self {
+        let schemas = [(CATALOG_SCHEMA, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")];
+        let objects = Objects {
+            caller,
+            schemas: schemas.map(|(oid, name)| Schema { oid, name: name.into() }).into(),
+            search_path: Vec::new(),
+            relations: Vec::new(),
+            constraints: Vec::new(),
+            routines: Vec::new(),
+            roles: Vec::new(),
+            comments: BTreeMap::new(),
+            places: HashMap::new(),
+            relations_by_name: HashMap::new(),
         };
-        let numbers = |columns: &[usize]| columns.iter().map(|&column| column as i32 + 1).collect();
-        // The primary key is the table's own order, and has no serial number.
-        self.add_index(&relation, oid + 1, &table.key_name, numbers(&table.key), Some('p'), true);
-        for index in table.indexes.iter().filter(|index| !index.is_validating()) {
-            let constraint = (index.kind == IndexKind::Constraint).then_some('u');
-            self.add_index(
-                &relation,
-                relation_oid(index.id),
-                &index.name,
-                numbers(&index.columns),
-                constraint,
-                index.is_unique(),
-            );
+        Self {
+            objects,
+            hashed_oids: HashSet::new(),
+            tables: tables.iter().map(|table| (&*table.name, &**table)).collect(),
         }
+    }
+
+    fn add_schema(&mut self, Namespace { name, serial, comment }: Namespace) {
+        let oid = if name == PUBLIC { PUBLIC_SCHEMA } else { serial_oid(serial) };
+        self.add_comment(class::SCHEMA, oid, comment.as_ref());
+        self.objects.schemas.push(Schema { oid, name: name.into() });
+    }
+
+    fn add_sequence(&mut self, sequence: catalog::Sequence) {
+        let catalog::Sequence { of, start, increment, min, max, cache, .. } = sequence;
+        let owner = sequence.owned_by.as_ref().and_then(|(table, column)| {
+            let table = self.tables.get(table.as_str())?;
+            Some((table_oid(table), number(table, *column)))
+        });
+        let columns = [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)];
+        let column =
+            |((name, of), number)| Attribute { not_null: true, ..Attribute::new(name, number, of, Modifier::None) };
+        let relation = Relation {
+            columns: columns.into_iter().zip(1..).map(column).collect(),
+            sequence: Some(Sequence { of, start, increment, min, max, cache, owner }),
+            ..self.relation(serial_oid(sequence.serial), &sequence.name, 'S')
+        };
+        self.add_comment(class::RELATION, relation.oid, sequence.comment.as_ref());
+        self.add_relation(relation);
+    }
+
+    fn add_view(&mut self, view: View) {
+        let columns = view.columns.iter().zip(1..);
+        let relation = Relation {
+            columns: columns
+                .map(|(column, number)| Attribute::new(&column.name, number, column.of, column.modifier))
+                .collect(),
+            query: Some(view.source),
+            ..self.relation(serial_oid(view.serial), &view.name, 'v')
+        };
+        self.add_comment(class::RELATION, relation.oid, view.comment.as_ref());
+        self.add_relation(relation);
+    }
+
+    fn add_table(&mut self, table: &Table) {
+        let (oid, indexes) = (table_oid(table), indexes_of(table));
+        let relation = Relation {
+            columns: table.visible_columns().map(|(column, _)| self.attribute(table, column)).collect(),
+            has_indexes: !indexes.is_empty(),
+            has_foreign_keys: !table.foreign_keys.is_empty() || !table.referenced_by.is_empty(),
+            check_count: table.checks.len() as i32,
+            ..self.relation(oid, &table.name, 'r')
+        };
+        indexes.into_iter().for_each(|index| self.add_index(table, &relation, index));
         for check in &table.checks {
-            self.add_constraint(Constraint {
-                name: check.name.as_str().into(),
-                table: oid,
-                kind: 'c',
-                columns: columns_mentioned(&check.source, &relation),
-                check: Some(check.source.clone()),
-                ..Constraint::default()
-            });
+            let (name, columns) = (check.name.as_str().into(), columns_mentioned(&check.source, &relation));
+            let check = Some(check.source.clone());
+            self.add_constraint(table, Constraint { name, kind: 'c', columns, check, ..Constraint::default() });
+        }
+        table.foreign_keys.iter().for_each(|key| self.add_foreign_key(table, key));
+        for (subject, comment) in &table.comments {
+            let column = match *subject {
+                Commented::Table => 0,
+                Commented::Column(column) if !table.columns[column].is_hidden => number(table, column),
+                _ => continue,
+            };
+            self.objects.comments.insert((oid, column), (class::RELATION, comment.clone()));
         }
         self.add_relation(relation);
     }
 
-    /// `constraint` is the kind of the one that it stands behind.
-    fn add_index(
-        &mut self,
-        table: &Relation,
-        oid: u32,
-        name: &str,
-        columns: Vec<i32>,
-        constraint: Option<char>,
-        is_unique: bool,
-    ) {
+    fn attribute(&mut self, table: &Table, index: usize) -> Attribute {
+        let (column, number) = (&table.columns[index], number(table, index));
+        let source = column.default.as_ref().filter(|_| column.identity.is_none());
+        let default =
+            source.map(|source| self.drawing_default(source).unwrap_or_else(|| default_text(source, column.of)));
+        Attribute {
+            not_null: column.not_null,
+            default: default.map(|text| (self.new_oid(&format!("default {} {number}", table_oid(table))), text)),
+            identity: column.identity.map(|identity| if identity == Identity::Always { 'a' } else { 'd' }),
+            ..Attribute::new(&column.name, number, column.of, column.modifier)
+        }
+    }
+
+    /// A default that only draws from a sequence, in the form by which tools know a `serial` column.
+    fn drawing_default(&self, source: &str) -> Option<String> {
+        let argument = source.strip_prefix("nextval('")?.strip_suffix(')')?;
+        let name = parse_name(&argument.trim_end_matches("::regclass").strip_suffix('\'')?.replace("''", "'")).ok()?;
+        let schema = self.objects.schema_named(name.qualifier.as_deref().unwrap_or(PUBLIC))?;
+        let sequence = self.objects.relation_named(Some(schema), &name.name)?;
+        Some(format!("nextval({}::regclass)", literal(&relation_name(&self.objects, sequence))))
+    }
+
+    fn add_index(&mut self, table: &Table, indexed: &Relation, index: TableIndex) {
+        let TableIndex { oid, name, constraint, is_unique, .. } = index;
+        let columns = numbers(table, index.columns);
         if let Some(kind) = constraint {
             let (name, columns) = (name.into(), columns.clone());
-            self.add_constraint(Constraint {
-                name,
-                table: table.oid,
-                kind,
-                columns,
-                index: oid,
-                ..Constraint::default()
-            });
+            self.add_constraint(table, Constraint { name, kind, columns, index: oid, ..Constraint::default() });
         }
-        let indexed = columns.iter().filter_map(|&number| table.column(number)).zip(1..);
+        let copy =
+            |(column, number): (&Attribute, i32)| Attribute::new(&column.name, number, column.of, column.modifier);
+        self.add_comment(class::RELATION, oid, comment(table, &Commented::Index(name.to_owned())));
         self.add_relation(Relation {
             oid,
             name: name.into(),
-            schema: table.schema,
+            schema: indexed.schema,
             kind: 'i',
-            columns: indexed
-                .map(|(column, number)| Attribute::new(&column.name, number, column.of, column.modifier))
-                .collect(),
-            index: Some(Index { table: table.oid, columns, is_unique, is_primary: constraint == Some('p') }),
+            columns: columns.iter().filter_map(|&number| indexed.column(number)).zip(1..).map(copy).collect(),
+            index: Some(Index { table: indexed.oid, columns, is_unique, is_primary: constraint == Some('p') }),
             ..Relation::default()
         });
+    }
+
+    fn add_foreign_key(&mut self, table: &Table, key: &ForeignKey) {
+        let Some(&parent) = self.tables.get(key.parent.as_str()) else { return };
+        let is_referred_to = |index: &TableIndex| {
+            index.is_unique
+                && index.columns.len() == key.parent_columns.len()
+                && index.columns.iter().all(|column| key.parent_columns.contains(column))
+        };
+        let (columns, rules) = (numbers(parent, &key.parent_columns), key.rules);
+        self.add_constraint(
+            table,
+            Constraint {
+                name: key.name.as_str().into(),
+                kind: 'f',
+                columns: numbers(table, &key.columns),
+                index: indexes_of(parent).into_iter().find(is_referred_to).map_or(0, |index| index.oid),
+                foreign: Some(Foreign { table: table_oid(parent), columns, rules, is_valid: key.is_valid }),
+                is_deferrable: rules.deferral != Deferral::NotDeferrable,
+                is_deferred: rules.deferral == Deferral::InitiallyDeferred,
+                ..Constraint::default()
+            },
+        );
+    }
+
+    fn add_constraint(&mut self, table: &Table, constraint: Constraint) {
+        let oid = self.new_oid(&format!("constraint {} {}", table_oid(table), constraint.name));
+        self.add_comment(class::CONSTRAINT, oid, comment(table, &Commented::Constraint(constraint.name.to_string())));
+        self.objects.places.insert(oid, self.objects.constraints.len());
+        self.objects.constraints.push(Constraint { oid, table: table_oid(table), ..constraint });
+    }
+
+    fn add_function(&mut self, function: Function) {
+        let oid = self.new_oid(&format!("function {}", function.signature()));
+        let returned = function
+            .returned_table
+            .as_deref()
+            .and_then(|name| self.objects.relation(table_oid(self.tables.get(name)?)));
+        let result = match (returned, &function.results[..]) {
+            (Some(table), _) => table.row_type,
+            (None, [(_, only)]) => only.oid(),
+            (None, _) => RECORD,
+        };
+        let (schema, name) = self.located(&function.name);
+        self.add_comment(class::ROUTINE, oid, function.comment.as_ref());
+        self.objects.places.insert(oid, self.objects.routines.len());
+        self.objects.routines.push(Routine { oid, name, schema, result, function });
+    }
+
+    /// With no columns yet.
+    fn relation(&mut self, oid: u32, catalog_name: &str, kind: char) -> Relation {
+        let (schema, name) = self.located(catalog_name);
+        let row_type = if kind == 'S' { 0 } else { self.new_oid(&format!("type {oid}")) };
+        Relation { oid, name, schema, kind, row_type, ..Relation::default() }
+    }
+
+    fn located(&self, catalog_name: &str) -> (u32, Text) {
+        let (schema, name) = split_name(catalog_name);
+        (self.objects.schema_named(schema).unwrap_or(PUBLIC_SCHEMA), name.into())
     }
 
     fn add_relation(&mut self, relation: Relation) {
@@ -154,29 +262,8 @@ impl Loader {
         objects.relations.push(relation);
     }
 
-    fn add_constraint(&mut self, constraint: Constraint) {
-        let oid = self.new_oid(&format!("constraint {} {}", constraint.table, constraint.name));
-        self.objects.places.insert(oid, self.objects.constraints.len());
-        self.objects.constraints.push(Constraint { oid, ..constraint });
-    }
-
-    fn add_function(&mut self, function: Function) {
-        let oid = self.new_oid(&format!("function {}", function.signature()));
-        let result = match (&function.returned_table, &function.results[..]) {
-            (Some(table), _) => {
-                self.objects.relation_named(Some(PUBLIC_SCHEMA), table).map_or(RECORD, |table| table.row_type)
-            }
-            (None, [(_, only)]) => only.oid(),
-            (None, _) => RECORD,
-        };
-        self.objects.places.insert(oid, self.objects.routines.len());
-        self.objects.routines.push(Routine {
-            oid,
-            name: function.name.as_str().into(),
-            schema: PUBLIC_SCHEMA,
-            result,
-            function,
-        });
+    fn add_comment(&mut self, class: u32, oid: u32, comment: Option<&String>) {
+        self.objects.comments.extend(comment.map(|comment| ((oid, 0), (class, comment.clone()))));
     }
 
     /// As in PostgreSQL, anyone may list the roles. Their passwords are left behind.
@@ -214,7 +301,55 @@ impl Loader {
     }
 }
 
-/// With room after it for a table's primary key.
-fn relation_oid(id: TableId) -> u32 {
-    FIRST_USER_OID + 2 * (id.serial & !TableId::INDEX) % (FIRST_HASHED_OID - FIRST_USER_OID)
+/// A primary key or an index, as its user knows it.
+struct TableIndex<'table> {
+    oid: u32,
+    name: &'table str,
+    columns: &'table [usize],
+    /// The kind of the constraint that it stands behind.
+    constraint: Option<char>,
+    is_unique: bool,
+}
+
+fn indexes_of(table: &Table) -> Vec<TableIndex<'_>> {
+    let key = table.primary_key();
+    // A table that is stored by row ids has an index for its primary key, under the key's name.
+    let others =
+        table.indexes.iter().filter(|index| index.is_in_force() && Some(own_name(&index.name)) != key.map(|key| key.0));
+    let others = others.map(|index| TableIndex {
+        oid: serial_oid(index.id.serial),
+        name: own_name(&index.name),
+        columns: &index.columns,
+        constraint: index.is_constraint().then_some('u'),
+        is_unique: index.is_unique(),
+    });
+    let key = key.map(|(name, columns)| TableIndex {
+        oid: table_oid(table) + 1,
+        name,
+        columns,
+        constraint: Some('p'),
+        is_unique: true,
+    });
+    key.into_iter().chain(others).collect()
+}
+
+fn comment<'table>(table: &'table Table, subject: &Commented) -> Option<&'table String> {
+    table.comments.iter().find(|(known, _)| known == subject).map(|(_, comment)| comment)
+}
+
+fn number(table: &Table, column: usize) -> i32 {
+    table.attribute_number(column) as i32
+}
+
+fn numbers(table: &Table, columns: &[usize]) -> Vec<i32> {
+    columns.iter().map(|&column| number(table, column)).collect()
+}
+
+pub fn table_oid(table: &Table) -> u32 {
+    serial_oid(table.oid_serial())
+}
+
+/// With room after it for a table's primary key, which has no serial number.
+fn serial_oid(serial: u32) -> u32 {
+    FIRST_USER_OID + 2 * (serial & !TableId::INDEX) % (FIRST_HASHED_OID - FIRST_USER_OID)
 }

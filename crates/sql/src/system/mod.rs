@@ -23,8 +23,9 @@ mod tables;
 use std::rc::Rc;
 
 pub use caller::Caller;
-pub use definitions::{argument, quoted};
+pub use definitions::argument;
 pub use functions::{SystemFunction, reference_lookup, resolve_function};
+pub use load::table_oid;
 use objects::Objects;
 pub use tables::{SystemTable, find_table};
 use tidemark_base::Access;

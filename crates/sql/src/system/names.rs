@@ -2,12 +2,11 @@
 
 use tidemark_value::{Modifier, Type, Value, array, is_aggregate, is_function};
 
-use super::definitions::quoted;
 use super::objects::{CATALOG_SCHEMA, Objects, Relation, Routine, hashed_oid};
 use super::tables::types::{self, PSEUDO_TYPES};
-use crate::catalog::resolve_type;
+use crate::catalog::{identifiers, quoted, resolve_type};
 use crate::error::{Checked, SqlError, fail, sqlstate, syntax_error};
-use crate::syntax::{NAME_BYTES_MAX, parse_type_name};
+use crate::syntax::parse_type_name;
 
 /// No name of an object comes near this, and a type's name goes to the parser unpaid.
 const TEXT_BYTES_MAX: usize = 4096;
@@ -96,32 +95,6 @@ pub fn type_name(objects: &Objects, oid: u32, typmod: Option<i32>) -> Option<Str
 /// A built-in function has no row in the catalog, and is known by its name alone.
 pub fn built_in(name: &str) -> Value {
     Value::reference(hashed_oid(name), name)
-}
-
-/// The identifiers in `text`, with `separator` between them: folded to lower case unless they are in double quotes.
-pub fn identifiers(text: &str, separator: char) -> Option<Vec<String>> {
-    let (mut rest, mut all) = (text.trim(), Vec::new());
-    while !rest.is_empty() {
-        let mut name = String::new();
-        if rest.starts_with('"') {
-            while let Some(inside) = rest.strip_prefix('"') {
-                let part;
-                (part, rest) = inside.split_once('"')?;
-                name.extend([part, if rest.starts_with('"') { "\"" } else { "" }]);
-            }
-        } else {
-            let bare;
-            (bare, rest) =
-                rest.split_at(rest.find(|next: char| next == separator || next.is_whitespace()).unwrap_or(rest.len()));
-            name = Some(bare.to_ascii_lowercase()).filter(|name| !name.is_empty())?;
-        }
-        name.truncate(name.floor_char_boundary(NAME_BYTES_MAX));
-        all.push(name);
-        if !rest.is_empty() {
-            rest = Some(rest.trim_start().strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
-        }
-    }
-    Some(all)
 }
 
 pub fn schema_named(objects: &Objects, name: &str) -> Checked<u32> {

@@ -3,13 +3,13 @@
 //! A relation's OID follows from its serial number, so it is the same at every site and survives a rename. Our catalog does not
 //! number its other objects, and theirs are hashes of their names, in a range of their own. All fit a signed 32-bit integer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use tidemark_value::{Modifier, Text, Type};
 
 use super::Caller;
 use crate::Rights;
-use crate::catalog::Function;
+use crate::catalog::{Function, ReferenceRules};
 
 pub const CATALOG_SCHEMA: u32 = 11;
 pub const PUBLIC_SCHEMA: u32 = 2200;
@@ -22,9 +22,11 @@ pub const DATABASE_NAME: &str = "tidemark";
 
 /// The OIDs of the tables that list each class of objects.
 pub mod class {
+    pub const ROUTINE: u32 = 1255;
     pub const RELATION: u32 = 1259;
     pub const DEFAULT: u32 = 2604;
     pub const CONSTRAINT: u32 = 2606;
+    pub const SCHEMA: u32 = 2615;
 }
 
 pub struct Objects {
@@ -36,6 +38,8 @@ pub struct Objects {
     pub constraints: Vec<Constraint>,
     pub routines: Vec<Routine>,
     pub roles: Vec<Role>,
+    /// By an object's OID and a column's number or zero: the object's class, and what COMMENT has said.
+    pub comments: BTreeMap<(u32, i32), (u32, String)>,
     /// Where each relation, constraint and routine is in its list. A relation is there under its row type's OID too.
     pub places: HashMap<u32, usize>,
     /// The places of the relations of each name.
@@ -65,7 +69,6 @@ pub struct Relation {
     pub sequence: Option<Sequence>,
     /// A view's query.
     pub query: Option<String>,
-    pub comment: Option<String>,
 }
 
 #[derive(Clone)]
@@ -80,7 +83,6 @@ pub struct Attribute {
     pub default: Option<(u32, String)>,
     /// `a` for GENERATED ALWAYS AS IDENTITY, and `d` for BY DEFAULT.
     pub identity: Option<char>,
-    pub comment: Option<String>,
 }
 
 #[derive(Clone)]
@@ -99,6 +101,7 @@ pub struct Sequence {
     pub increment: i64,
     pub min: i64,
     pub max: i64,
+    pub cache: i64,
     /// The table and the number of the column that it belongs to.
     pub owner: Option<(u32, i32)>,
 }
@@ -119,13 +122,12 @@ pub struct Constraint {
     pub is_deferred: bool,
 }
 
-/// What a foreign key refers to. Actions go by their letters in `pg_constraint`.
+/// What a foreign key refers to.
 pub struct Foreign {
     pub table: u32,
     pub columns: Vec<i32>,
-    pub on_update: char,
-    pub on_delete: char,
-    pub matches_fully: bool,
+    pub rules: ReferenceRules,
+    pub is_valid: bool,
 }
 
 pub struct Routine {
@@ -152,7 +154,12 @@ impl Objects {
     pub fn count(&self) -> usize {
         let columns = self.relations.iter().map(|relation| 1 + relation.columns.len()).sum::<usize>();
         let arguments = self.routines.iter().map(|routine| 1 + routine.function.arguments.len()).sum::<usize>();
-        columns + arguments + self.constraints.iter().map(|one| 1 + one.columns.len()).sum::<usize>() + self.roles.len()
+        columns
+            + arguments
+            + self.constraints.iter().map(|one| 1 + one.columns.len()).sum::<usize>()
+            + self.comments.len()
+            + self.schemas.len()
+            + self.roles.len()
     }
 
     pub fn relation(&self, oid: u32) -> Option<&Relation> {
@@ -232,7 +239,7 @@ impl Relation {
 
 impl Attribute {
     pub fn new(name: &str, number: i32, of: Type, modifier: Modifier) -> Self {
-        Self { name: name.into(), number, of, modifier, not_null: false, default: None, identity: None, comment: None }
+        Self { name: name.into(), number, of, modifier, not_null: false, default: None, identity: None }
     }
 }
 

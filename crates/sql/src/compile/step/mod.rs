@@ -294,7 +294,7 @@ pub fn plain_target(slot: Slot) -> Target {
 
 /// For values of type `from`.
 fn target(place: &Place, from: Type) -> Target {
-    let Column { name, of, modifier } = &place.column;
+    let Column { name, of, modifier, .. } = &place.column;
     let cast = Cast::resolve(from, *of, CastContext::Procedural).filter(|cast| !cast.is_identity());
     Target { slot: place.slot, cast, modifier: *modifier, not_null: place.not_null.then(|| name.clone()) }
 }

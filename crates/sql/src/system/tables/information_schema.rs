@@ -6,7 +6,7 @@ use super::absent::none;
 use super::types::catalog_name;
 use super::{Rows, SystemTable, row};
 use crate::catalog::Language;
-use crate::system::definitions::{self, action, constraint_kind, default_text};
+use crate::system::definitions::{self, constraint_kind, default_text};
 use crate::system::objects::{Attribute, Objects, Relation, Routine};
 
 pub static TABLES: &[SystemTable] = &[
@@ -271,8 +271,8 @@ fn foreign_keys(objects: &Objects, rows: &mut Rows) {
         let Some(foreign) = &constraint.foreign else { continue };
         let key = objects.relation(constraint.index);
         row!(rows, unique_constraint_schema: key.and_then(|key| objects.schema_name(key.schema)),
-            unique_constraint_name: key.map(|key| &key.name), match_option: if foreign.matches_fully { "FULL" } else { "NONE" },
-            update_rule: action(foreign.on_update), delete_rule: action(foreign.on_delete));
+            unique_constraint_name: key.map(|key| &key.name), match_option: if foreign.rules.matches_fully { "FULL" } else { "NONE" },
+            update_rule: foreign.rules.on_update.words(), delete_rule: foreign.rules.on_delete.words());
         rows.amend(naming_constraint(objects, table, &constraint.name));
     }
 }

@@ -3,7 +3,6 @@
 
 mod absent;
 mod cluster;
-pub mod descriptions;
 mod information_schema;
 mod relations;
 mod routines;
@@ -50,8 +49,7 @@ macro_rules! row {
 use row;
 
 static LAYOUTS: LazyLock<Vec<Layout>> = LazyLock::new(|| {
-    let of_catalog =
-        [relations::TABLES, types::TABLES, routines::TABLES, descriptions::TABLES, cluster::TABLES, absent::TABLES];
+    let of_catalog = [relations::TABLES, types::TABLES, routines::TABLES, cluster::TABLES, absent::TABLES];
     let of_catalog = of_catalog.into_iter().flatten().map(|table| Layout::new(table, CATALOG_SCHEMA));
     of_catalog.chain(information_schema::TABLES.iter().map(|table| Layout::new(table, INFORMATION_SCHEMA))).collect()
 });

@@ -4,6 +4,7 @@ use tidemark_value::{Modifier, Type, Value};
 
 use super::types::{Storage, collation, operator_class};
 use super::{Rows, SystemTable, array, row};
+use crate::catalog::ReferentialAction;
 use crate::system::definitions;
 use crate::system::objects::{Objects, Relation, class};
 
@@ -54,7 +55,7 @@ pub static TABLES: &[SystemTable] = &[
         name: "pg_constraint",
         oid: 2606,
         columns: "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool \
-            convalidated:bool=t conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid \
+            convalidated:bool conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid \
             confupdtype:char confdeltype:char confmatchtype:char conislocal:bool=t coninhcount:int4 \
             connoinherit:bool conkey:_int2 confkey:_int2 conpfeqop:_oid conppeqop:_oid conffeqop:_oid \
             confdelsetcols:_int2 conexclop:_oid conbin:text",
@@ -63,7 +64,7 @@ pub static TABLES: &[SystemTable] = &[
     SystemTable {
         name: "pg_sequence",
         oid: 2224,
-        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8=1 \
+        columns: "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 seqcache:int8 \
             seqcycle:bool",
         rows: sequences,
     },
@@ -96,7 +97,7 @@ pub static TABLES: &[SystemTable] = &[
         name: "pg_sequences",
         oid: 12048,
         columns: "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 min_value:int8 \
-            max_value:int8 increment_by:int8 cycle:bool cache_size:int8=1 last_value:int8",
+            max_value:int8 increment_by:int8 cycle:bool cache_size:int8 last_value:int8",
         rows: sequence_summaries,
     },
     SystemTable {
@@ -129,6 +130,12 @@ pub static TABLES: &[SystemTable] = &[
         columns: "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 idx_tup_read:int8 \
             idx_tup_fetch:int8",
         rows: index_statistics,
+    },
+    SystemTable {
+        name: "pg_description",
+        oid: 2609,
+        columns: "objoid:oid classoid:oid objsubid:int4 description:text",
+        rows: descriptions,
     },
 ];
 
@@ -184,21 +191,32 @@ fn constraints(objects: &Objects, rows: &mut Rows) {
         let foreign = constraint.foreign.as_ref();
         row!(rows, oid: constraint.oid, conname: &constraint.name, connamespace: table.schema, contype: constraint.kind,
             condeferrable: constraint.is_deferrable, condeferred: constraint.is_deferred, conrelid: table.oid,
+            convalidated: foreign.is_none_or(|foreign| foreign.is_valid),
             conindid: constraint.index, connoinherit: constraint.kind != 'c',
             conkey: (!constraint.columns.is_empty()).then(|| array(constraint.columns.iter().copied())),
             conbin: constraint.check.as_ref().map(|source| definitions::expression(source, false)),
             confrelid: foreign.map_or(0, |foreign| foreign.table),
             confkey: foreign.map(|foreign| array(foreign.columns.iter().copied())),
-            confupdtype: foreign.map_or(' ', |foreign| foreign.on_update),
-            confdeltype: foreign.map_or(' ', |foreign| foreign.on_delete),
-            confmatchtype: foreign.map_or(' ', |foreign| if foreign.matches_fully { 'f' } else { 's' }));
+            confupdtype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_update)),
+            confdeltype: foreign.map_or(' ', |foreign| letter(foreign.rules.on_delete)),
+            confmatchtype: foreign.map_or(' ', |foreign| if foreign.rules.matches_fully { 'f' } else { 's' }));
+    }
+}
+
+fn letter(action: ReferentialAction) -> char {
+    match action {
+        ReferentialAction::NoAction => 'a',
+        ReferentialAction::Restrict => 'r',
+        ReferentialAction::Cascade => 'c',
+        ReferentialAction::SetNull => 'n',
+        ReferentialAction::SetDefault => 'd',
     }
 }
 
 fn sequences(objects: &Objects, rows: &mut Rows) {
     for (relation, sequence) in objects.sequences() {
         row!(rows, seqrelid: relation.oid, seqtypid: sequence.of.oid(), seqstart: sequence.start,
-            seqincrement: sequence.increment, seqmax: sequence.max, seqmin: sequence.min);
+            seqincrement: sequence.increment, seqmax: sequence.max, seqmin: sequence.min, seqcache: sequence.cache);
     }
 }
 
@@ -224,6 +242,12 @@ fn dependencies(objects: &Objects, rows: &mut Rows) {
     }
     for (table, column) in objects.tables().flat_map(|table| table.columns.iter().map(move |column| (table, column))) {
         column.default.iter().for_each(|(oid, _)| add(class::DEFAULT, *oid, table.oid, column.number, 'a'));
+    }
+}
+
+fn descriptions(objects: &Objects, rows: &mut Rows) {
+    for (&(oid, column), (class, comment)) in &objects.comments {
+        row!(rows, objoid: oid, classoid: *class, objsubid: column, description: comment.as_str());
     }
 }
 
@@ -255,7 +279,7 @@ fn sequence_summaries(objects: &Objects, rows: &mut Rows) {
         row!(rows, schemaname: objects.schema_name(relation.schema), sequencename: &relation.name,
             sequenceowner: &objects.caller.founder, start_value: sequence.start, increment_by: sequence.increment,
             data_type: Value::reference(sequence.of.oid(), Modifier::None.describe(sequence.of)),
-            min_value: sequence.min, max_value: sequence.max);
+            min_value: sequence.min, max_value: sequence.max, cache_size: sequence.cache);
     }
 }
 
