@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tidemark_base::Access;
 use tidemark_value::{Type, Value};
 
+use crate::catalog::quoted;
 use crate::catalog::{Catalog, Check, Commented, Function, Identity, Index, Language, Sequence, Table, TableColumn};
 use crate::catalog::{literal, name_beside, own_name, resolve_type, shown_name, written_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error};
@@ -21,7 +22,6 @@ use crate::role::Role;
 use crate::syntax::parse_statement;
 use crate::syntax::schema_tree::{IndexKind, Schema, TableOptions};
 use crate::syntax::tree::Statement;
-use crate::catalog::quoted;
 use crate::system::argument;
 
 /// A dump's `CREATE TABLE` in two parts, for a restore to load the rows in between. Rows that were accepted once need
