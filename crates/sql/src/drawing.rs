@@ -163,6 +163,10 @@ impl Draws {
         if supply.is_some() || !self.supply.values.is_empty() || self.supply.last_values.is_some() {
             self.supply = supply.cloned().unwrap_or_default();
         }
+        // Left by a statement that failed under a savepoint. A run that begins after it would not have them.
+        if !self.current.is_empty() {
+            (self.current, self.last_supplied) = Default::default();
+        }
     }
 
     /// Returns what the statement has lacked. If anything, what it did and answered means nothing.
