@@ -13,4 +13,5 @@ mod random;
 mod reads;
 mod scripts;
 mod summaries;
+mod system;
 mod unique;
