@@ -103,6 +103,7 @@ impl Settings {
             "client_min_messages" => {
                 self.set_other(name, value).map(|()| self.notice_level = NoticeLevel::of(value))?
             }
+            "check_function_bodies" => self.set_other(name, &show_bool(parse_bool(name, value)?))?,
             TEXT_KEYS_NAME_OWNERS => {
                 let value = given.map(|value| parse_bool(name, value)).transpose()?;
                 self.set_other(name, &value.map(show_bool).unwrap_or_default())?

@@ -14,7 +14,7 @@ use crate::syntax::tree::{Name, TypeName};
 /// PostgreSQL's limit.
 const ARGUMENTS_MAX: usize = 100;
 
-pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
+pub fn create(written: &CreateFunction, checks_body: bool, catalog: &mut Catalog) -> Result {
     let name = &catalog.new_name(&written.name)?;
     let language = match written.language.to_ascii_lowercase().as_str() {
         "plpgsql" => Language::PlPgSql,
@@ -64,7 +64,7 @@ pub fn create(written: &CreateFunction, catalog: &mut Catalog) -> Result {
             return Err(unsupported("a default that calls its own function", "Pass the argument.").into());
         }
     }
-    if written.checks_body {
+    if checks_body && written.checks_body {
         compile_function(&function, catalog.access, &mut vec![])?;
     }
     Ok(())

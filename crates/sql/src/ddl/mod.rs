@@ -101,7 +101,9 @@ pub fn run(written: &Schema, statement: &mut Statement, access: &mut dyn Access)
         Schema::SetTextKeyRule { role, names_owners, tag } => {
             set_text_key_rule(role.as_deref(), *names_owners, statement, catalog).map(|()| *tag)
         }
-        Schema::CreateFunction(written) => function::create(written, catalog).map(|()| Tag::CreateFunction),
+        Schema::CreateFunction(written) => {
+            function::create(written, statement.checks_function_bodies(), catalog).map(|()| Tag::CreateFunction)
+        }
         Schema::DropFunctions { functions, if_exists, cascade } => {
             let mut removal = Removal::default();
             for (name, types) in functions {
@@ -141,6 +143,11 @@ impl Statement<'_> {
         let answer = self.engine.execute(text, &[], &[], self.context, catalog.access);
         set_search_path(outer.as_deref(), catalog.access);
         Ok(answer?.rows)
+    }
+
+    /// A dump turns this off, since its functions come before their tables.
+    fn checks_function_bodies(&self) -> bool {
+        changed(self.context.session.settings.as_deref(), "check_function_bodies") != Some("off")
     }
 
     /// The value of [`TEXT_KEYS_NAME_OWNERS`] for this statement.
