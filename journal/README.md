@@ -29,7 +29,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Threads and connections](node-threads.md)
 - [The Raft log on disk](log-on-disk.md)
 - [One slow disk should not slow fourteen ports](slow-disks.md)
-- [Rows in RocksDB](state-store.md)
+- [Rows in RocksDB](state-store.md), and [a write-back cache in front of it](write-back-cache.md)
+- [What a transaction costs, and where the tail came from](cost-of-a-transaction.md)
 - [Numbered fields on disk and on the wire](tagged-formats.md)
 - [Stable ids, and ranks only in positions](stable-ids.md)
 - [One memory budget, and bulk loads](memory-and-loading.md)

@@ -5,6 +5,8 @@ first runs with real processes: 42 nodes and the driver on one 32-core virtual m
 [docs/performance.md](../docs/performance.md#with-two-lanes) has the final figures. Times here are in ms. Nearly every comparison is of single 10 s runs
 on a host with other tenants, so small differences mean nothing.
 
+[A later page](cost-of-a-transaction.md) follows up the leads on this one.
+
 The first run, at `15ba18a`, chose two lanes by itself, and gave bookings a p50 of 5.6 and a p99 of 17 on cluster.toml, and 6.4 and 41 on
 dense.toml. The median is a local commit. What remains is the tail.
 

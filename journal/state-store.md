@@ -3,6 +3,8 @@
 **The problem.** Most reads are of a few thousand rows with many versions. A read by position is a seek, and a seek needs
 a RocksDB iterator. The whole transaction has 300 µs.
 
+The cache on this page has since been replaced by [a write-back cache](write-back-cache.md).
+
 **Reads.** `examples/store_cost.rs` loads 10 million rows and runs 400,000 bookings, each with 7 hot reads up to 150 ms in
 the past, 2 cold reads and 3 writes; a batch is 4 bookings and 1.8 KB of records. Mean times on a shared machine, where
 repeats differ by 20% or so:
