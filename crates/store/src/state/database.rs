@@ -36,6 +36,9 @@ pub struct Database {
     pub retention: Mutex<NewestRetention>,
     /// Held for the whole of a flush, so that retentions come into force in order.
     flushing: Mutex<()>,
+    /// Held while spans are dropped, and while a sweep writes. A sweep's write may wait for a flush or a write-back, so it
+    /// must not hold up ordinary batches.
+    pub dropping: Mutex<()>,
     /// Held for the whole of a sweep, so that when one ends, no other has deletions in hand.
     pub sweeping: Mutex<()>,
 }
@@ -88,6 +91,7 @@ impl Database {
             written: Mutex::default(),
             retention: Mutex::default(),
             flushing: Mutex::default(),
+            dropping: Mutex::default(),
             sweeping: Mutex::default(),
         };
         if mode != Mode::Create {

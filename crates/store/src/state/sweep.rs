@@ -9,7 +9,7 @@ use super::stored::current;
 use crate::error::from_rocks;
 
 const VERSIONS_SEARCHED_MAX: usize = 500_000;
-/// These share an iterator and a write, for which the log's next batch has to wait.
+/// These share an iterator and a write.
 const DELETIONS_AT_ONCE: usize = 64;
 
 impl Database {
@@ -60,8 +60,9 @@ impl Database {
             rows.push(encoding::key_of(encoding::row_of(deletion)));
         }
         // If a row was dropped meanwhile, these may be the keys of versions that were written since.
-        let written = self.written.lock();
-        if written.progress.epoch == epoch && !rows.is_empty() {
+        let _dropping = self.dropping.lock();
+        let is_same_epoch = self.written.lock().progress.epoch == epoch;
+        if is_same_epoch && !rows.is_empty() {
             self.rocks.write_without_wal(changes).map_err(from_rocks)?;
             rows.iter().for_each(|row| self.cache.invalidate(row));
         }

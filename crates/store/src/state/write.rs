@@ -106,10 +106,11 @@ impl Database {
             self.check_writable()?;
             self.write_back_all()?;
         }
-        let mut written = self.written.lock();
         if !batch.dropped.is_empty() {
-            return self.write_through(batch, &mut written);
+            let _dropping = self.dropping.lock();
+            return self.write_through(batch, &mut self.written.lock());
         }
+        let mut written = self.written.lock();
         let (mut direct, mut cached) = (Vec::new(), Vec::new());
         for versions in by_transaction(batch) {
             let is_bulk = is_bulk(versions);
