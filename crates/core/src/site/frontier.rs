@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use tidemark_base::{
-    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, TableId, Tick, adapter,
+    Fragment, Holding, Keys, Lane, Operation, OwnerId, Placement, Position, Rank, SiteId, Span, TableId, Tick, adapter,
 };
 use tidemark_wire::change::Step;
 use tidemark_wire::event::Event;
@@ -287,8 +287,13 @@ impl Frontier {
         self.forget_late_terms(is_gone);
         Arc::make_mut(&mut self.new_copies).adopt(next, step, site);
         self.inboxes.retain(|writer| next.has_site(writer));
-        if starts_joining(next, step.stage, site) {
-            self.inboxes.iter_mut().for_each(|inbox| inbox.promises.fences = Arc::default());
+        // A writer that no longer streams any of a fence's rows to this site may never tell it of the lift.
+        let starts_afresh = starts_joining(next, step.stage, site);
+        let is_received =
+            |spans: &[Span]| !starts_afresh && spans.iter().any(|span| next.receives(site, span.fragment()));
+        for Inbox { promises, .. } in self.inboxes.iter_mut() {
+            Arc::make_mut(&mut promises.fences).retain(|fence| is_received(&fence.spans));
+            promises.prepared.take_if(|rows| !is_received(&rows.spans));
         }
         // A site that no longer holds a fragment would not hear the request for its grant again. One that is only no longer an
         // eager peer may have granted a late start already, and reads as if nothing were written before that.
