@@ -404,10 +404,11 @@ impl Scheduler {
             if change.origin == self.context.site {
                 self.spreading.note_change(env.now, change);
             }
-            // Changes take their turns, and time spent in a queue that moves is no wait for a lost site.
+            // Changes take their turns, and time spent in a queue that moves is no wait for a lost site. Other sites can
+            // win the ballot again and again, so the extension is bounded, as that of a large transaction is.
             for id in self.schema_queue.ids() {
                 let it = self.transactions.get_mut(id).expect("it leaves the queue when it ends");
-                let deadline = env.now.min(it.arrived + self.context.tuning.background_time_max);
+                let deadline = env.now.min(it.arrived + self.context.tuning.background_time_max / 2);
                 it.extend_deadline((deadline + self.context.tuning.wait_max).since(it.deadline));
             }
         }

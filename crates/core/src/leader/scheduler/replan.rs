@@ -22,6 +22,8 @@ impl Scheduler {
             taken.transaction.extend_deadline(self.execution.long.running_for(now, id));
             open.push(self.forget(pending, taken));
         }
+        self.late.fences.release_unclaimed(pending, &mut self.transactions.waiting);
+        assert_eq!(self.late.fences.len(), 0, "no late fence outlasts its transactions");
         let new = Self::new(context, term, self.early.fences.tide, self.schema_queue.adopted());
         let old = std::mem::replace(self, new);
         self.early.fences.inherit(old.early.fences, pending);
