@@ -48,3 +48,30 @@ That cause was inferred, not confirmed.
 
 On `acyclic.toml` the p99 was 20 ms and the p99.9 was 82. Every store flushed on a 30 s timer from its start, and all 42 start together. With a
 random phase: 8.3 and 11.3 ms.
+
+## Refusing at once, and keeping the rest fast
+
+Offered twice what it could do, a site still queued most of the excess for seconds. There were two causes.
+
+**The limit that starts shedding was also the one that it kept to.** So every accepted write waited behind 200 ms of work. That limit is long on purpose: a crowd of closed-loop clients
+limits itself, and refusing one of them ends it. Now a queue of over 30 ms and 500 transactions must last for 1.5 s without a break, and from then on the leader keeps only 6 ms of work
+waiting, until it has refused nothing for 0.6 s. The client threads do likewise, with 25 ms and 5 ms.
+
+**The client threads' probe did not see their queue.** I had blamed the shortage of cores above, but [the flight recorder](flight-recorder.md) showed tasks waiting a second while the probe said that all was well.
+A thread's own queue holds 256 tasks, and the rest wait in one that all threads share. A task that a client thread spawns skips that. My first cure was to await a job on another thread, and it
+failed too: on a full machine that job finished before the probe had begun to wait. The probe is now spawned from outside.
+
+One run each, on an 8-core virtual machine, with debug assertions and 15,000 terminals. The driver had cores of its own. Times are in ms, from when a transaction was due, and begin some seconds into the overload.
+
+| | offered a second | done | `53T01` after, p50 and p99 | accepted bookings, p50 and p99 |
+| --- | --- | --- | --- | --- |
+| one site on 4 cores, before | 60,000 | 31,100 | 2% were refused; the rest queued | 5,046; over 7,000 |
+| one site on 5 cores, only writes, so the leader is the limit | 36,000 | 10,800 | 36; 512 | 36; 186 |
+| one site on 2 cores, with the probe that failed | 36,000 | 17,000 | 3,975; 4,940 | 6,697; 9,486 |
+| one site on 2 cores | 28,000 | 9,800 | 9; 235 | 18; 392 |
+| 42 nodes on 6 cores, with the probe that failed | 24,000 | 15,900 | 1,223; 8,888 | 3,555; 9,822 |
+| 42 nodes on 6 cores | 24,000 | 9,600 | 50; 613 | 122; 703 |
+OVERFIGURES
+
+So the median refusal meets the target of 50 ms, and the p99 does not. Goodput falls where cores are the limit, because a refusal costs a third to a half as much as a quote: the request must still be read, parsed and answered.
+A long queue avoids that only by leaving the excess with the clients. The 42 nodes are slow on 6 cores at any rate: at 7,000 a second, with nothing refused, their bookings took 64 and 384 ms.
