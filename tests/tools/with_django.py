@@ -123,5 +123,7 @@ for line in [
 ]:
     assert line in schema, f"{line} is not in\n{schema}"
 assert "note =" not in schema
+run("manage.py", "dumpdata", "--output", "all.json")
 run("manage.py", "flush", "--no-input")
+run("manage.py", "loaddata", "all.json")
 run("manage.py", "migrate", "polls", "zero")

@@ -67,6 +67,9 @@ pub struct Call {
     /// The session's settings when it was made, if any differ from their defaults.
     #[cbor(n(12), with = "adapter", default)]
     pub settings: Option<Arc<ChangedSettings>>,
+    /// Whether the session had any cursor of DECLARE open.
+    #[cbor(n(13), default)]
+    pub has_cursors: bool,
     /// Set if it was made under a savepoint.
     #[n(8)]
     pub nesting: Option<Nesting>,
@@ -258,6 +261,7 @@ impl Call {
             seen: None,
             won: None,
             settings: None,
+            has_cursors: false,
             nesting: None,
             supply: None,
         }

@@ -43,6 +43,7 @@ impl Run<'_> {
                 user: program.identity.as_ref().map(|identity| identity.name.as_str().into()),
                 process_id: program.process_id,
                 settings: call.settings.clone(),
+                has_cursors: call.has_cursors,
             };
             let mut guard = Guard::new(access, call, self.rights, self.has_stopwatch);
             if self.is_on_snapshot || call.seen.is_some() {

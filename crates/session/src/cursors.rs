@@ -88,6 +88,10 @@ impl Cursors {
         self.by_name.clear();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_name.is_empty()
+    }
+
     /// How many have ever been declared.
     pub fn count(&self) -> u64 {
         self.declared

@@ -15,6 +15,7 @@ pub struct SessionFacts {
     pub process_id: u32,
     /// Those that differ from their defaults.
     pub settings: Option<Arc<ChangedSettings>>,
+    pub has_cursors: bool,
 }
 
 /// Make a new one, from the same two numbers, for each run of a transaction. Making one costs nothing.

@@ -250,7 +250,7 @@ impl<H: Host> Session<H> {
             .reserve(CALL_OVERHEAD_BYTES + settings.map(|(name, value)| name.len() + value.len()).sum::<usize>())?;
         let nesting = self.block.savepoints.innermost().map(|_| Nesting::default());
         let call = Call { read_only: self.block.fix_read_only(self.settings.default_read_only), nesting, ..call };
-        let call = Call { settings: self.settings.changed.clone(), ..call };
+        let call = Call { settings: self.settings.changed.clone(), has_cursors: !self.cursors.is_empty(), ..call };
         let transaction = self.block.transaction.take().unwrap_or_else(|| self.begin_transaction());
         let transaction = self.block.transaction.insert(transaction);
         self.settings.take_request_id().map_or(Ok(()), |request_id| transaction.name(request_id))?;

@@ -31,7 +31,7 @@ pub use tables::{SystemTable, find_table};
 use tidemark_base::Access;
 use tidemark_value::Value;
 
-use crate::error::Result;
+use crate::error::{Result, unsupported};
 use crate::run::pay;
 
 /// The most time and memory that one object or column takes, as a row of any table.
@@ -59,6 +59,9 @@ impl Inspector {
     ) -> Result<Rc<[Vec<Value>]>> {
         if let Some((_, rows)) = self.tables.iter().find(|(known, _)| std::ptr::eq(*known, table)) {
             return Ok(rows.clone());
+        }
+        if table.name == "pg_cursors" && self.caller.session.has_cursors {
+            return Err(unsupported("reading pg_cursors while a cursor is open", "Keep their names yourself.").into());
         }
         let objects = self.objects(access)?;
         hold(objects.count() * ROW_BYTES, access)?;

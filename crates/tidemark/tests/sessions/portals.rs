@@ -49,3 +49,15 @@ fn a_query_does_not_see_what_is_written_after_its_bind() {
     assert_eq!(wire.value(FREE), "9");
     wire.execute("write", 0).check_sync("!0A000; failed");
 }
+
+#[test]
+fn pg_cursors_is_empty_or_refused() {
+    let (_cluster, mut wire, _) = start();
+    let count = "SELECT count(*) FROM pg_cursors";
+    wire.check("DECLARE failed CURSOR WITH HOLD FOR TABLE missing", "!42P01; idle");
+    assert_eq!(wire.value(count), "0");
+    wire.check("DECLARE c CURSOR WITH HOLD FOR SELECT 1", "DECLARE CURSOR; idle");
+    wire.check(count, "!0A000; idle");
+    wire.check("CLOSE c", "CLOSE CURSOR; idle");
+    assert_eq!(wire.value(count), "0");
+}

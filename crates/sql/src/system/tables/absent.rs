@@ -51,6 +51,13 @@ pub static TABLES: &[SystemTable] = &[
             tgattr:int2vector tgargs:bytea tgqual:text tgoldtable:name tgnewtable:name",
         rows: none,
     },
+    // Refused while it would have rows. Psycopg reads it after a DECLARE has failed, and a refusal would hide that error.
+    SystemTable {
+        name: "pg_cursors",
+        oid: 12077,
+        columns: "name:text statement:text is_holdable:bool is_binary:bool is_scrollable:bool creation_time:timestamptz",
+        rows: none,
+    },
     SystemTable {
         name: "pg_event_trigger",
         oid: 3466,

@@ -17,7 +17,7 @@ use crate::Column;
 use crate::syntax::tree::Name;
 
 pub struct SystemTable {
-    name: &'static str,
+    pub name: &'static str,
     oid: u32,
     /// Each is `name:type`, and then says what it holds in a row that does not set it:
     ///
