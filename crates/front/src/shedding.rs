@@ -2,7 +2,8 @@
 //!
 //! The sign is how long a task that is ready waits for its turn. Now and then a transaction sends a probe to the back
 //! of the queue. That also shows a machine that is short of cores, since the client threads have the lowest priority of
-//! those that a transaction needs.
+//! those that a transaction needs. But a probe counts as late only if many transactions went ahead of it. If it waited
+//! for other programs, refusing this node's few clients would help nobody.
 //!
 //! Shedding begins only once probes have been late for over a second, because many clients give up for good at their first
 //! error. From then on the share that is refused rises and falls so as to keep the queue much shorter than that.
@@ -18,10 +19,10 @@ use tidemark_base::Moment;
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const CALM_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// Probes that are this late for so long are more than a burst, such as a crowd logging in.
-const LATE: Duration = Duration::from_millis(25);
+const LATE: Wait = Wait { time: Duration::from_millis(25), transactions: 200 };
 const BURST: Duration = Duration::from_millis(1300);
 /// What a probe may wait while the node is shedding.
-const TARGET: Duration = Duration::from_millis(5);
+const TARGET: Wait = Wait { time: Duration::from_millis(5), transactions: 20 };
 /// Shedding is over once nothing has had to be refused for this long.
 const CALM: Duration = Duration::from_millis(500);
 /// Shares are in parts of this. Some transactions are always taken on.
@@ -38,6 +39,13 @@ pub struct Shedding {
     controller: Mutex<Controller>,
 }
 
+/// How long a probe waited, and how many transactions began meanwhile.
+#[derive(Clone, Copy, Default)]
+struct Wait {
+    time: Duration,
+    transactions: u32,
+}
+
 #[derive(Default)]
 struct Controller {
     /// How much longer probes have lately been late than on time.
@@ -49,7 +57,7 @@ struct Controller {
 
 impl Shedding {
     pub fn admits(self: &Arc<Self>, now: Moment) -> bool {
-        let due = self.probe_at.load(Relaxed);
+        let (due, arrival) = (self.probe_at.load(Relaxed), self.arrivals.fetch_add(1, Relaxed));
         let interval = if self.is_shedding.load(Relaxed) { PROBE_INTERVAL } else { CALM_PROBE_INTERVAL };
         if now.0 >= due && self.probe_at.compare_exchange(due, (now + interval).0, Relaxed, Relaxed).is_ok() {
             if now.since(Moment(due)) > CALM {
@@ -59,33 +67,39 @@ impl Shedding {
             // A thread's own queue is short, and what does not fit there waits in one that all the threads share. Only a
             // task that is spawned from outside is sure to go through that one.
             let this = self.clone();
-            tokio::task::spawn_blocking(move || drop(tokio::spawn(this.probe(now, Instant::now()))));
+            tokio::task::spawn_blocking(move || drop(tokio::spawn(this.probe(now, Instant::now(), arrival))));
         }
         let share = self.share.load(Relaxed);
         // The odd stride spreads the refusals out.
-        share == 0 || self.arrivals.fetch_add(99, Relaxed) % WHOLE >= share
+        arrival.wrapping_mul(99) % WHOLE >= share
     }
 
-    async fn probe(self: Arc<Self>, now: Moment, sent: Instant) {
-        let (waited, mut controller) = (sent.elapsed(), self.controller.lock());
-        let back_at = now + waited;
+    async fn probe(self: Arc<Self>, now: Moment, sent: Instant, arrival: u32) {
+        let waited = Wait { time: sent.elapsed(), transactions: self.arrivals.load(Relaxed).wrapping_sub(arrival) };
+        let (mut controller, back_at) = (self.controller.lock(), now + waited.time);
         self.share.store(controller.note_probe(back_at, waited), Relaxed);
         self.is_shedding.store(back_at < controller.shedding_until, Relaxed);
     }
 }
 
+impl Wait {
+    fn reaches(self, limit: Self) -> bool {
+        self.time >= limit.time && self.transactions >= limit.transactions
+    }
+}
+
 impl Controller {
     /// A probe has come back. Returns the share to refuse from now on.
-    fn note_probe(&mut self, now: Moment, waited: Duration) -> u32 {
+    fn note_probe(&mut self, now: Moment, waited: Wait) -> u32 {
         let elapsed = now.since(self.noted_at);
         self.noted_at = self.noted_at.max(now);
         // One stall of the process says little, however long it was.
         let late_for = self.late_for + elapsed.min(BURST / 8);
-        self.late_for = if waited >= LATE { late_for.min(BURST) } else { self.late_for.saturating_sub(elapsed) };
+        self.late_for = if waited.reaches(LATE) { late_for.min(BURST) } else { self.late_for.saturating_sub(elapsed) };
         self.share = match () {
             () if self.late_for < BURST && now >= self.shedding_until => 0,
-            () if waited >= LATE => (self.share + 6).min(SHARE_MAX),
-            () if waited >= TARGET => (self.share + 2).min(SHARE_MAX),
+            () if waited.reaches(LATE) => (self.share + 6).min(SHARE_MAX),
+            () if waited.reaches(TARGET) => (self.share + 2).min(SHARE_MAX),
             () => self.share.saturating_sub(1),
         };
         if self.share > 0 {
@@ -110,10 +124,11 @@ mod tests {
             probes.fold(0, |_, share| share)
         };
         assert_eq!(share_after(10 * BURST, TARGET), 0, "a queue that is not long starts nothing");
+        assert_eq!(share_after(10 * BURST, Wait { transactions: 5, ..LATE }), 0, "nor does a wait for other programs");
         assert_eq!(share_after(BURST - PROBE_INTERVAL, LATE), 0);
         assert_eq!(share_after(10 * PROBE_INTERVAL, LATE), 60);
         assert_eq!(share_after(BURST, TARGET), SHARE_MAX);
-        assert_eq!(share_after(3 * BURST, Duration::ZERO), 0);
+        assert_eq!(share_after(3 * BURST, Wait::default()), 0);
         assert_eq!(share_after(BURST, TARGET), 0, "it is over");
     }
 }
