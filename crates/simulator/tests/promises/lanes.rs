@@ -105,6 +105,48 @@ fn a_retry_that_sells_out_gets_its_fence_with_its_lease() -> Script {
 }
 
 #[test]
+fn the_queue_for_an_early_row_serves_several_blocks_behind_one_fence() -> Script {
+    let mut cluster = start()?;
+    let (node, berths) = (members(LOW)[0], place(&cluster, "berths", LOW));
+    let Place::Fixed(fragment) = berths else { unreachable!("it always exists") };
+    let join = |locker| Some(Queueing::Join(LockerId(locker), vec![fragment.key(&[ROOMY])]));
+    let joins: Result<Vec<_>, _> =
+        (0..4).map(|locker| cluster.submit_queueing(node, Vec::new(), join(locker))).collect();
+    let mut ticks = Vec::new();
+    for (id, locker) in joins?.into_iter().zip((0..).map(LockerId)) {
+        finished(&mut cluster, id)?;
+        let commit = cluster.submit_queueing(node, vec![Op::put(berths, ROOMY)], Some(Queueing::Leave(locker)))?;
+        ticks.push(finished(&mut cluster, commit)?.position.tick);
+    }
+    assert!(ticks[3].since(ticks[0]) < 2 * LOCAL, "{ticks:?}");
+    cluster.finish().map(drop)
+}
+
+#[test]
+fn an_early_answer_comes_no_later_while_late_clocks_move_from_stop_to_stop() -> Script {
+    let longest_wait = |takes_turns: bool| -> Result<Duration, tidemark_simulator::Violation> {
+        let (mut cluster, mut replans) = (start()?, Vec::new());
+        for step in 0..300 {
+            for site in PORTS {
+                let mut ops = booking(&cluster, site);
+                ops.extend(takes_turns.then(|| Op::Get(place(&cluster, "slots", partner_of(site)), ROOMY)));
+                cluster.submit(members(site)[0], ops)?;
+            }
+            if step >= 100 && step % 7 == 0 {
+                let replan = vec![Op::put(place(&cluster, "berths", TOP), 2)];
+                replans.push((cluster.submit(members(TOP)[0], replan)?, cluster.now()));
+            }
+            cluster.run_for(millis(10))?;
+        }
+        replans.iter().try_for_each(|&(id, _)| finished(&mut cluster, id).map(drop))?;
+        Ok(replans.into_iter().map(|(id, at)| took(&cluster, id, at)).max().expect("some were sent"))
+    };
+    let (plain, with_turns) = (longest_wait(false)?, longest_wait(true)?);
+    assert!(with_turns < plain + LOCAL, "{with_turns:?} against {plain:?}");
+    Ok(())
+}
+
+#[test]
 fn a_sell_out_is_never_missed_and_never_seen_too_soon() -> Script {
     for seller in PORTS {
         let (mut cluster, reader) = (start()?, partner_of(seller));
