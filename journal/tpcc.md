@@ -16,6 +16,10 @@ Transactions a second in three runs of 6 s each, taken in turn, with 24 warehous
 Best against best, functions reach 1.15 to 1.3 times PostgreSQL's rate, and blocks 0.46 to 0.59. PostgreSQL retried a transaction 0.3 to 0.7
 times on average, and over 4 times with the most clients in blocks. Tidemark never retried a function, and a block 0.02 times at most.
 
+One run on the quiet 32-core machine, with a release build of `c90b1d9`, had 24 and then 144 clients at each site. Functions did 6,016 and 7,888 a second
+against PostgreSQL's 5,232 and 2,951. Blocks did 2,642 and 2,111 against 3,259 and 232. PostgreSQL may do better there with fewer clients. Neither filled
+that machine, and we did not find out what held either back on it.
+
 ## What holds it back
 
 - **With few clients, the wait for a commit.** A leader closes a log entry every 4 ms, and a client has one transaction at a time. Eighteen
