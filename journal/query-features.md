@@ -65,9 +65,8 @@ Some of those functions are PostgreSQL's own, such as `int4range`, and should ge
 ## NOWAIT and SKIP LOCKED
 
 No row is ever locked here. `FOR UPDATE` waits in a queue, and the replay at COMMIT decides. To skip rows, a statement would have to learn
-from the leader who is queued for them, and its replay would have to be told which it had skipped. That is not built. Refusing the words would
-stop every job queue, although waiting gives a short transaction the next free job just the same. So they are accepted, and
-docs/sql.md lists the difference.
+from the leader who is queued for them, and its replay would have to be told which it had skipped. That is not built. At first the words were accepted and ignored, since
+waiting gives a short transaction the next free job just the same. But that was a silent difference from PostgreSQL, so they now get `0A000`.
 
 ## Left as it is
 

@@ -268,7 +268,7 @@ fn with_writes(dice: &mut Dice) -> Option<Statement> {
     let changed = dice.pick(&[
         "UPDATE cargo SET customer = customer / 2 + 1, tx = $3 WHERE port = $4 AND id BETWEEN $5 AND $5 + 3 RETURNING id",
         "DELETE FROM cargo WHERE (port, id) IN \
-         (SELECT port, id FROM cargo WHERE port = $4 AND id >= $5 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
+         (SELECT port, id FROM cargo WHERE port = $4 AND id >= $5 ORDER BY id LIMIT 1 FOR UPDATE) RETURNING id",
     ])?;
     let text = format!(
         "WITH changed AS ({changed}), noted AS (INSERT INTO ledger SELECT $1, $2, count(*), $3 FROM changed RETURNING seen) \

@@ -121,7 +121,7 @@ impl Compiler<'_> {
         let reads = if place.earlier.is_empty() { vec![] } else { self.references[first_reference..].to_vec() };
         let joined = Joined {
             memo,
-            for_update: locking.is_some_and(|locking| locking.waits),
+            for_update: locking.is_some(),
             ..Joined::new(Part::Source(source), relation.slots(), reads)
         };
         let names = Names { listed: relation.visible().collect(), relations: vec![relation], merged: vec![] };

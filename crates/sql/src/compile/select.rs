@@ -108,7 +108,7 @@ impl Compiler<'_> {
             keeps_snapshot: false,
             grouping: groups.then_some(Grouping { keys, sets: key_sets, aggregates, having, ends: vec![] }),
             expansion,
-            for_update: written.locking.as_ref().is_some_and(|locking| locking.waits),
+            for_update: written.locking.is_some(),
             width: columns.len(),
             late: None,
             distinct: written.distinct,

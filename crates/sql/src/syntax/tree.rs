@@ -59,8 +59,6 @@ pub struct Select {
 pub struct Locking {
     /// What follows `OF`. None means all.
     pub tables: Vec<String>,
-    /// False with `NOWAIT`.
-    pub waits: bool,
 }
 
 /// One query of a `WITH`.

@@ -188,7 +188,7 @@ fn refuse_writes(queries: &[Arc<NamedQuery>]) -> Checked<()> {
     refuse(&[(writes, "a write in a WITH that is not at the top level")], "Move it to the statement's own WITH.")
 }
 
-/// No row is ever locked, so `SKIP LOCKED` has none to skip. It queues like a plain `FOR UPDATE`.
+/// Only the leader knows who is queued for a row, so a statement can neither skip such rows nor fail on them at once.
 fn locking(written: &[Node]) -> Checked<Option<Locking>> {
     let locks = each!(written, LockingClause).collect::<Checked<Vec<_>>>()?;
     let mut tables = Vec::new();
@@ -201,6 +201,10 @@ fn locking(written: &[Node]) -> Checked<Option<Locking>> {
     if locks.iter().any(|lock| lock.locked_rels.is_empty()) {
         tables.clear();
     }
-    let waits = locks.iter().all(|lock| lock.wait_policy() != LockWaitPolicy::LockWaitError);
-    Ok((!locks.is_empty()).then_some(Locking { tables, waits }))
+    let has = |policy| locks.iter().any(|lock| lock.wait_policy() == policy);
+    refuse(
+        &[(has(LockWaitPolicy::LockWaitError), "NOWAIT"), (has(LockWaitPolicy::LockWaitSkip), "SKIP LOCKED")],
+        "Use a plain FOR UPDATE, with a statement_timeout to bound its wait. After waiting, it selects its rows afresh.",
+    )?;
+    Ok((!locks.is_empty()).then_some(Locking { tables }))
 }
