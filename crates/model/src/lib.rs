@@ -8,8 +8,10 @@
 //! each site read each key, and the one safety property is that no write below that position is missing there, then or
 //! later. That judges every read that a writer, a follower on an older view or a read-only transaction could have made.
 //!
-//! This is the model of one lane, with uncommitted entries and the schema. [`lanes`] has the second lane, summaries and
-//! reseeding. Raft is taken as given, and ranges, relays and collection are left to the simulator.
+//! This is the model of one lane, with uncommitted entries. [`lanes`] has the second lane, summaries and reseeding, and
+//! [`schema`] the deciding of changes to the schema.
+//!
+//! Raft is taken as given, and ranges, relays and collection are left to the simulator.
 //!
 //! ```text
 //! cargo run --release -p tidemark-model --example explore -- cycle
@@ -20,6 +22,7 @@ pub mod lanes;
 mod placement;
 mod properties;
 mod scenario;
+pub mod schema;
 mod steps;
 mod world;
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 0 ──Berth──▶ 1 ──Route──▶ 2       Sites 0 and 2 both write Pool, and site 1 has a copy.
-//! ▲──────────Slot───────────┘       They both write Schema too, which is fenced down the order as well as up.
+//! ▲──────────Slot───────────┘       They both write Mutual too, which is fenced down the order as well as up.
 //! ```
 
 pub type Site = usize;
@@ -16,7 +16,7 @@ pub enum Key {
     Route,
     Slot,
     Pool,
-    Schema,
+    Mutual,
 }
 
 impl Key {
@@ -25,7 +25,7 @@ impl Key {
             Self::Berth => &[0],
             Self::Route => &[1],
             Self::Slot => &[2],
-            Self::Pool | Self::Schema => &[0, 2],
+            Self::Pool | Self::Mutual => &[0, 2],
         }
     }
 
@@ -34,13 +34,13 @@ impl Key {
             Self::Berth => &[0, 1],
             Self::Route => &[1, 2],
             Self::Slot => &[0, 2],
-            Self::Pool | Self::Schema => &[0, 1, 2],
+            Self::Pool | Self::Mutual => &[0, 1, 2],
         }
     }
 
     /// Whether reads at `holder` need the marks of `writer`.
     pub fn is_marked(self, writer: Site, holder: Site) -> bool {
-        self != Self::Schema && writer < holder && self.writers().contains(&writer) && self.holders().contains(&holder)
+        self != Self::Mutual && writer < holder && self.writers().contains(&writer) && self.holders().contains(&holder)
     }
 
     pub fn audience(self, writer: Site) -> impl Iterator<Item = Site> {

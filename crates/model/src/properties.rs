@@ -31,7 +31,7 @@ pub fn of(scenario: &Scenario) -> Vec<Property<Scenario>> {
             world.sites.iter().any(|site| site.committed.fences.iter().any(|it| it.start < site.committed.position))
         }),
         (has(Key::Berth) && has(Key::Route), "a site writes on, though one upstream is lost with a write", left_behind),
-        (has(Key::Pool) || has(Key::Schema), "two sites write one key, and all read both", |_, world| {
+        (has(Key::Pool) || has(Key::Mutual), "two sites write one key, and all read both", |_, world| {
             let differ = |pair: &[Write]| pair[0].key == pair[1].key && pair[0].position.site != pair[1].position.site;
             world.writes.windows(2).any(differ) && all_are_read(world)
         }),

@@ -74,9 +74,9 @@ impl Scenario {
         ..Self::CYCLE
     };
 
-    /// Two sites fence each other, up and down the order.
-    pub const SCHEMA: Self = Self {
-        keys: &[Key::Schema],
+    /// Two sites fence each other, up and down the order, as they may while the order is being changed.
+    pub const MUTUAL: Self = Self {
+        keys: &[Key::Mutual],
         last_tick: 2,
         allowance: Allowance { writes: 2, asks: 2, postponements: 0, failovers: 0 },
         ..Self::CYCLE
@@ -114,7 +114,7 @@ impl Scenario {
         ("cycle", Self::CYCLE),
         ("group", Self::GROUP),
         ("postponing", Self::POSTPONING),
-        ("schema", Self::SCHEMA),
+        ("mutual", Self::MUTUAL),
         ("writer-failover", Self::WRITER_FAILOVER),
         ("holder-failover", Self::HOLDER_FAILOVER),
         ("together", Self::TOGETHER),

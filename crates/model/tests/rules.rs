@@ -19,8 +19,8 @@ fn the_rules_hold_when_a_fence_is_postponed() {
 }
 
 #[test]
-fn the_rules_hold_for_the_schema() {
-    holds(Scenario::SCHEMA);
+fn the_rules_hold_for_fences_down_the_order() {
+    holds(Scenario::MUTUAL);
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn every_planted_mistake_has_a_counterexample() {
         (Scenario::CYCLE, Mistake::LiftBeforeUpdate),
         (Scenario::CYCLE, Mistake::MarkAtClock),
         (Scenario::HOLDER_FAILOVER, Mistake::MarkBeforeCommit),
-        (Scenario::SCHEMA, Mistake::FenceFromAboveInSameTick),
+        (Scenario::MUTUAL, Mistake::FenceFromAboveInSameTick),
         (Scenario::WRITER_FAILOVER, Mistake::ReuseFenceIds),
         (Scenario::POSTPONING, Mistake::PostponeBeforeUpdate),
         (Scenario::POSTPONING, Mistake::WriteBeforePostponedStart),

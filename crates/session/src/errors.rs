@@ -91,7 +91,7 @@ pub fn catching_up() -> SqlError {
 }
 
 pub fn outcome_unknown() -> SqlError {
-    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, "the outcome is unknown, because of a failure in this site")
+    SqlError::new(sqlstate::STATEMENT_COMPLETION_UNKNOWN, "the outcome is unknown, because of a failure")
         .with_detail("The transaction took effect entirely or not at all.")
         .with_hint("If it had a tidemark.request_id, repeat it with the same one.")
 }

@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use tidemark_base::{Access, Direction, Fragment, OwnerId, Span, encoding};
+use tidemark_base::{Access, Direction, Fragment, OwnerId, Page, Row, Span, encoding};
 use tidemark_value::Value;
 
 use crate::catalog::{Catalog, Index, IndexEntry, Table};
@@ -36,6 +36,9 @@ pub struct Progress {
     /// The first values of a unique index that were found in two rows.
     #[n(3)]
     pub duplicate: Option<String>,
+    /// Whether a write has broken the rule on trial. The next step gives the verdict.
+    #[cbor(n(4), default)]
+    pub is_spoilt: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -46,7 +49,7 @@ pub enum Stage {
     Building,
     #[n(1)]
     Built,
-    /// An older row has an entry that is too long, so the part will never be built.
+    /// An older row has an entry that is too long, or breaks a rule on trial, so the part will never be built.
     #[n(2)]
     Failed,
 }
@@ -128,14 +131,16 @@ pub fn build(
     if index.is_validating() && (progress.stage != Stage::Building || progress.duplicate.is_some() != had_duplicate) {
         give_verdict(index, owner, progress, access)?;
     }
-    access.put(index.progress_key(owner), encoding::encode(progress).into())?;
-    Ok(())
+    save(index, owner, progress, access)
+}
+
+pub fn save(index: &Index, owner: OwnerId, progress: &Progress, access: &mut dyn Access) -> Result {
+    Ok(access.put(index.progress_key(owner), encoding::encode(progress).into()).map(drop)?)
 }
 
 /// Records that an owner's part lacks an entry, so that whoever still uses the index scans the table instead.
 pub fn give_up(index: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
-    let progress = Progress { stage: Stage::Failed, ..Progress::default() };
-    Ok(access.put(index.progress_key(owner), encoding::encode(&progress).into()).map(drop)?)
+    save(index, owner, &Progress { stage: Stage::Failed, ..Progress::default() }, access)
 }
 
 /// The key of a row, other than that at `own_key`, that has the same values as `entry` in a unique index.
@@ -188,8 +193,7 @@ fn build_page(
     progress: &mut Progress,
     access: &mut dyn Access,
 ) -> Result<usize> {
-    let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
-    let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
+    let page = next_page(table, owner, progress, access)?;
     let (mut row, mut bytes) = (vec![Value::Null; table.columns.len()], 0);
     for (key, stored) in &page.rows {
         access.spend(4 + row.len() as u32)?;
@@ -208,6 +212,13 @@ fn build_page(
         bytes += entry.key.len() + key.len();
         access.put(entry.key, IndexEntry::value(key))?;
     }
+    Ok(bytes)
+}
+
+/// The next of an owner's older rows, which then count as done.
+pub fn next_page(table: &Table, owner: OwnerId, progress: &mut Progress, access: &mut dyn Access) -> Result<Page<(Bytes, Row)>> {
+    let mut left = progress.left.take().unwrap_or_else(|| Fragment { table: table.id, owner }.span());
+    let page = access.scan(&left, Direction::Forward, PAGE_ROWS)?;
     if let Some((last, _)) = page.rows.last().filter(|_| page.is_full) {
         if progress.rows == 0 {
             let highest = access.scan(&left, Direction::Backward, 1)?.rows;
@@ -215,9 +226,9 @@ fn build_page(
         }
         progress.left = Some(Span { start: Span::after(last), ..left }).filter(|left| !left.is_empty());
     }
-    if progress.left.is_none() && progress.stage == Stage::Building {
+    if progress.left.is_none() {
         progress.stage = Stage::Built;
     }
     progress.rows += page.rows.len() as u64;
-    Ok(bytes)
+    Ok(page)
 }

@@ -10,6 +10,9 @@
 //! verdict must stay true, so such a write is refused. A transaction that has changed an owner's rows, perhaps to mend them,
 //! checks that owner's suspects again itself. So no step reads more than a page of the table, however large that is.
 //!
+//! A `CHECK` or `NOT NULL` is proved in the same way, by a validation that has a [`RowRule`] and no entries. A row that breaks
+//! the rule before the owner has vouched for it fails the validation, and one that would afterwards is refused.
+//!
 //! A validation whose session has died must not refuse writes for ever, so it has a *lease*: a note that the session keeps
 //! writing. Ending a validation is always safe, since a statement that does not find it asks again.
 
@@ -19,7 +22,8 @@ use tidemark_base::encoding::{self, Decodable, Encodable};
 use tidemark_base::{Access, Direction, Fragment, OwnerId, Position, SiteId, Span, TableId};
 use tidemark_value::{SqlError, Value};
 
-use crate::catalog::{self, Catalog, Index, IndexEntry, Table, VALIDATION};
+use crate::catalog::{self, Catalog, Index, IndexEntry, RowRule, Table, VALIDATION};
+use crate::compile::compile_rule;
 use crate::ddl;
 use crate::error::{Checked, Result, fail, sqlstate};
 use crate::indexing::{self, PAGE_ROWS, Progress, Stage};
@@ -40,7 +44,7 @@ pub struct Validation {
     pub(crate) table_id: TableId,
     #[n(4)]
     pub(crate) columns: Vec<usize>,
-    /// The owners whose rows the statement's own transaction has changed.
+    /// The owners whose rows the statement's own transaction has changed. For a rule, those that it proves by itself.
     #[n(5)]
     pub(crate) changed: Vec<OwnerId>,
     /// Where its session is.
@@ -52,6 +56,9 @@ pub struct Validation {
     /// Once it has begun: the table of its suspects.
     #[n(8)]
     pub(crate) suspects: Option<TableId>,
+    /// If it is not for a unique index: the rule, and the error for rows that break it.
+    #[n(9)]
+    pub(crate) rule: Option<(RowRule, SqlError)>,
 }
 
 /// A transaction that is run for a validation. All but a renewal are changes to the schema.
@@ -93,6 +100,22 @@ struct Verdict {
 }
 
 impl Validation {
+    /// One for `table` that is yet to be told what to prove. `draw` is the same at each run of the statement.
+    pub(crate) fn new(table: &Table, draw: [u8; 16], site: SiteId) -> Self {
+        Self {
+            name: format!("trial_{:016x}", u128::from_be_bytes(draw) as u64),
+            index: String::new(),
+            table: table.name.clone(),
+            table_id: table.id,
+            columns: Vec::new(),
+            changed: Vec::new(),
+            site,
+            renewed_at: None,
+            suspects: None,
+            rule: None,
+        }
+    }
+
     /// Every validation. Two looks give equal values as long as its lease is not renewed.
     pub fn all(access: &mut dyn Access) -> Result<Vec<Self>> {
         let mut all = Vec::new();
@@ -131,8 +154,10 @@ impl Validation {
                 Some(Verdict { duplicate: Some(values), .. }) if !self.changed.contains(&owner) => {
                     return Ok(Finding::Failed(duplicated(&self.index, table, &values)));
                 }
+                _ if self.rule.is_some() && self.changed.contains(&owner) => {}
                 Some(Verdict { stage: Stage::Failed, .. }) => {
-                    return Ok(Finding::Failed(Index { name: self.index.clone(), ..index.clone() }.too_long()));
+                    let too_long = || Index { name: self.index.clone(), ..index.clone() }.too_long();
+                    return Ok(Finding::Failed(self.rule.as_ref().map_or_else(too_long, |(_, error)| error.clone())));
                 }
                 Some(Verdict { stage: Stage::Built, .. }) => {}
                 _ => finding = Finding::Awaiting,
@@ -157,12 +182,17 @@ impl Validation {
         Ok(())
     }
 
+    /// Takes the validation of a rule out of `table`, once it has passed. The caller must write `table` with the constraint.
+    pub(crate) fn conclude(&self, table: &mut Table, catalog: &mut Catalog) -> Result {
+        catalog.drop_index(table, self.place_in(table).expect("it has passed"))?;
+        self.forget(catalog)
+    }
+
     /// Which of `table`'s indexes it is.
     fn place_in(&self, table: &Table) -> Option<usize> {
-        table
-            .indexes
-            .iter()
-            .position(|index| index.is_validating() && index.name == self.name && index.columns == self.columns)
+        let rule = self.rule.as_ref().map(|(rule, _)| rule);
+        let is_alike = |index: &Index| index.columns == self.columns && index.rule.as_ref() == rule;
+        table.indexes.iter().position(|index| index.is_validating() && index.name == self.name && is_alike(index))
     }
 
     fn begin(&self, catalog: &mut Catalog) -> Result {
@@ -174,7 +204,12 @@ impl Validation {
         self.forget(catalog)?;
         ddl::add_index(&mut table, self.name.clone(), self.columns.clone(), IndexKind::Validating, catalog)?;
         catalog.new_table_id(&table.name)?;
-        let suspects = Some(table.indexes.last().expect("it was just added").suspects(OwnerId(0)).table);
+        let rule = self.rule.as_ref().map(|(rule, _)| rule.clone());
+        // Every write to the table is about to compile it.
+        rule.iter().try_for_each(|rule| compile_rule(&table, rule, catalog.access).map(drop))?;
+        let index = table.indexes.last_mut().expect("it was just added");
+        index.rule = rule;
+        let suspects = Some(index.suspects(OwnerId(0)).table);
         catalog.access.put(catalog::key(VALIDATION, &self.name), encode(&Self { suspects, ..self.clone() }))?;
         Ok(catalog.put_table(table)?)
     }
@@ -224,6 +259,23 @@ pub fn note_duplicate_write(table: &Table, index: &Index, entry: &IndexEntry, ac
     match indexing::progress(index, Fragment::of(&entry.key).owner, access)?.stage {
         Stage::Built => Err(undecided(table, index).into()),
         Stage::Building | Stage::Failed => note_suspect(index, entry, access),
+    }
+}
+
+/// A write has broken the rule that `trial` is for. It is refused only if the owner has vouched that no row does.
+pub fn note_breaking_write(table: &Table, trial: &Index, owner: OwnerId, access: &mut dyn Access) -> Result {
+    let mut progress = indexing::progress(trial, owner, access)?;
+    match progress.stage {
+        Stage::Built => {
+            let message = format!("a constraint is being added to {}, and this write would break it", table.name);
+            let hint = "Nothing was written. Retry when the statement that adds the constraint has ended.";
+            Err(fail(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint).into())
+        }
+        Stage::Building if !progress.is_spoilt => {
+            progress.is_spoilt = true;
+            indexing::save(trial, owner, &progress, access)
+        }
+        Stage::Building | Stage::Failed => Ok(()),
     }
 }
 

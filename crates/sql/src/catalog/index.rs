@@ -39,12 +39,26 @@ pub struct Index {
     /// Whether it was made with its table, so that no row has ever lacked an entry.
     #[n(6)]
     pub always_built: bool,
+    /// Makes it the validation of a rule. It then has no entries, and only its owners' progress.
+    #[n(7)]
+    pub rule: Option<RowRule>,
     /// Set by the compiler while some part that this site holds is not built. The planner then does without the index.
     #[cbor(skip)]
     pub is_unbuilt: bool,
     /// Set by the compiler on a retired index, in the table that a write works with.
     #[cbor(skip)]
     pub is_retired: bool,
+}
+
+/// A condition that every row must meet, or leave NULL.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct RowRule {
+    /// In SQL.
+    #[n(0)]
+    pub predicate: String,
+    /// What it calls the table's columns, which a transaction may be renaming.
+    #[n(1)]
+    pub column_names: Vec<String>,
 }
 
 /// Where one row is in one index.
@@ -68,7 +82,7 @@ impl Index {
         };
         let width = extend(&columns);
         extend(&table.key);
-        Self { name, id, kind, columns, key, width, always_built: false, is_unbuilt: false, is_retired: false }
+        Self { name, id, kind, columns, key, width, always_built: false, rule: None, is_unbuilt: false, is_retired: false }
     }
 
     pub fn is_unique(&self) -> bool {

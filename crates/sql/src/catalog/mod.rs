@@ -21,7 +21,7 @@ use bytes::Bytes;
 pub use dependency::Dependency;
 pub use foreign_key::{Deferral, ForeignKey, ReferenceRules, ReferentialAction};
 pub use function::{Argument, Function, Language, Signature, signature};
-pub use index::{Index, IndexEntry};
+pub use index::{Index, IndexEntry, RowRule};
 pub use layout::summarize;
 use minicbor::{Decode, Encode};
 pub use names::{

@@ -66,6 +66,9 @@ pub struct Table {
     /// Dropped, but still kept up by writes, for sites that have yet to hear of it. See [`crate::cleanup`].
     #[cbor(n(17), default)]
     pub retired_indexes: Vec<Index>,
+    /// Taken out of `indexes` by the compiler, in the table that a write works with.
+    #[cbor(skip)]
+    pub rules_on_trial: Vec<Index>,
 }
 
 /// The part of a table that a comment is on. Names are without their schema.
@@ -170,7 +173,7 @@ impl Table {
             first_serial: None,
             search_path,
             comments: vec![],
-            retired_indexes: vec![],
+            retired_indexes: vec![], rules_on_trial: vec![],
         }
     }
 

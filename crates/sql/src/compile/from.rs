@@ -123,8 +123,13 @@ impl Compiler<'_> {
         Ok(table)
     }
 
-    /// Adds the retired indexes to those of a table that is to be written. The planner does without them.
+    /// Adds the retired indexes to those of a table that is to be written. The planner does without them. The validations
+    /// of rules are set apart.
     pub fn with_retired_indexes(mut table: Arc<Table>) -> Arc<Table> {
+        if table.indexes.iter().any(|index| index.rule.is_some()) {
+            let Table { indexes, rules_on_trial, .. } = Arc::make_mut(&mut table);
+            rules_on_trial.extend(indexes.extract_if(.., |index| index.rule.is_some()));
+        }
         if !table.retired_indexes.is_empty() {
             let Table { indexes, retired_indexes, .. } = Arc::make_mut(&mut table);
             indexes.extend(retired_indexes.drain(..).map(|index| Index {

@@ -52,7 +52,7 @@ use scope::Scope;
 pub use stored::{calls_in_argument_default, calls_in_check, calls_in_default, sequences_in_default};
 use variable::Variable;
 pub use view::compile_view;
-pub use write::{check_table, compile_check_when_absent, compile_steady_default, writable_column};
+pub use write::{check_table, compile_check_when_absent, compile_rule, compile_steady_default, writable_column};
 
 use crate::catalog::Catalog;
 use crate::error::{Error, Result, fail, sqlstate, too_complex};

@@ -11,7 +11,7 @@ use super::scope::{Relation, Scope};
 use super::seek::plan_write;
 use super::{Compiler, Typed};
 use crate::Column;
-use crate::catalog::{Check, Identity, Table, TableColumn, VERSION, own_name};
+use crate::catalog::{RowRule, Check, Identity, Table, TableColumn, VERSION, own_name};
 use crate::error::{Checked, Result, fail, sqlstate, syntax_error, unsupported};
 use crate::plan::{Arbiters, Change, Conflict, Expr, Insert, Slot, Write, WriteKind};
 use crate::syntax::parse_expression;
@@ -70,7 +70,37 @@ pub fn compile_check_when_absent(
     Ok(is_same.then_some((expr, compiler.unit.frame_slots)))
 }
 
+pub struct CompiledRule {
+    pub expr: Expr,
+    /// The slot of the row's first column.
+    pub row: usize,
+    pub frame_slots: usize,
+    /// The columns that it reads.
+    pub columns: BTreeSet<usize>,
+    /// Whether it gives the same value each time, and calls no user's function.
+    pub is_steady: bool,
+}
+
+pub fn compile_rule(table: &Table, rule: &RowRule, access: &mut dyn Access) -> Result<CompiledRule> {
+    let mut compiler = Compiler::new(access);
+    let (expr, row) = compiler.rule(table, rule, None)?;
+    let columns = compiler.references.iter().map(|slot| slot - row).collect();
+    Ok(CompiledRule { expr, row, columns, is_steady: compiler.is_steady(), frame_slots: compiler.unit.frame_slots })
+}
+
 impl Compiler<'_> {
+    /// For the row at this slot, or else at a new one, which it returns.
+    fn rule(&mut self, table: &Table, rule: &RowRule, row: Option<usize>) -> Result<(Expr, usize)> {
+        let mut table = table.clone();
+        for (at, column) in table.columns.iter_mut().enumerate() {
+            column.name = rule.column_names.get(at).cloned().unwrap_or_default();
+            column.is_hidden = column.name.is_empty();
+        }
+        let relation = self.table_relation(&Arc::new(table), None)?;
+        let relation = Relation { first: row.unwrap_or(relation.first), ..relation };
+        Ok((self.check(&relation, &Check { name: String::new(), source: rule.predicate.clone() })?, relation.first))
+    }
+
     pub fn insert(&mut self, written: &tree::Insert) -> Result<(Write, Vec<Column>)> {
         let table = Self::with_retired_indexes(self.catalog.existing_table(&written.target.table)?);
         let mut columns =
@@ -247,7 +277,10 @@ impl Compiler<'_> {
     ) -> Result<(Write, Vec<Column>)> {
         let as_named = Relation { name: own_name(&table.name).to_owned(), ..scope.relations[0].clone() };
         let (row, checks) = (as_named.first, table.checks.iter().filter(|_| !kind.deletes()));
-        let checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<_>>()?;
+        let mut checks = checks.map(|check| self.check(&as_named, check)).collect::<Result<Vec<_>>>()?;
+        for rule in table.rules_on_trial.iter().flat_map(|trial| &trial.rule).filter(|_| !kind.deletes()) {
+            checks.push(self.rule(&table, rule, Some(row))?.0);
+        }
         self.scopes.push(Scope { clause: Some("RETURNING"), ..scope });
         let reads = self.uses.reads;
         let listed = self.expand(&target.returning)?;

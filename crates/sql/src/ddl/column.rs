@@ -45,7 +45,7 @@ pub fn add(mut table: Table, written: &ColumnDefinition, statement: &mut Stateme
     table.absent.resize(added, Value::Null);
     table.absent.push(absent);
     catalog.put_table(table.clone())?;
-    if needs_proof { prove_not_null(&table, added, statement, catalog) } else { Ok(()) }
+    if needs_proof { prove_not_null(&mut table, added, statement, catalog) } else { Ok(()) }
 }
 
 /// Its indexes, constraints and sequence go with it.
@@ -91,7 +91,7 @@ pub fn change(
         ColumnChange::SetDefault(default) => table.columns[at].default.clone_from(default),
         ColumnChange::SetNotNull if not_null => {}
         ColumnChange::SetNotNull => {
-            prove_not_null(&table, at, statement, catalog)?;
+            prove_not_null(&mut table, at, statement, catalog)?;
             table.columns[at].not_null = true;
         }
         ColumnChange::DropNotNull if table.key.contains(&at) || table.key_columns().contains(&at) => {
@@ -145,15 +145,16 @@ pub fn too_many_parts() -> SqlError {
     fail(sqlstate::TOO_MANY_COLUMNS, format!("tables can have at most {COLUMNS_MAX} columns or constraints"))
 }
 
-fn prove_not_null(table: &Table, at: usize, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let name = &table.columns[at].name;
+fn prove_not_null(table: &mut Table, at: usize, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let (name, relation) = (&table.columns[at].name.clone(), table.name.clone());
     let violation = |_: &[_]| {
-        let message = format!("column \"{name}\" of relation \"{}\" contains null values", table.name);
-        fail(sqlstate::NOT_NULL_VIOLATION, message).with_table(&table.name).with_column(name)
+        let message = format!("column \"{name}\" of relation \"{relation}\" contains null values");
+        fail(sqlstate::NOT_NULL_VIOLATION, message).with_table(&relation).with_column(name)
     };
     let holds_for_older_rows = at >= table.older_columns && !table.is_null_in_older_rows(at);
     let rule = Rule {
         predicate: format!("{} IS NOT NULL", quoted(name)),
+        is_of_one_row: true,
         holds_for_older_rows,
         shown: &[],
         violation: &violation,

@@ -89,8 +89,8 @@ fn prove(reference: &Reference, statement: &mut Statement, catalog: &mut Catalog
         !key.rules.matches_fully && key.columns.iter().any(|&at| child.is_null_in_older_rows(at));
     let violation = |values: &[_]| reference.missing_parent(values);
     proof::prove(
-        child,
-        &Rule { predicate, shown: &key.columns, holds_for_older_rows, violation: &violation },
+        &mut (**child).clone(),
+        &Rule { predicate, is_of_one_row: false, shown: &key.columns, holds_for_older_rows, violation: &violation },
         statement,
         catalog,
     )

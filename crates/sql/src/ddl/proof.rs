@@ -2,19 +2,24 @@
 //!
 //! A statement sees only the rows of its own site. That is enough if the table is new, or if no other site may write it, as
 //! at the home of a table without an owner column. It then also sees what its own transaction has written, which a
-//! migration relies on when it fills a column and makes it NOT NULL.
+//! migration relies on when it fills a column and makes it NOT NULL. Otherwise each owner tries its own rows, in a
+//! [`Validation`].
 
 use tidemark_base::{Fragment, OwnerId};
 use tidemark_value::{SqlError, Value};
 
 use super::Statement;
-use crate::catalog::{Catalog, Table, literal, quoted, written_name};
+use crate::catalog::{Catalog, RowRule, Table, TableColumn, literal, quoted, written_name};
+use crate::compile::compile_rule;
 use crate::error::{Result, unsupported};
+use crate::validation::{Finding, Validation};
 
 /// What must hold for every row.
 pub struct Rule<'rule> {
     /// In SQL. It may be NULL, as a CHECK may.
     pub predicate: String,
+    /// Whether it looks at nothing but the row.
+    pub is_of_one_row: bool,
     /// Whether it is known to hold for every row that this transaction has not written.
     pub holds_for_older_rows: bool,
     /// The error for a row that breaks it, given the values of the columns that are `shown`.
@@ -22,22 +27,71 @@ pub struct Rule<'rule> {
     pub violation: &'rule dyn Fn(&[Value]) -> SqlError,
 }
 
-pub fn prove(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
-    let is_here = hold_if_here(table, catalog)?;
+/// A validation that has passed is taken out of `table`, and out of its entry in the catalog.
+pub fn prove(table: &mut Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
+    let owners = written_here(table, catalog);
+    let is_changed = |&owner: &OwnerId| !catalog.access.keys_written(Fragment { table: table.id, owner }).is_empty();
+    let mut changed: Vec<_> = owners.into_iter().filter(is_changed).collect();
+    let is_proved_here = hold_if_here(table, catalog)? || rule.holds_for_older_rows;
+    if is_proved_here || !changed.is_empty() {
+        scan(table, rule, statement, catalog)?;
+    }
+    if is_proved_here {
+        return Ok(());
+    }
+    let Some(on_trial) = for_older_rows(table, rule, catalog)? else {
+        scan(table, rule, statement, catalog)?;
+        let hint = match &table.home {
+            Some(home) => format!("Run it at {home}, the table's home."),
+            None => "Add NOT VALID to check only new writes, or commit the new column first.".to_owned(),
+        };
+        return Err(unsupported("this constraint on rows that other sites write", &hint).into());
+    };
+    changed.retain(|&owner| catalog.access.placement().writers(owner).len() == 1);
+    let validation = Validation {
+        changed,
+        rule: Some((on_trial, (rule.violation)(&[]))),
+        ..Validation::new(table, statement.context.draw(), catalog.access.site())
+    };
+    match validation.finding_in(table, catalog.access)? {
+        Finding::Failed(error) => Err(error.into()),
+        Finding::Passed => {
+            let mut held = validation.changed.iter().map(|&owner| Fragment { table: table.id, owner });
+            held.try_for_each(|fragment| catalog.access.hold_fragment(fragment))?;
+            validation.conclude(table, catalog)?;
+            Ok(catalog.change_table(&table.name, |stored| stored.indexes.clone_from(&table.indexes))?)
+        }
+        // It will not commit.
+        Finding::Absent | Finding::Awaiting => {
+            statement.unvalidated.push(validation);
+            Ok(())
+        }
+    }
+}
+
+/// Fails if a row that this site writes breaks the rule.
+fn scan(table: &Table, rule: &Rule, statement: &mut Statement, catalog: &mut Catalog) -> Result {
     let shown: Vec<_> = table.column_names(rule.shown).into_iter().map(quoted).chain(["1".to_owned()]).collect();
     let (name, owners) = (written_name(&table.name), written_here_condition(table, catalog));
     let query = format!("SELECT {} FROM {name} WHERE {owners} AND NOT ({}) LIMIT 1", shown.join(", "), rule.predicate);
-    if let Some(row) = statement.query(&query, table, catalog)?.first() {
-        return Err((rule.violation)(&row[..rule.shown.len()]).into());
+    let rows = statement.query(&query, table, catalog)?;
+    rows.first().map_or(Ok(()), |row| Err((rule.violation)(&row[..rule.shown.len()]).into()))
+}
+
+/// The rule as other sites can try it, which know nothing of the columns that this transaction has added.
+fn for_older_rows(table: &Table, rule: &Rule, catalog: &mut Catalog) -> Result<Option<RowRule>> {
+    if !rule.is_of_one_row {
+        return Ok(None);
     }
-    if is_here || rule.holds_for_older_rows {
-        return Ok(());
+    let name = |column: &TableColumn| if column.is_hidden { String::new() } else { column.name.clone() };
+    let mut on_trial = RowRule { predicate: rule.predicate.clone(), column_names: table.columns.iter().map(name).collect() };
+    let compiled = compile_rule(table, &on_trial, catalog.access)?;
+    let new_columns = compiled.columns.range(table.older_columns..).count();
+    if new_columns > 0 {
+        // It is the same for every older row, and does not hold. So there must be none.
+        on_trial.predicate = "false".to_owned();
     }
-    let hint = match &table.home {
-        Some(home) => format!("Run it at {home}, the table's home."),
-        None => "Add NOT VALID to check only new writes, or give a new column a default that satisfies it.".to_owned(),
-    };
-    Err(unsupported("a new constraint on rows that other sites write", &hint).into())
+    Ok((compiled.is_steady && (new_columns == 0 || new_columns == compiled.columns.len())).then_some(on_trial))
 }
 
 /// Whether this statement sees every row that the table has. If so, nobody adds to those until the change is in force.

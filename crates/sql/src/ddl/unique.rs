@@ -39,18 +39,12 @@ pub fn add(
     }
     let owners = proof::written_here(table, catalog);
     let access = &mut *catalog.access;
-    let draw = u128::from_be_bytes(statement.context.draw()) as u64;
     let is_changed = |&owner: &OwnerId| !access.keys_written(Fragment { table: table.id, owner }).is_empty();
     let validation = Validation {
-        name: format!("trial_{draw:016x}"),
         index: name.clone(),
-        table: table.name.clone(),
-        table_id: table.id,
         columns: columns.clone(),
         changed: owners.iter().copied().filter(is_changed).collect(),
-        site: access.site(),
-        renewed_at: None,
-        suspects: None,
+        ..Validation::new(table, statement.context.draw(), access.site())
     };
     let has_new_column = columns.iter().any(|&column| column >= table.older_columns);
     let finding = validation.finding_in(table, access)?;

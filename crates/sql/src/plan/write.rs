@@ -10,7 +10,7 @@ pub struct Write {
     /// Where the row is: first the old one, then the new. `_version` follows its last column.
     pub row: Slot,
     pub kind: WriteKind,
-    /// In the order of the table's.
+    /// In the order of the table's, and then of its rules on trial.
     pub checks: Vec<Expr>,
     pub references: Option<Box<References>>,
     pub returning: Vec<Expr>,

@@ -32,7 +32,7 @@ impl Machine<'_> {
                 return Err(self.violation(write, fail(sqlstate::CHECK_VIOLATION, message).with_constraint(name)));
             }
         }
-        Ok(())
+        if table.rules_on_trial.is_empty() { Ok(()) } else { self.try_rules(write) }
     }
 
     #[cold]

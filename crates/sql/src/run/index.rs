@@ -100,8 +100,11 @@ impl<'run> Machine<'run> {
         self.access.follow_older_schemas(SchemaBarrier::ThisSite);
         let mut progress = indexing::progress(index, owner, self.access)?;
         let advanced = progress.rows.cast_signed() == rows_built;
-        if advanced {
-            indexing::build(table, index, owner, pages.try_into().unwrap_or(1), &mut progress, self.access)?;
+        let pages = pages.try_into().unwrap_or(1);
+        if advanced && index.rule.is_some() {
+            self.try_older_rows((table, index, owner), pages, &mut progress)?;
+        } else if advanced {
+            indexing::build(table, index, owner, pages, &mut progress, self.access)?;
         }
         if progress.stage == Stage::Building {
             offer(self, &mut [progress.rows.cast_signed().into(), advanced.into()])?;

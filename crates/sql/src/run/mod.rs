@@ -31,6 +31,7 @@ mod memory;
 mod references;
 mod routine;
 mod row;
+mod rule;
 mod scan;
 mod seek;
 mod select;
@@ -164,12 +165,14 @@ pub fn evaluate(
     context: &mut Context,
     access: &mut dyn Access,
 ) -> Result<Vec<Value>> {
-    let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
-    let plan =
-        Plan { description, action, frame_slots, links: vec![], routines: vec![], dependencies: vec![], bytes: 0 };
-    let memory = Cell::new(0);
+    let (plan, memory) = (bare_plan(frame_slots), Cell::new(0));
     let mut machine = Machine::new(&plan, context, access, &memory);
     exprs.iter().map(|expr| machine.value(expr)).collect()
+}
+
+fn bare_plan(frame_slots: usize) -> Plan {
+    let (description, action) = (Arc::new(Description::default()), Action::Do(vec![]));
+    Plan { description, action, frame_slots, links: vec![], routines: vec![], dependencies: vec![], bytes: 0 }
 }
 
 impl<'run> Machine<'run> {

@@ -159,3 +159,53 @@ fn an_older_value_that_is_too_long_fails_the_statement() {
     database.run_at("NLRTM", "INSERT INTO copied VALUES ('NLRTM', 1, repeat('x', 9000))");
     assert_eq!(database.answer(CREATE), "54000");
 }
+
+#[test]
+fn a_check_or_not_null_is_proved_at_every_owner() {
+    let statements = [
+        ("ALTER TABLE copied ADD CHECK (n > -5)", "-5", "23514"),
+        ("ALTER TABLE copied ALTER n SET NOT NULL", "NULL", "23502"),
+        ("ALTER TABLE copied RENAME n TO m; ALTER TABLE copied ADD CHECK (100 / (m + 5) > -1)", "-5", "23514"),
+    ];
+    for ((statement, bad, code), port) in statements.into_iter().zip(["USLAX", "SGSIN", "NLRTM"]) {
+        let mut database = loaded();
+        let insert = format!("INSERT INTO copied VALUES ('{port}', 2000, {bad})");
+        database.run_at(port, &insert);
+        assert_eq!(database.answer(statement), code);
+        assert_eq!(database.answer(INDEXES), "");
+        database.run_at(port, &format!("DELETE FROM copied WHERE port = '{port}' AND id = 2000"));
+        database.run(statement).unwrap();
+        assert_eq!(database.answer(INDEXES), "");
+        assert!(Validation::all(&mut database.memory).unwrap().is_empty());
+        assert!([code, "22012"].contains(&&*answer_at(&mut database, port, &insert)));
+    }
+}
+
+#[test]
+fn a_write_that_breaks_a_rule_on_trial_fails_the_rule_until_its_owner_has_vouched_for_it() {
+    let (statement, insert) = ("ALTER TABLE copied ALTER n SET NOT NULL", "INSERT INTO copied VALUES ('USLAX', -1)");
+    let mut database = loaded();
+    database.run_or_begin_trials(statement).unwrap();
+    database.build_indexes(1);
+    assert_eq!(answer_at(&mut database, "USLAX", insert), "");
+    assert_eq!(database.answer(statement), "23502");
+
+    let mut database = loaded();
+    database.run_or_begin_trials(statement).unwrap();
+    database.build_indexes(usize::MAX);
+    assert_eq!(answer_at(&mut database, "USLAX", insert), "55000");
+    database.run(statement).unwrap();
+    assert_eq!(answer_at(&mut database, "USLAX", insert), "23502");
+}
+
+#[test]
+fn a_transaction_may_mend_its_own_sites_rows_for_a_rule_and_an_empty_table_takes_any_column() {
+    let mut database = loaded();
+    database.run("INSERT INTO copied VALUES ('SGSIN', -1)").unwrap();
+    let mend = "UPDATE copied SET n = 0 WHERE port = 'SGSIN' AND n IS NULL";
+    database.run(&format!("{mend}; ALTER TABLE copied ALTER n SET NOT NULL")).unwrap();
+    assert_eq!(database.answer("ALTER TABLE copied ADD m int NOT NULL"), "23502");
+    database.run("TRUNCATE copied").unwrap();
+    database.run("ALTER TABLE copied ADD m int NOT NULL, ADD CHECK (n > 0), ADD CHECK (id > 0)").unwrap();
+    assert_eq!(database.answer(INDEXES), "");
+}

@@ -1,0 +1,59 @@
+//! Tries a [`crate::catalog::RowRule`] on an owner's rows: on the older ones a step at a time, and on each that is written meanwhile.
+
+use std::cell::Cell;
+
+use tidemark_base::{Fragment, OwnerId};
+
+use super::{Machine, bare_plan};
+use crate::catalog::{Index, Table};
+use crate::compile::compile_rule;
+use crate::error::{Error, Result};
+use crate::indexing::{self, Progress, Stage};
+use crate::plan::Write;
+use crate::validation;
+
+impl Machine<'_> {
+    /// Tries the row in the slots. The rules' expressions follow those of the table's checks.
+    pub(super) fn try_rules(&mut self, write: &Write) -> Result {
+        for (expr, trial) in write.checks.iter().skip(write.table.checks.len()).zip(&write.table.rules_on_trial) {
+            if !Error::apart(self.truth(expr))?.is_ok_and(|truth| truth != Some(false)) {
+                let owner = Fragment::of(&self.encode_key(write)?).owner;
+                validation::note_breaking_write(&write.table, trial, owner, self.access)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`indexing::build`], for the validation of a rule. It ends at the first row that breaks the rule.
+    pub(super) fn try_older_rows(
+        &mut self,
+        (table, trial, owner): (&Table, &Index, OwnerId),
+        pages: usize,
+        progress: &mut Progress,
+    ) -> Result {
+        let Some(rule) = trial.rule.as_ref().filter(|_| progress.stage == Stage::Building) else { return Ok(()) };
+        let compiled = compile_rule(table, rule, self.access)?;
+        let (plan, memory) = (bare_plan(compiled.frame_slots), Cell::new(0));
+        let mut machine = Machine::new(&plan, self.context, self.access, &memory);
+        'pages: for _ in 0..pages {
+            for (key, stored) in indexing::next_page(table, owner, progress, machine.access)?.rows {
+                machine.access.spend(4 + table.columns.len() as u32)?;
+                table.decode(&key, &stored.value, machine.access.placement(), &mut machine.slots[compiled.row..])?;
+                if !Error::apart(machine.truth(&compiled.expr))?.is_ok_and(|truth| truth != Some(false)) {
+                    progress.stage = Stage::Failed;
+                    break 'pages;
+                }
+            }
+            if progress.stage != Stage::Building {
+                break;
+            }
+        }
+        if progress.is_spoilt {
+            progress.stage = Stage::Failed;
+        }
+        if progress.stage != Stage::Building {
+            validation::give_verdict(trial, owner, progress, machine.access)?;
+        }
+        indexing::save(trial, owner, progress, machine.access)
+    }
+}
